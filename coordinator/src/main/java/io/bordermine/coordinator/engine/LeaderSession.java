@@ -206,7 +206,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private void refuseDemand(Demand demand, BordermineException error) {
     executions.stream()
         .filter(execution -> execution.getDemand().equals(Optional.of(demand)))
-        .forEach(execution -> execution.getRequest().fail(error));
+        .forEach(execution -> execution.refuseDemand(error));
   }
 
   private boolean isActive() {
@@ -258,7 +258,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private void advanceExecutions() {
     for (Execution execution : List.copyOf(executions)) {
       execution.failIfTimedOut();
-      if (!execution.getRequest().isFinished() && publisher.isCertain()) {
+      if (!execution.getRequest().isFinished() && execution.isCutCertain()) {
         execution.advance();
       }
       if (execution.getRequest().isFinished()) {

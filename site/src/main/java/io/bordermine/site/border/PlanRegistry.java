@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The plan versions of one copy: fetches their plans and drops them. Confined to the loop. */
 final class PlanRegistry {
+  /**
+   * Obsolete plans keep their grace period while all plans take at most this share of the capacity.
+   */
+  private static final double MAX_GRACE_CAPACITY_SHARE = 0.25;
+
   private final CopyContext copy;
   private final LongConsumer chainRequester;
   private final Map<Long, PlanSlot> slots = new LinkedHashMap<>();
@@ -81,11 +86,25 @@ final class PlanRegistry {
     dropInactiveSlots(slot ->
         isSuperseded(slot)
             && !slot.usage.wasRequestedWithin(copy.getTuning().supersededGracePeriod()));
+    dropObsoleteSlotsIfLarge();
+  }
+
+  /** The coordinator gives the memory of a discarded tier to the next one. */
+  private void dropObsoleteSlotsIfLarge() {
+    long itemsetCount =
+        slots.values().stream()
+            .filter(slot -> slot.findPlan() != null)
+            .mapToLong(slot -> slot.getPlan().size())
+            .sum();
+    if (itemsetCount > MAX_GRACE_CAPACITY_SHARE * copy.budget().getItemsetCapacity()) {
+      dropInactiveSlots(slot -> slot.usage.isObsolete(copy.getTuning().supersededGracePeriod()));
+    }
   }
 
   /** Call it before a tier gains a version, so that a construction holds two of them at most. */
   void dropSupersededSlots() {
     dropInactiveSlots(this::isSuperseded);
+    dropObsoleteSlotsIfLarge();
   }
 
   private void dropInactiveSlots(Predicate<PlanSlot> condition) {

@@ -13,6 +13,7 @@ final class PlanUsage {
   private long lastListingNanos;
   private boolean requested;
   private boolean listed;
+  private boolean everListed;
   private boolean active;
   private boolean reached;
   private long baseVersion;
@@ -39,6 +40,7 @@ final class PlanUsage {
       lastListingNanos = loop.nanoTime();
     }
     listed = isActive || isPending;
+    everListed |= listed;
     active = isActive;
     reached |= isActive;
   }
@@ -65,6 +67,14 @@ final class PlanUsage {
   /** A new leader may continue from an earlier version, and then stops listing this one. */
   boolean isCurrent() {
     return reached && (listed || isInUse());
+  }
+
+  /**
+   * Returns whether the coordinator has no use for the version. A request may precede the first
+   * listing by up to {@code listingDelay}.
+   */
+  boolean isObsolete(Duration listingDelay) {
+    return !listed && (everListed || !wasRequestedWithin(listingDelay));
   }
 
   boolean isActive() {

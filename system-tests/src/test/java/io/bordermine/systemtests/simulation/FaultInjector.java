@@ -1,12 +1,16 @@
 package io.bordermine.systemtests.simulation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,6 +130,20 @@ final class FaultInjector {
       machine.crash();
     } else {
       machine.losePower();
+    }
+  }
+
+  /** Makes {@code site} slow: it answers probes, but none of its counts arrive. */
+  void dropCounts(Site site) {
+    network.setDropFilter(message -> message.source().startsWith(site.id()) && hasCounts(message));
+  }
+
+  private static boolean hasCounts(SimulatedNetwork.Message message) {
+    try {
+      return message.service().equals(Uplink.SERVICE)
+          && !UpstreamMessage.parseFrom(message.payload()).getReply().getCounts().isEmpty();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

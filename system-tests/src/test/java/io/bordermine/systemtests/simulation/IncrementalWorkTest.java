@@ -128,11 +128,12 @@ class IncrementalWorkTest extends SimulatedClusterTest {
   }
 
   @Test
-  void watchAndFirstAnswerFollowSummariesWithoutARefresh() {
+  void watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts() {
     startCluster(2);
     insertAtEverySite("5000x rye / 499x tea");
     Threshold threshold = new Threshold.MinCount(1000);
     List<Answer> answers = new ArrayList<>();
+    List<Long> refreshCounts = new ArrayList<>();
     cluster
         .getLeader()
         .getEngine()
@@ -144,6 +145,7 @@ class IncrementalWorkTest extends SimulatedClusterTest {
               @Override
               public void onAnswer(Answer answer) {
                 answers.add(answer);
+                refreshCounts.add(cluster.sumCounter(REFRESHES));
               }
 
               @Override
@@ -164,10 +166,12 @@ class IncrementalWorkTest extends SimulatedClusterTest {
     assertEquals(List.of("tea"), table.getItems(1));
     assertEquals(List.of(1000L, 1000L), List.of(bounds.lower()[1], bounds.upper()[1]));
     assertTrue(bounds.lower()[0] < 10_060 && 10_060 < bounds.upper()[0]);
-    assertEquals(0, cluster.sumCounter(REFRESHES));
+    assertEquals(0, refreshCounts.getLast());
+    assertEquals(2, cluster.sumCounter(REFRESHES));
 
     insertAtEverySite("30x rye");
     runSeconds(5);
+    assertEquals(2, cluster.sumCounter(REFRESHES));
     cluster.simulation.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(60));
     var query =
         client.sendQuery(
@@ -177,6 +181,7 @@ class IncrementalWorkTest extends SimulatedClusterTest {
             SimulatedCluster.TIMEOUT);
     cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
     assertFalse(query.answers.getFirst().isExact());
-    assertEquals(query.getExactAnswer().cut(), query.answers.getFirst().cut());
+    assertEquals(answers.getLast().cut(), query.answers.getFirst().cut());
+    assertEquals(10_120, query.getCounts().get("rye"));
   }
 }

@@ -31,6 +31,12 @@ class ItemGroupSearchTest {
     assertTrue(matchCounts.stream().filter(count -> count == 0).count() <= matchCounts.size() / 10);
   }
 
+  /** While a site is off, a tier of fewer groups covers the search. */
+  @Test
+  void absentSiteIsBoundedByEveryGroup() {
+    assertTrue(new Scenario(8_100_500).runQueries() > 0);
+  }
+
   private static final class Scenario {
     private final SplittableRandom random;
     private final SimulatedCluster cluster;

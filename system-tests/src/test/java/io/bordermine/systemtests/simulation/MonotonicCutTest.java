@@ -132,6 +132,39 @@ class MonotonicCutTest extends SimulatedClusterTest {
     assertEquals(2, getPublishedSequence(SOUTH_INDEX));
   }
 
+  @Test
+  void uncertainSiteDelaysOnlyTheScopesThatHaveIt() {
+    startCluster(3);
+    insertAtEverySite("milk");
+    client.queryCounts("0.1");
+    client.insertBatch(0, "milk");
+    restoreOutdatedDisk();
+    stopSite(SOUTH_INDEX);
+    runSeconds(15);
+    assertEquals(Map.of("milk", 3L), querySites("site-000", "site-002").getCounts());
+    assertEquals(List.of(), querySites("site-000", "site-001").answers);
+    restartCoordinator();
+    assertWaitingForSite();
+  }
+
+  @Test
+  void scopeWaitsUntilTheDisksOfFormerHostsAreFenced() {
+    startCluster(3);
+    insertAtEverySite("milk");
+    restoreOutdatedDisk();
+    stopSite(SOUTH_INDEX);
+    stopSite(2);
+    runSeconds(15);
+    assertEquals(List.of(), querySites("site-000").answers);
+  }
+
+  private RecordingClient.AnswerStream querySites(String... sites) {
+    return client.runUntilConverged(
+        Threshold.parseSupport("0.1"),
+        new QueryEngine.Scope(Set.of(sites), PlanScope.ALL),
+        SimulatedCluster.TIMEOUT.plusSeconds(1));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void confirmationKeepsThePositionsOfRunningSites(int delaySeconds) {

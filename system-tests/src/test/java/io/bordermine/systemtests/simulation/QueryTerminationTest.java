@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.ItemMapping;
@@ -13,6 +14,7 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import io.bordermine.workload.history.CheckReport;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -25,9 +27,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * On tiny, dense and skewed windows, every query ends within a bounded number of steps, with the
@@ -36,7 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class QueryTerminationTest {
   private static final int MAX_RESULT_ITEMSETS = 3000;
   private static final int MAX_STEP_COUNT = 40;
+  private static final String BUILDS = "bordermine.tier.constructions";
+  private static final int MAX_BUILD_COUNT = 20;
   private static final int QUERY_COUNT = 10;
+  private static final Duration FAULT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryTerminationTest.class);
   private static final Duration MAX_ANSWER_TIME = Duration.ofSeconds(10);
   private static final Pattern SUGGESTION = Pattern.compile("; minCount (\\d+)");
 
@@ -53,6 +62,19 @@ class QueryTerminationTest {
     assertTrue(new Scenario(seed).runQueries() > 0);
   }
 
+  /** The window changes between the queries, and one site at a time is slow, silent or off. */
+  @Test
+  void everyQueryGetsThePromisedLastLine() {
+    SeededRuns.runSeeds(
+        24, seed -> new Scenario(seed, SimulatedTuning.createSmallBulkTuning()).runFaults());
+  }
+
+  private enum Fault {
+    SLOW,
+    PAUSED,
+    STOPPED
+  }
+
   private static final class Scenario {
     private final SplittableRandom random;
     private final SimulatedCluster cluster;
@@ -61,17 +83,22 @@ class QueryTerminationTest {
     private final ItemMapping catalog;
     private List<Site> reachableSites;
 
-    private record DatedBasket(String site, LocalDate date, List<String> items) {}
+    private record DatedBasket(String site, String batchId, LocalDate date, List<String> items) {}
 
     Scenario(long seed) {
+      this(seed, EngineTuning.DEFAULT);
+    }
+
+    Scenario(long seed, EngineTuning tuning) {
       random = new SplittableRandom(seed);
       var settings =
           new EngineSettings(
-              random.nextBoolean(),
-              MAX_RESULT_ITEMSETS,
-              100 * MAX_RESULT_ITEMSETS,
-              random.nextBoolean() ? 20_000 : 1_000_000,
-              EngineSettings.DEFAULT_ALPHA);
+                  random.nextBoolean(),
+                  MAX_RESULT_ITEMSETS,
+                  100 * MAX_RESULT_ITEMSETS,
+                  random.nextBoolean() ? 20_000 : 1_000_000,
+                  EngineSettings.DEFAULT_ALPHA)
+              .withTuning(tuning);
       cluster =
           new SimulatedCluster(seed, Shape.createFlat(random.nextInt(1, 6)).withEngine(settings));
       client = new RecordingClient(cluster);
@@ -107,13 +134,137 @@ class QueryTerminationTest {
 
     private void loadWindow(Site site) {
       for (int day = random.nextInt(3); day >= 0; day--) {
-        List<List<String>> batch = drawBatch();
-        LocalDate date = SimulatedHistory.START_DATE.minusDays(day);
-        String batchId = client.createBatch(site, batch);
-        client.history.datesByBatchId.put(batchId, date);
-        cluster.simulation.waitFor(client.sendWrite(site, batchId, true), SimulatedCluster.TIMEOUT);
-        batch.forEach(items -> baskets.add(new DatedBasket(site.id(), date, items)));
+        insertBatch(site, day);
       }
+    }
+
+    private void insertBatch(Site site, int ageDays) {
+      List<List<String>> batch = drawBatch();
+      LocalDate date = SimulatedHistory.START_DATE.minusDays(ageDays);
+      String batchId = client.createBatch(site, batch);
+      client.history.datesByBatchId.put(batchId, date);
+      cluster.simulation.waitFor(client.sendWrite(site, batchId, true), SimulatedCluster.TIMEOUT);
+      batch.forEach(items -> baskets.add(new DatedBasket(site.id(), batchId, date, items)));
+    }
+
+    private void changeWindow(Site site) {
+      List<String> batchIds =
+          baskets.stream()
+              .filter(basket -> basket.site().equals(site.id()))
+              .map(DatedBasket::batchId)
+              .distinct()
+              .toList();
+      if (batchIds.isEmpty() || random.nextBoolean()) {
+        insertBatch(site, random.nextInt(3));
+      } else {
+        String batchId = batchIds.get(random.nextInt(batchIds.size()));
+        client.expireBatch(cluster.sites.indexOf(site), batchId);
+        baskets.removeIf(basket -> basket.batchId().equals(batchId));
+      }
+    }
+
+    private Site drawSite() {
+      return cluster.sites.get(random.nextInt(cluster.sites.size()));
+    }
+
+    CheckReport.Totals runFaults() {
+      cluster.sites.forEach(this::loadWindow);
+      QueryEngine.Query query = drawQuery();
+      for (int round = 0; round < QUERY_COUNT; round++) {
+        Stream.generate(this::drawSite).limit(random.nextInt(3)).forEach(this::changeWindow);
+        query = drawSuccessor(query, QueryEngine.AllowLag.SLOW);
+        boolean isExact = checkLastLine(query, null, null);
+        if (cluster.sites.size() > 1 && random.nextInt(3) == 0) {
+          checkQueriesWithFault(query, isExact);
+        }
+      }
+      return client.checkHistory();
+    }
+
+    /** Half of the queries keep the scope of {@code previous}, and thus meet its outdated tier. */
+    private QueryEngine.Query drawSuccessor(
+        QueryEngine.Query previous, QueryEngine.AllowLag allowLag) {
+      QueryEngine.Query drawn = drawQuery();
+      return copyQuery(random.nextBoolean() ? previous : drawn, drawn.threshold(), allowLag);
+    }
+
+    private QueryEngine.Query copyQuery(
+        QueryEngine.Query query, Threshold threshold, QueryEngine.AllowLag allowLag) {
+      return new QueryEngine.Query(
+          threshold,
+          allowLag,
+          FAULT_TIMEOUT,
+          random.nextBoolean(),
+          false,
+          query.scope(),
+          query.restriction());
+    }
+
+    /** A repeat of {@code query} stays exact, unless its tier must count new itemsets. */
+    private void checkQueriesWithFault(QueryEngine.Query query, boolean wasExact) {
+      var faults = new FaultInjector(cluster);
+      Site site = drawSite();
+      Fault fault = faults.chooseElement(List.of(Fault.values()));
+      switch (fault) {
+        case SLOW -> {
+          faults.dropCounts(site);
+          changeWindow(site);
+        }
+        case PAUSED -> site.nodes().forEach(node -> node.machine.pause());
+        case STOPPED -> site.nodes().forEach(node -> node.machine.crash());
+      }
+      ErrorCode faultCode = fault == Fault.SLOW ? ErrorCode.TIMEOUT : ErrorCode.SITE_UNREACHABLE;
+      if (wasExact) {
+        long stepCount = cluster.sumCounter("bordermine.expansion.steps");
+        long buildCount = cluster.sumCounter(BUILDS);
+        var allowLag =
+            fault == Fault.STOPPED ? QueryEngine.AllowLag.UNREACHABLE : QueryEngine.AllowLag.SLOW;
+        boolean isExact =
+            checkLastLine(copyQuery(query, query.threshold(), allowLag), site, faultCode);
+        boolean hasGrownInPlace =
+            cluster.sumCounter("bordermine.expansion.steps") > stepCount
+                && cluster.sumCounter(BUILDS) == buildCount;
+        assertTrue(isExact || hasGrownInPlace, "no exact answer to the repeat of " + query);
+      }
+      var allowLag = faults.chooseElement(List.of(QueryEngine.AllowLag.values()));
+      checkLastLine(drawSuccessor(query, allowLag), site, faultCode);
+      faults.healAll();
+      cluster.waitUntilHealthy();
+    }
+
+    /**
+     * Returns whether the answer is exact. Otherwise the result must be too large, or the error the
+     * {@code faultCode}, with {@code faultySite} in scope and named.
+     */
+    private boolean checkLastLine(
+        QueryEngine.Query query, @Nullable Site faultySite, @Nullable ErrorCode faultCode) {
+      LOGGER.info("Sending {} with a fault at {}", query, faultySite);
+      long buildCount = cluster.sumCounter(BUILDS);
+      AnswerStream stream = client.sendQuery(cluster.getLeader().getEngine(), query);
+      cluster.simulation.waitUntil(
+          () -> stream.hasEnded() || cluster.sumCounter(BUILDS) > buildCount + MAX_BUILD_COUNT,
+          query.timeout().plusSeconds(1));
+      assertTrue(stream.hasEnded(), "too many builds for " + query);
+      if (stream.error == null) {
+        return true;
+      }
+      String description = stream.error + " for " + query;
+      Set<String> sites = query.scope().sites();
+      Site awaited =
+          faultySite != null && (sites.isEmpty() || sites.contains(faultySite.id()))
+              ? faultySite
+              : null;
+      if (awaited != null && faultCode == stream.error.getCode()) {
+        assertTrue(stream.error.getSites().contains(awaited.id()), description);
+      } else {
+        assertEquals(ErrorCode.RESULT_TOO_LARGE, stream.error.getCode(), description);
+        List<Set<String>> inScope = selectBaskets(query);
+        assertTrue(
+            countItemsets(inScope, query, query.threshold().getMinCount(inScope.size()))
+                > MAX_RESULT_ITEMSETS,
+            "the result fits: " + description);
+      }
+      return false;
     }
 
     private List<List<String>> drawBatch() {

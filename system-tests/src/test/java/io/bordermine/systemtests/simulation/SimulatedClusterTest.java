@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import java.time.Duration;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 
@@ -11,14 +12,22 @@ import org.junit.jupiter.api.AfterEach;
 abstract class SimulatedClusterTest {
   SimulatedCluster cluster;
   RecordingClient client;
+  long seed = 1;
 
   void startCluster(int siteCount) {
     startCluster(SimulatedCluster.Shape.createFlat(siteCount));
   }
 
   void startCluster(SimulatedCluster.Shape shape) {
-    cluster = new SimulatedCluster(1, shape);
+    cluster = new SimulatedCluster(seed, shape);
     client = new RecordingClient(cluster);
+  }
+
+  /** Returns one basket of {@code itemCount} items. */
+  static String createBundle(int itemCount) {
+    return IntStream.range(0, itemCount)
+        .mapToObj(item -> "i" + item)
+        .collect(Collectors.joining(" "));
   }
 
   void runSeconds(int seconds) {

@@ -21,14 +21,24 @@ final class SimulatedTuning {
   }
 
   static EngineTuning createEngineTuning(int largePlanSize, int logSegmentBytes) {
+    return createEngineTuning(1L << 30, largePlanSize, 20_000, logSegmentBytes);
+  }
+
+  /** Returns a tuning in which 100 baskets are a bulk load. */
+  static EngineTuning createSmallBulkTuning() {
+    return createEngineTuning(1L << 30, 200_000, 100, 1 << 20);
+  }
+
+  static EngineTuning createEngineTuning(
+      long memoryBytes, int largePlanSize, int bulkChangeCount, int logSegmentBytes) {
     return new EngineTuning(
-        1L << 30,
+        memoryBytes,
         largePlanSize,
         5,
         1000,
         1024,
         32,
-        20_000,
+        bulkChangeCount,
         12,
         Duration.ofMinutes(2),
         Duration.ofHours(2),

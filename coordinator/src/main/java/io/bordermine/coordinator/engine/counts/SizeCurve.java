@@ -23,6 +23,7 @@ public final class SizeCurve {
   private final int[] cumulativeItems = new int[cumulativeSizes.length];
 
   private final long basketCount;
+  private final long expiredCount;
   private final long lowestCompleteCount;
 
   /** The most items that an itemset has besides the required ones. */
@@ -35,6 +36,7 @@ public final class SizeCurve {
   /** Counts the itemsets of {@code space}, which the space of {@code snapshot} must include. */
   public SizeCurve(TierSnapshot snapshot, SearchSpace space) {
     basketCount = snapshot.getLayout().basketCount();
+    expiredCount = snapshot.getLayout().countExpiredBaskets();
     lowestCompleteCount = snapshot.getPollableBound() + 1;
     maxDepth = space.maxLength() - space.scope().requiredItems().size();
     Plan plan = snapshot.getLayout().plan();
@@ -63,6 +65,7 @@ public final class SizeCurve {
    */
   public SizeCurve(long[] counts, long lowestCompleteCount, long basketCount) {
     this.basketCount = basketCount;
+    expiredCount = 0;
     this.lowestCompleteCount = lowestCompleteCount;
     maxDepth = Integer.MAX_VALUE;
     addCounts(counts);
@@ -124,6 +127,11 @@ public final class SizeCurve {
 
   public long getBasketCount() {
     return basketCount;
+  }
+
+  /** Returns the baskets that the sites had expired, in all their history, at the curve's cut. */
+  public long getExpiredCount() {
+    return expiredCount;
   }
 
   /** Returns a number of itemsets that certainly reach {@code minCount}. */

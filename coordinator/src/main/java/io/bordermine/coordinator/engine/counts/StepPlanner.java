@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -112,8 +111,10 @@ public final class StepPlanner {
    * @param reason continues a sentence that begins with the threshold
    * @param fittingCount a higher threshold that probably fits
    * @param expiredCount the baskets that the sites had expired, in all their history, at the cut
+   * @param basketCount the baskets in scope from which {@code minCount} was computed
    */
-  public record TooLarge(long minCount, String reason, long fittingCount, long expiredCount)
+  public record TooLarge(
+      long minCount, String reason, long fittingCount, long expiredCount, long basketCount)
       implements Decision {}
 
   /** Plans for {@code sums}, of which {@code snapshot} was taken while no step was in progress. */
@@ -184,11 +185,7 @@ public final class StepPlanner {
   }
 
   private TooLarge describeFailure(String reason, long fittingCount) {
-    return new TooLarge(
-        minCount,
-        reason,
-        fittingCount,
-        layout.cut().positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum());
+    return new TooLarge(minCount, reason, fittingCount, layout.countExpiredBaskets(), basketCount);
   }
 
   private PlanDelta createQuotaDelta(double highestSupport) {

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.counts;
 
 import io.bordermine.core.Cut;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 
 /**
@@ -24,6 +25,11 @@ public record TierLayout(
     AbsentBounds absent) {
   public boolean hasAbsentBaskets() {
     return absent.getBasketCount() > 0;
+  }
+
+  /** Returns the baskets that the sites had expired, in all their history, at the cut. */
+  long countExpiredBaskets() {
+    return cut.positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum();
   }
 
   /** Returns the quotas of the sites that have the settled version or the newest. */

@@ -140,7 +140,7 @@ public final class FrequentSetMonitor {
    * Returns intervals from drift summaries, at a newer cut than that of {@code tier}, if they list
    * all that is frequent at {@code threshold}.
    */
-  public Optional<TierSnapshot> findSummarizedSnapshot(Tier tier, Threshold threshold) {
+  private Optional<TierSnapshot> findSummarizedSnapshot(Tier tier, Threshold threshold) {
     return Optional.ofNullable(monitors.get(tier))
         .flatMap(TierMonitor::findSummarizedSnapshot)
         .filter(snapshot ->

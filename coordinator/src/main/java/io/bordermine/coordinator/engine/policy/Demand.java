@@ -28,10 +28,14 @@ public record Demand(
             || tierSpace.scope().requiredItems().equals(space.scope().requiredItems()));
   }
 
+  public Demand withBasketCount(OptionalLong count) {
+    return new Demand(space, threshold, count, maxWiderTierSize);
+  }
+
   /** Sets {@code basketCount} if it is empty, or if most of those baskets have expired. */
   public Demand fixBasketCount(long currentCount) {
     return basketCount.orElse(Long.MAX_VALUE) <= 2 * currentCount
         ? this
-        : new Demand(space, threshold, OptionalLong.of(currentCount), maxWiderTierSize);
+        : withBasketCount(OptionalLong.of(currentCount));
   }
 }

@@ -6,6 +6,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
  */
 final class EvictionPolicy {
   /** Outlasts the repeat of a query after a change of leader. */
-  private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(5);
+  static final Duration MIN_IDLE_TIME = Duration.ofSeconds(5);
 
   /** Up to the large plan size divided by this, a tier's size hardly affects its queries. */
   private static final int NEGLIGIBLE_SIZE_DIVISOR = 4;
@@ -53,13 +54,18 @@ final class EvictionPolicy {
     this.tuning = settings.tuning();
   }
 
-  /** Discards the tiers that are cheaper to build again than to refresh, as after a bulk load. */
-  static List<TierAction> discardOutdatedTiers(List<TierView> tiers, EngineTuning tuning) {
+  /**
+   * Discards the tiers that are cheaper to build again than to refresh, as after a bulk load. The
+   * backlog of one site among several is no reason: if it is slow, only these tiers can answer.
+   */
+  static List<TierAction> discardOutdatedTiers(
+      List<TierView> tiers, ClusterView cluster, EngineTuning tuning) {
     return tiers.stream()
         .filter(tier ->
             tier.absentSequenceSum() == 0
                 && tier.statistics() != null
-                && tier.backlog()
+                && cluster.history().getAddedBacklog(tier)
+                        - (cluster.siteCount() > 1 ? tier.maxSiteBacklog() : 0)
                     > Math.max(
                         5L * tuning.bulkChangeCount(),
                         2
@@ -76,11 +82,28 @@ final class EvictionPolicy {
         remaining.stream().collect(Collectors.groupingBy(TierView::space));
     for (TierView tier : List.copyOf(remaining)) {
       List<TierView> sameSpace = requireNonNull(tiersBySpace.get(tier.space()));
+      Optional<TierView> successor =
+          sameSpace.stream()
+              .filter(other -> canReplace(other, tier, sameSpace))
+              .min(Comparator.comparingLong(TierView::backlog));
       String reason = null;
-      if (hasOutgrownLimit(tier)) {
+      if (hasOutgrownLimit(tier)
+          && tier.isServing()
+          && tier.absentSequenceSum() > 0
+          && tier.support() < Floor.MAX_SUPPORT) {
+        // The vector of an unreachable site cannot be counted again, and serves higher thresholds.
+        actions.add(
+            new TierAction.RaiseSupport(
+                tier.id(), Math.min(Floor.MAX_SUPPORT, selectFittingSupport(tier))));
+        sameSpace.remove(tier);
+      } else if (hasOutgrownLimit(tier)) {
         reason = "it exceeds a size limit";
-      } else if (sameSpace.stream().anyMatch(other -> canReplace(other, tier, sameSpace))) {
+      } else if (successor.isPresent() && successor.get().backlog() <= tier.backlog()) {
         reason = "another tier covers it at a similar cost";
+      } else if (successor.isPresent()) {
+        // The successor may lack a published position, which a slow site would keep it from
+        // reaching.
+        actions.addFirst(new TierAction.Refresh(successor.get().id()));
       } else if (!awaitedIds.contains(tier.id()) && isUnused(tier)) {
         reason = "no query uses it";
       }
@@ -107,6 +130,12 @@ final class EvictionPolicy {
         && (!tier.isServing()
             || tier.isWarmFor(
                 new Demand(tier.space(), new Threshold.MinCount(tier.failure().minCount()))));
+  }
+
+  /** If this support fails too, it is doubled again. */
+  private static double selectFittingSupport(TierView tier) {
+    StepPlanner.TooLarge failure = requireNonNull(tier.failure());
+    return 2 * Math.max(tier.support(), Floor.toSupport(failure.minCount(), failure.basketCount()));
   }
 
   private boolean isUnused(TierView tier) {
@@ -150,7 +179,9 @@ final class EvictionPolicy {
               .filter(tier -> tier.isServing() && tier.getRole() != TierRole.SCOPED)
               .toList();
       boolean tooLarge =
-          group.stream().mapToLong(TierView::getByteSize).sum() > tuning.memoryBytes();
+          group.stream().mapToLong(TierView::getByteSize).sum() > tuning.memoryBytes()
+              || group.stream().mapToLong(TierView::size).sum()
+                  > MemoryPolicy.MAX_SITE_CAPACITY_RATIO * cluster.siteCapacity();
       Optional<TierView> deepest = TierPolicy.findDeepestTier(group, SearchSpace.DEFAULT);
       Optional<TierView> victim =
           group.stream()

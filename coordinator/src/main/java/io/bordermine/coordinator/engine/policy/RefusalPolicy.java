@@ -31,20 +31,28 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
   Optional<BordermineException> predictSizeFailure(Demand demand) {
     return findDeepestCurve(demand.space())
         .flatMap(curve -> {
-          long minCount = demand.threshold().getMinCount(curve.getBasketCount());
+          long minCount =
+              demand
+                  .threshold()
+                  .getMinCount(Math.max(curve.getBasketCount(), demand.basketCount().orElse(0)));
+          // An itemset with this count in the curve reaches minCount, whichever baskets have
+          // expired.
+          long requiredCount =
+              minCount + cluster.history().countExpiredSince(demand.space(), curve);
           String reason = ResultLimit.describeLimit(settings);
-          if (curve.getProvenSize(minCount) > settings.maxResultItemsets()) {
+          if (curve.getProvenSize(requiredCount) > settings.maxResultItemsets()) {
             // A predicted plan can prove this far below its complete counts. Only a build then
             // finds a threshold near the lowest that fits.
             boolean hasSuggestion =
                 curve.supportsExtrapolation()
-                    || curve.getProvenSize(Math.max(minCount, curve.getLowestCompleteCount() / 2))
+                    || curve.getProvenSize(
+                            Math.max(requiredCount, curve.getLowestCompleteCount() / 2))
                         > settings.maxResultItemsets();
             return hasSuggestion
                 ? Optional.of(createSizeError(demand, minCount, reason))
                 : Optional.empty();
           }
-          return curve.estimateMinSize(minCount) > settings.maxResultItemsets()
+          return curve.estimateMinSize(requiredCount) > settings.maxResultItemsets()
               ? Optional.of(
                   createSizeError(
                       demand, minCount, reason + ", extrapolated from higher thresholds"))

@@ -25,6 +25,9 @@ public sealed interface TierAction {
   /** Ends the queries that wait for {@code demand}. */
   record Refuse(Demand demand, BordermineException error) implements TierAction {}
 
+  /** Keeps a tier warm only for a higher {@code support}. */
+  record RaiseSupport(long tierId, double support) implements TierAction {}
+
   /** Closes a tier. */
   record Discard(long tierId, String reason) implements TierAction {}
 }

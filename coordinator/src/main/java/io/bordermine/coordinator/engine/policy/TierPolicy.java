@@ -34,6 +34,9 @@ public final class TierPolicy {
   /** Builds share the sites' cores, so more of them would only delay each other. */
   private static final int MAX_SCOPED_BUILDS = 8;
 
+  /** The heap for a build's samples and reported candidates, whose size is unknown in advance. */
+  private static final long BUILD_MEMORY_BYTES = 128 << 20;
+
   /**
    * Scoped tiers that are in use may exceed their budget by this factor. Then no more are built.
    */
@@ -68,7 +71,8 @@ public final class TierPolicy {
       ClusterView cluster,
       EngineSettings settings) {
     cluster.history().observeTiers(tiers);
-    List<TierAction> outdated = EvictionPolicy.discardOutdatedTiers(tiers, settings.tuning());
+    List<TierAction> outdated =
+        EvictionPolicy.discardOutdatedTiers(tiers, cluster, settings.tuning());
     if (!outdated.isEmpty()) {
       return outdated;
     }
@@ -94,10 +98,7 @@ public final class TierPolicy {
 
   /** Returns the tiers in service that can answer {@code demand}, the cheapest first. */
   public static List<TierView> selectServingTiers(List<TierView> tiers, Demand demand) {
-    List<TierView> eligible =
-        tiers.stream()
-            .filter(tier -> tier.isServing() && demand.acceptsTier(tier.space(), tier.size()))
-            .toList();
+    List<TierView> eligible = tiers.stream().filter(tier -> tier.canServe(demand)).toList();
     List<TierView> warm =
         eligible.stream()
             .filter(tier -> tier.isWarmFor(demand))
@@ -111,6 +112,11 @@ public final class TierPolicy {
         .min(Comparator.comparingDouble(TierView::support))
         .stream()
         .toList();
+  }
+
+  /** Returns whether {@code tier} is in service and covers {@code demand} without a lowering. */
+  public static boolean isWarmTier(TierView tier, Demand demand) {
+    return tier.canServe(demand) && tier.isWarmFor(demand);
   }
 
   /** Returns whether the sizes seen so far rule out {@code demand}, for which no tier is warm. */
@@ -141,7 +147,7 @@ public final class TierPolicy {
                     0.5, Math.sqrt((double) tier.size() / (tier.size() + MAX_IN_PLACE_ITEMSETS)))));
   }
 
-  static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {
+  public static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {
     return tiers.stream()
         .filter(tier -> tier.isServing() && tier.space().equals(space))
         .min(Comparator.comparingDouble(TierView::support));
@@ -158,6 +164,8 @@ public final class TierPolicy {
                     : refusals.predictSizeFailure(demand));
     if (refusal.isPresent()) {
       actions.add(new TierAction.Refuse(demand, refusal.get()));
+    } else if (serving.filter(TierPolicy::isOutOfMemory).isPresent()) {
+      actions.add(new TierAction.Refuse(demand, createMemoryError()));
     } else if (serving.isPresent()) {
       long basketCount = serving.get().basketCount();
       awaitedTiers.merge(
@@ -168,6 +176,17 @@ public final class TierPolicy {
     } else {
       awaitBuild(demand);
     }
+  }
+
+  private static boolean isOutOfMemory(TierView tier) {
+    return tier.activity() == TierView.Activity.OUT_OF_MEMORY;
+  }
+
+  private static BordermineException createMemoryError() {
+    return new BordermineException(
+        ErrorCode.OVERLOADED,
+        "other queries and watches use the memory that the counts for this threshold need; retry"
+            + " later, or raise the threshold");
   }
 
   private Stream<TierView> streamTiers(SearchSpace space) {
@@ -183,7 +202,7 @@ public final class TierPolicy {
     loweredSpaces.add(demand.space());
     SearchSpace space = demand.space();
     Optional<TierView> parent = findDeepestTier(tiers, space);
-    Optional<TierView> chainTier = findChainTier(demand);
+    Optional<TierView> chainTier = findChainTier(tiers, demand, settings);
     double finalSupport = selectSupport(demand, parent, false);
     double support = chainTier.isEmpty() ? selectSupport(demand, parent, true) : finalSupport;
     // A build that stops above the demand becomes the parent of the next one.
@@ -196,6 +215,10 @@ public final class TierPolicy {
             .max(
                 Comparator.comparing((TierView tier) -> tier.isWarmFor(support))
                     .thenComparingDouble(TierView::support));
+    if (building.filter(TierPolicy::isOutOfMemory).isPresent()) {
+      actions.add(new TierAction.Refuse(demand, createMemoryError()));
+      return;
+    }
     if (building.isPresent()) {
       awaitedTiers.put(building.get().id(), Floor.toThreshold(building.get().support()));
       return;
@@ -255,17 +278,21 @@ public final class TierPolicy {
                         && (tier.space().hasSitesWithin(space)
                             || cluster.history().isRecentBuild(tier)))
                 .count()
-            < MAX_SCOPED_BUILDS;
+            < Math.clamp(
+                settings.tuning().memoryBytes() / BUILD_MEMORY_BYTES, 1, MAX_SCOPED_BUILDS);
   }
 
   /** Finds the smallest tier of all sites whose vectors answer a query of some sites. */
-  private Optional<TierView> findChainTier(Demand demand) {
+  public static Optional<TierView> findChainTier(
+      List<TierView> tiers, Demand demand, EngineSettings settings) {
     SearchSpace space = demand.space();
     if (space.sites().isEmpty()) {
       return Optional.empty();
     }
-    return streamTiers(new SearchSpace(Set.of(), space.scope(), space.maxLength()))
-        .filter(tier -> tier.isServing() && tier.isWarmFor(demand))
+    SearchSpace chainSpace = new SearchSpace(Set.of(), space.scope(), space.maxLength());
+    return tiers.stream()
+        .filter(
+            tier -> tier.isServing() && tier.space().equals(chainSpace) && tier.isWarmFor(demand))
         .min(Comparator.comparingInt(TierView::size))
         .filter(tier -> {
           long basketCount = demand.basketCount().orElse(tier.basketCount());

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param countedAhead whether it was started without a query, and is thus built without one
  * @param basketCount the current number of baskets in its scope
  * @param backlog the inserted and expired baskets that reachable sites have yet to count
+ * @param maxSiteBacklog the largest part of a bulk {@code backlog} at one site; otherwise 0
  * @param complete whether every reachable site has its settled version
  * @param absentSequenceSum the sum of its sequences at the unreachable sites
+ * @param omitsAbsentSite whether it has no counts of an unreachable site
  * @param unusedTime the time since a query or a watch needed it
  * @param freshSizeRatio its itemsets for each frequent one when it was new
  * @param statistics null until they have been computed
@@ -34,8 +36,10 @@ public record TierView(
     int deltaCount,
     long basketCount,
     long backlog,
+    long maxSiteBacklog,
     boolean complete,
     long absentSequenceSum,
+    boolean omitsAbsentSite,
     Duration unusedTime,
     double freshSizeRatio,
     @Nullable TierStatistics statistics,
@@ -58,7 +62,9 @@ public record TierView(
     /** It has taken a step and not yet found its goal reached. */
     GROWING,
     /** Background growth has ended recently, and the sites are left alone for a while. */
-    BACKING_OFF
+    BACKING_OFF,
+    /** A query has waited in vain for the memory that its next step needs. */
+    OUT_OF_MEMORY
   }
 
   public TierRole getRole() {
@@ -79,6 +85,18 @@ public record TierView(
         && size > tuning.largePlanSize()
         && statistics != null
         && size / MAX_ITEMSETS_PER_ROW > statistics.countFrequent(Floor.below(otherSupport));
+  }
+
+  /**
+   * Returns whether it may answer {@code demand}. A site without counts is bounded by the items and
+   * groups that the tier requires, which is too loose for a demand that requires more.
+   */
+  boolean canServe(Demand demand) {
+    return isServing()
+        && demand.acceptsTier(space, size)
+        && !(omitsAbsentSite
+            && space.scope().filtersBaskets()
+            && !space.scope().equals(demand.space().scope()));
   }
 
   boolean isServing() {

@@ -75,12 +75,17 @@ public abstract class Execution {
     return sites;
   }
 
-  /** Takes the next step if one is possible. Called only while the published cut is certain. */
+  /** Takes the next step if one is possible. Called only while {@link #isCutCertain}. */
   public final void advance() {
     takeStep();
     if (!request.isFinished()) {
       reportProgress();
     }
+  }
+
+  /** Returns whether the published cut is certain at every site that an answer names. */
+  public final boolean isCutCertain() {
+    return sources.publisher().isCertain(sites);
   }
 
   abstract void takeStep();
@@ -99,6 +104,11 @@ public abstract class Execution {
   /** Returns what the tiers must reach before the request can go on. */
   public Optional<Demand> getDemand() {
     return Optional.empty();
+  }
+
+  /** Receives the reason why the tiers cannot meet {@link #getDemand}. */
+  public void refuseDemand(BordermineException error) {
+    request.fail(error);
   }
 
   public final ClientRequest getRequest() {
@@ -162,7 +172,7 @@ public abstract class Execution {
   }
 
   private Progress.Stage getCurrentStage() {
-    return sources.publisher().isCertain() ? getStage() : Progress.Stage.CONFIRMING;
+    return isCutCertain() ? getStage() : Progress.Stage.CONFIRMING;
   }
 
   private List<Site> listAwaitedSites(Progress.Stage stage) {
@@ -193,7 +203,7 @@ public abstract class Execution {
   }
 
   public final void failIfTimedOut() {
-    if (!sources.publisher().isCertain()) {
+    if (!isCutCertain()) {
       // The leader takes no step meanwhile.
       reportProgress();
     }

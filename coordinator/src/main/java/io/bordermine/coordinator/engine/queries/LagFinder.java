@@ -82,15 +82,9 @@ final class LagFinder {
                 permitsExact));
   }
 
-  /** A site that has just returned, or that counts a bulk load, is busy and not slow. */
+  /** A site that has just returned is busy and not slow. */
   private boolean isSlow(Site site, Tier tier) {
-    long backlog =
-        site.getVerified()
-            .getPosition()
-            .countChangesSince(tier.getCounts().getContribution(site).state().position());
     return site.hasBeenReachableFor(Execution.SLOW_SITE_DELAY)
-        && (!query.hasAnsweredProbe(site)
-            || (tier.isRefreshOverdue(site)
-                && backlog <= query.context.tuning().bulkChangeCount()));
+        && (!query.hasAnsweredProbe(site) || tier.isRefreshOverdue(site));
   }
 }

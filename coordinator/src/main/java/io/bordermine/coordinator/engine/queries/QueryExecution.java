@@ -10,9 +10,13 @@ import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.sites.VerifiedPosition;
 import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -46,6 +51,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private final Consumer<Answer> onAnswer;
   private final Map<Long, Evaluation> evaluationsByTier = new HashMap<>();
   private final LagFinder lagFinder;
+  private final LagFinder fallbackLagFinder;
   private Demand demand;
   private State state = State.WAITING;
   private boolean demanding;
@@ -55,6 +61,20 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   /** The unreachable sites of the last converged answer. */
   private List<String> convergedWithout = List.of();
+
+  /** The sites at which the query last accepted counts from before its start. */
+  private List<String> laggingSites = List.of();
+
+  /** The sites whose baskets in the date range the demand's basket count lacks. */
+  private List<Site> uncountedSites = List.of();
+
+  /** Whether a refusal has rested on such a basket count, so that the query waits for the sites. */
+  private boolean awaitsBasketCount;
+
+  /** Whether the sources of a build must be refreshed first. */
+  private boolean requiresCurrentSources;
+
+  private boolean subsetReplaced;
 
   /** Counts the answers begun, so that one which a later one has overtaken is dropped. */
   private int answerCount;
@@ -81,6 +101,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     super(sources, request, resolveSites(sources, request, query.scope()));
     this.query = query;
     this.lagFinder = new LagFinder(this, query.allowLag());
+    this.fallbackLagFinder = new LagFinder(this, query.allowLag());
     // Only a wider tier has the vector with which an exact answer may hold an unreachable site.
     this.demand =
         query.expectsFewRows()
@@ -88,6 +109,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                 && query.allowLag() != QueryEngine.AllowLag.UNREACHABLE
             ? createDemand(query).limitWiderTiers(context.tuning().largePlanSize())
             : createDemand(query);
+    this.requiresCurrentSources = demand.space().scope().limitsDates();
     this.onAnswer = onAnswer;
     this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
   }
@@ -104,8 +126,26 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     return demanding ? Optional.of(demand) : Optional.empty();
   }
 
+  /** A support in a date range has no {@code minCount} until every site has counted its baskets. */
+  @Override
+  public void refuseDemand(BordermineException error) {
+    boolean acceptsUncountedSites = query.stopWhenConverged() && !(this instanceof WatchExecution);
+    if (error.getCode() == ErrorCode.RESULT_TOO_LARGE
+        && demand.threshold() instanceof Threshold.MinSupport
+        && !uncountedSites.isEmpty()
+        && !acceptsUncountedSites) {
+      awaitsBasketCount = true;
+      demanding = false;
+    } else {
+      super.refuseDemand(error);
+    }
+  }
+
   @Override
   Progress.Stage getStage() {
+    if (awaitsBasketCount && uncountedSites.stream().allMatch(Site::isUnreachable)) {
+      return Progress.Stage.WAITING_FOR_SITES;
+    }
     if (!convergedWithout.isEmpty()
         && convergedWithout.stream()
             .allMatch(name ->
@@ -133,7 +173,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     .max(Comparator.comparingDouble(Tier::getSupport)))
             .orElse(null);
     if (tier == null) {
-      return _ -> true;
+      List<Tier> outdated = listOutdatedBuildSources();
+      return site ->
+          outdated.isEmpty()
+              || outdated.stream().anyMatch(source -> lacksEarlierWrites(source, site));
     }
     if (demanding) {
       return site -> site.isUnreachable() || tier.isStepWaitingFor(site);
@@ -150,18 +193,21 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     var _ = getMinimumCut();
 
     List<Tier> serving = sources.tiers().findServingTiers(demand);
-    if (serving.isEmpty()) {
-      demanding = isPastSlowSiteDelay() || haveReachableSitesAnswered();
+    if (awaitsBasketCount) {
+      resumeIfBasketsAreCounted();
+    } else if (serving.isEmpty()) {
+      demanding =
+          (demanding && demand.basketCount().isPresent())
+              || ((isPastSlowSiteDelay() || haveReachableSitesAnswered()) && refreshBuildSources());
     } else if (state == State.WAITING) {
       pursueFinalAnswer(serving);
     }
+    if (isPastSlowSiteDelay() && query.allowLag() != QueryEngine.AllowLag.NONE) {
+      pursueLaggingAnswer(serving);
+    }
+    sources.tiers().getFailedTiers().forEach(this::reviseDemand);
     if (demanding) {
-      demand =
-          sources
-              .tiers()
-              .findBasketCount(demand.space())
-              .map(demand::fixBasketCount)
-              .orElse(demand);
+      fixBasketCount();
     }
     if (state == State.WAITING
         && !approximating
@@ -171,13 +217,130 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     }
   }
 
+  private void fixBasketCount() {
+    Demand fixed =
+        sources.tiers().findBasketCount(demand.space()).map(demand::fixBasketCount).orElse(demand);
+    if (!fixed.equals(demand)) {
+      demand = fixed;
+      uncountedSites =
+          sources
+              .tiers()
+              .findBasketCountSource(demand.space())
+              .map(this::listUncountedSites)
+              .orElse(List.of());
+    }
+  }
+
+  private List<Site> listUncountedSites(Tier tier) {
+    return sites.stream()
+        .filter(site -> demand.space().scope().limitsDates() && lacksEarlierWrites(tier, site))
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code tier} lacks writes that {@code site} is known to have had at the start.
+   */
+  private boolean lacksEarlierWrites(Tier tier, Site site) {
+    VerifiedPosition counted = tier.getCounts().getContribution(site).position();
+    return !counted.isFresh(probeRound) && counted.getSequence() < site.getVerified().getSequence();
+  }
+
+  private void resumeIfBasketsAreCounted() {
+    Optional<Tier> source = sources.tiers().findBasketCountSource(demand.space());
+    source.ifPresent(this::requestRefresh);
+    // The sites that have returned may already make the result small enough.
+    List<Site> remaining = source.map(this::listUncountedSites).orElse(List.of());
+    if (uncountedSites.stream()
+        .anyMatch(site -> !site.isUnreachable() && !remaining.contains(site))) {
+      withdrawDemand();
+    }
+  }
+
+  /** Returns whether the tiers from which a build starts are as current as the query requires. */
+  private boolean refreshBuildSources() {
+    if (!requiresCurrentSources) {
+      return true;
+    }
+    List<Tier> outdated = listOutdatedBuildSources();
+    outdated.forEach(this::requestRefresh);
+    return outdated.stream().allMatch(tier -> findAcceptableLag(tier).isPresent());
+  }
+
+  private List<Tier> listOutdatedBuildSources() {
+    return sources.tiers().findBuildSources(demand).stream().filter(this::isOutdated).toList();
+  }
+
+  private boolean isOutdated(Tier tier) {
+    return sites.stream().anyMatch(site -> !site.isUnreachable() && lacksEarlierWrites(tier, site));
+  }
+
+  /**
+   * A limit that {@code tier} has met on counts from before the query proves nothing. Otherwise the
+   * demand takes the tier's basket count, so that it is refused or gets a tier of another support.
+   */
+  private void reviseDemand(Tier tier) {
+    if (!demanding || !tier.getCounts().getSpace().equals(demand.space())) {
+      return;
+    }
+    sources.tiers().findBuildSources(demand).forEach(sources.tiers()::requestRefresh);
+    boolean isOutdated =
+        sites.stream()
+            .filter(site -> hasAnsweredProbe(site) && !site.isUnreachable())
+            .filter(site -> !laggingSites.contains(site.getName()))
+            .anyMatch(site ->
+                tier.getCounts().getContribution(site).position().getSequence() > 0
+                    && lacksEarlierWrites(tier, site));
+    if (isOutdated) {
+      requiresCurrentSources = true;
+      withdrawDemand();
+    } else {
+      demand =
+          demand.withBasketCount(
+              OptionalLong.of(tier.getLimitFailure().orElseThrow().basketCount()));
+      uncountedSites = listUncountedSites(tier);
+    }
+  }
+
+  private void withdrawDemand() {
+    demanding = false;
+    awaitsBasketCount = false;
+    uncountedSites = List.of();
+    demand = demand.withBasketCount(OptionalLong.empty());
+    evaluationsByTier.clear();
+  }
+
+  private void requestRefresh(Tier tier) {
+    sources.tiers().requestRefresh(tier);
+    tier.markUsed();
+  }
+
+  private Optional<Lag> findAcceptableLag(Tier tier) {
+    Optional<Lag> lag = lagFinder.findAcceptableLag(tier);
+    lag.ifPresent(accepted -> laggingSites = accepted.sites());
+    return lag;
+  }
+
+  /**
+   * A scoped tier does not follow commits, so other answers may have passed it at a lagging site.
+   */
+  private boolean replaceIfBehind(Tier tier, Lag lag) {
+    if (subsetReplaced || lag.sites().isEmpty() || demand.space().sites().isEmpty()) {
+      return false;
+    }
+    List<Site> lagging =
+        sites.stream().filter(site -> lag.sites().contains(site.getName())).toList();
+    subsetReplaced = sources.tiers().replaceOutdatedSubset(tier, demand, lagging, getMinimumCut());
+    return subsetReplaced;
+  }
+
   /** Tries a larger tier only if the smaller one is current, but must grow or is not exact. */
   private void pursueFinalAnswer(List<Tier> serving) {
     for (Tier tier : serving) {
-      sources.tiers().requestRefresh(tier);
-      tier.markUsed();
-      Lag lag = lagFinder.findAcceptableLag(tier).orElse(null);
-      if (lag == null || (!lag.permitsExact() && lag.unreachableSites().equals(convergedWithout))) {
+      requestRefresh(tier);
+      Lag lag = findAcceptableLag(tier).orElse(null);
+      if (lag == null
+          || replaceIfBehind(tier, lag)
+          || (!lag.permitsExact() && lag.unreachableSites().equals(convergedWithout))) {
         return;
       }
       if (isEvaluationDue(tier, lag)) {
@@ -186,6 +349,19 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       }
       if (!demanding && !lag.permitsExact()) {
         return;
+      }
+    }
+  }
+
+  /** Tries the tiers that only the uncounted baskets of lagging sites keep from serving. */
+  private void pursueLaggingAnswer(List<Tier> serving) {
+    for (Tier tier : sources.tiers().findTiersWarmAtTheirCut(demand)) {
+      if (state == State.WAITING && !serving.contains(tier)) {
+        requestRefresh(tier);
+        fallbackLagFinder
+            .findAcceptableLag(tier)
+            .filter(lag -> lag.permitsExact() && isEvaluationDue(tier, lag))
+            .ifPresent(lag -> evaluateTier(tier, lag, false));
       }
     }
   }
@@ -331,12 +507,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     float[] estimates = tier.map(Tier::getEstimates).orElse(new float[0]);
     double support = tier.map(Tier::getSupport).orElse(Double.POSITIVE_INFINITY);
     readSnapshot(
-        tier.map(present ->
-                sources
-                    .monitor()
-                    .findSummarizedSnapshot(present, demand.threshold())
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> present.getCounts().takeRecentSnapshot(estimates.length)))
+        tier.map(present -> present.getCounts().takeRecentSnapshot(estimates.length))
             .orElseGet(
                 () -> CompletableFuture.completedFuture(TierSnapshot.createEmpty(demand.space()))),
         () -> approximating = false,

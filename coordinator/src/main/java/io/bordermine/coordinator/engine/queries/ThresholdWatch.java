@@ -106,6 +106,10 @@ public final class ThresholdWatch {
             basis.minCount() - 1,
             false);
     sendingProvenSet = true;
+    // Until the tier has counted the published cut, a site that fails would block exact answers.
+    sources.tiers().findServingTiers(demand).stream()
+        .findFirst()
+        .ifPresent(sources.tiers()::requestRefresh);
     sources
         .context()
         .continueWith(

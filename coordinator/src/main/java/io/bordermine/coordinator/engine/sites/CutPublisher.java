@@ -98,6 +98,11 @@ public final class CutPublisher {
     return uncertainSites.isEmpty();
   }
 
+  /** Returns whether {@link #getPublished} is valid at each of {@code sites}. */
+  public boolean isCertain(List<Site> sites) {
+    return isCertain() || sites.stream().noneMatch(uncertainSites::contains);
+  }
+
   public boolean isUncertain(Site site) {
     return uncertainSites.contains(site) && !site.hasVerifiedLogEnd();
   }

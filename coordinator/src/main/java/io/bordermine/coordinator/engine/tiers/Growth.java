@@ -21,9 +21,10 @@ import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +60,7 @@ final class Growth {
   private StepTimer timer;
   private Priority priority = Priority.BACKGROUND;
   private int maxExpansions = MAX_EXPANSIONS;
+  private int reservedSize;
 
   /** Receives the outcomes on the event loop. */
   interface Listener {
@@ -73,6 +75,9 @@ final class Growth {
 
   /** A worker plans the step or builds its plan. */
   private record Planning() implements Phase {}
+
+  /** A large plan is built only once the memory for its {@code planSize} itemsets is reserved. */
+  private record Reserving(int planSize, Runnable onReserved) implements Phase {}
 
   private record Predicting(Speculation speculation) implements Phase {}
 
@@ -138,6 +143,34 @@ final class Growth {
     };
   }
 
+  /** Returns the size of the plan for which a step awaits {@link #grantMemory}. */
+  OptionalInt getRequestedSize() {
+    return phase instanceof Reserving reserving
+        ? OptionalInt.of(reserving.planSize())
+        : OptionalInt.empty();
+  }
+
+  /** Returns the plan size that the step in progress has been granted, or 0. */
+  int getReservedSize() {
+    return isIdle() ? 0 : reservedSize;
+  }
+
+  /** Reserves the requested memory, and continues the step after {@code delay}. */
+  void grantMemory(Duration delay) {
+    Reserving reserving = (Reserving) phase;
+    reservedSize = reserving.planSize();
+    phase = new Planning();
+    context
+        .loop()
+        .schedule(
+            delay,
+            () -> {
+              if (!(phase instanceof Closed)) {
+                reserving.onReserved().run();
+              }
+            });
+  }
+
   int getMaxExpansions() {
     return maxExpansions;
   }
@@ -170,6 +203,7 @@ final class Growth {
   /** Plans a step toward {@code goal} and takes it. */
   void startStep(StepPlanner.Goal goal, ItemTrend earlierTrend, StepStrategy strategy) {
     phase = new Planning();
+    reservedSize = 0;
     timer = new StepTimer(context::nanoTime);
     continueWith(
         counts.inspect((sums, snapshot) -> {
@@ -275,20 +309,31 @@ final class Growth {
     phase = new Planning();
     SharedPlan base = counts.getPlan();
     continueWith(
-        CompletableFuture.supplyAsync(
-                planner,
-                priority == Priority.BACKGROUND
-                    ? context.runtime().backgroundWorkers()
-                    : counts.getExecutor())
-            .thenApply(delta -> Map.entry(base.extend(delta), delta)),
-        extension -> {
-          SharedPlan plan = extension.getKey();
-          PlanDelta delta = extension.getValue();
-          timer.endStage("planning");
-          context.metrics().expansionSteps().increment();
-
-          action.accept(plan, delta);
+        CompletableFuture.supplyAsync(planner, selectExecutor()),
+        delta -> {
+          Runnable extension =
+              () ->
+                  continueWith(
+                      CompletableFuture.supplyAsync(() -> base.extend(delta), selectExecutor()),
+                      plan -> {
+                        timer.endStage("planning");
+                        context.metrics().expansionSteps().increment();
+                        action.accept(plan, delta);
+                      });
+          int planSize =
+              base.getPlan().size() + delta.itemNames().size() + delta.candidateKeys().length;
+          if (planSize > context.tuning().largePlanSize()) {
+            phase = new Reserving(planSize, extension);
+          } else {
+            extension.run();
+          }
         });
+  }
+
+  private Executor selectExecutor() {
+    return priority == Priority.BACKGROUND
+        ? context.runtime().backgroundWorkers()
+        : counts.getExecutor();
   }
 
   private void prepareStep(Supplier<PlanDelta> planner) {

@@ -48,6 +48,9 @@ final class SiteAdvancer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(700);
   private static final Duration LARGE_PLAN_RETRY_DELAY = Duration.ofSeconds(3);
 
+  /** A healthy site may need this much longer for a bulk load, so that a query includes it. */
+  private static final Duration BULK_COUNTING_TIME = Duration.ofSeconds(8);
+
   /** A count with its share of the excesses, as it is received and as it is stored. */
   private static final int REPLY_BYTES_PER_ITEMSET = 3;
 
@@ -139,8 +142,14 @@ final class SiteAdvancer {
   /** Returns whether both copies of {@code site} have had their time to answer. */
   boolean isOverdue(Site site) {
     Advance advance = advances.get(site);
-    return advance != null
-        && context.hasElapsed(advance.startNanos(), getRefreshRetryDelay().multipliedBy(3));
+    if (advance == null) {
+      return false;
+    }
+    SitePosition counted = counts.getContribution(site).getSummedState().position();
+    boolean isBulk = isBulkRange(counted, site.getVerified().getPosition());
+    return context.hasElapsed(
+        advance.startNanos(),
+        getRefreshRetryDelay().multipliedBy(3).plus(isBulk ? BULK_COUNTING_TIME : Duration.ZERO));
   }
 
   boolean hasBulkAdvance(Site site) {

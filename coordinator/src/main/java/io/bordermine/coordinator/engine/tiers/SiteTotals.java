@@ -12,6 +12,7 @@ import io.bordermine.core.SitePosition;
  * @param countedBaskets the baskets in scope at the counted positions
  * @param backlog the inserted and expired baskets that reachable sites have yet to count
  * @param absentSequenceSum the counted sequences of the unreachable sites
+ * @param omittedCount the unreachable sites with baskets that have counted nothing
  * @param incompleteCount the reachable sites that lack the settled version
  */
 record SiteTotals(
@@ -19,22 +20,32 @@ record SiteTotals(
     long countedBaskets,
     long backlog,
     long absentSequenceSum,
+    int omittedCount,
     int incompleteCount) {
-  static final SiteTotals ZERO = new SiteTotals(0, 0, 0, 0, 0);
+  static final SiteTotals ZERO = new SiteTotals(0, 0, 0, 0, 0, 0);
 
   static SiteTotals ofSite(Site site, Contribution contribution, PlanVersion settled) {
     SitePosition verified = site.getVerified().getPosition();
     SiteState counted = contribution.state();
     if (site.isUnreachable()) {
       return new SiteTotals(
-          verified.getBasketCount(), counted.basketCount(), 0, counted.position().sequence(), 0);
+          verified.getBasketCount(),
+          counted.basketCount(),
+          0,
+          counted.position().sequence(),
+          counted.version().isEmpty() && verified.getBasketCount() > 0 ? 1 : 0,
+          0);
     }
     boolean isIncomplete =
         verified.sequence() > 0 && contribution.getSummedState().version().isBefore(settled);
     return new SiteTotals(
         verified.getBasketCount(),
         counted.basketCount(),
-        verified.countChangesSince(counted.position()),
+        // A site without counts scans its window, whatever it has expired before.
+        counted.version().isEmpty()
+            ? verified.getBasketCount()
+            : verified.countChangesSince(counted.position()),
+        0,
         0,
         isIncomplete ? 1 : 0);
   }
@@ -45,6 +56,7 @@ record SiteTotals(
         countedBaskets + sign * other.countedBaskets,
         backlog + sign * other.backlog,
         absentSequenceSum + sign * other.absentSequenceSum,
+        omittedCount + sign * other.omittedCount,
         incompleteCount + sign * other.incompleteCount);
   }
 }

@@ -62,6 +62,9 @@ public final class Tier {
   private static final Duration MIN_REPEAT_PAUSE = Duration.ofSeconds(1);
   private static final Duration RECENT_USE = Duration.ofSeconds(10);
 
+  /** Within this time, the tiers of the queries that have ended become idle. */
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(6);
+
   private final EngineContext context;
   private final long id;
   private final boolean countedAhead;
@@ -80,6 +83,8 @@ public final class Tier {
   private @Nullable Throwable internalFailure;
   private @Nullable Attempt lastAttempt;
   private OptionalLong growthStartNanos = OptionalLong.empty();
+  private OptionalLong memoryWaitStartNanos = OptionalLong.empty();
+  private boolean outOfMemory;
   private boolean marginPending;
   private boolean repeated;
   private boolean awaited;
@@ -155,6 +160,37 @@ public final class Tier {
 
   public double getSupport() {
     return support;
+  }
+
+  long getCountedBaskets() {
+    return totals.countedBaskets();
+  }
+
+  void raiseSupport(double newSupport) {
+    support = newSupport;
+  }
+
+  /** Returns the limit that growth has met since the policy's last decision. */
+  public Optional<StepPlanner.TooLarge> getLimitFailure() {
+    return Optional.ofNullable(limitFailure);
+  }
+
+  /** Returns whether a query waits for its growth, according to the policy's last decision. */
+  boolean isAwaited() {
+    return awaited;
+  }
+
+  boolean isOutOfMemory() {
+    return outOfMemory;
+  }
+
+  /** Records whether a query waits for a step to which memory has just been denied. */
+  void recordMemoryWait(boolean isWaiting) {
+    memoryWaitStartNanos =
+        isWaiting
+            ? OptionalLong.of(memoryWaitStartNanos.orElse(context.nanoTime()))
+            : OptionalLong.empty();
+    outOfMemory = isWaiting && context.hasElapsed(memoryWaitStartNanos.getAsLong(), MEMORY_TIMEOUT);
   }
 
   public Optional<TierStatistics> getStatistics() {
@@ -235,15 +271,19 @@ public final class Tier {
         id,
         counts.getSpace(),
         state,
-        activity,
+        outOfMemory ? TierView.Activity.OUT_OF_MEMORY : activity,
         support,
         countedAhead,
         newest.size(),
         newest.ordinal(),
         counts.getSpace().scope().limitsDates() ? totals.countedBaskets() : totals.windowSize(),
         totals.backlog(),
+        totals.backlog() > context.tuning().bulkChangeCount()
+            ? totalsBySite.values().stream().mapToLong(SiteTotals::backlog).max().orElse(0)
+            : 0,
         totals.incompleteCount() == 0,
         totals.absentSequenceSum(),
+        totals.omittedCount() > 0,
         Duration.ofNanos(context.nanoTime() - lastUseNanos),
         freshSizeRatio,
         statistics,

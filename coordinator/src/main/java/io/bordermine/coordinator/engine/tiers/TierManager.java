@@ -12,6 +12,7 @@ import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.policy.BuildHistory;
 import io.bordermine.coordinator.engine.policy.Demand;
+import io.bordermine.coordinator.engine.policy.MemoryPolicy;
 import io.bordermine.coordinator.engine.policy.TierAction;
 import io.bordermine.coordinator.engine.policy.TierPolicy;
 import io.bordermine.coordinator.engine.policy.TierRole;
@@ -28,6 +29,7 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.PlanChain;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,11 +37,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +54,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class TierManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TierManager.class);
+
+  /** Within this time, the sites learn that a tier has been discarded, and free its counts. */
+  private static final Duration RELEASE_DELAY = Duration.ofSeconds(1);
+
+  /** A tier in service may always take a step of up to the large plan size divided by this. */
+  private static final int SMALL_STEP_DIVISOR = 4;
 
   private final EngineContext context;
   private final SiteDirectory directory;
@@ -66,7 +76,9 @@ public final class TierManager {
   private final AbsentReports absentReports;
   private final Map<Long, Tier> tiers = new LinkedHashMap<>();
   private final Set<Tier> refreshRequests = new HashSet<>();
+  private final Set<Tier> outdatedSubsets = new HashSet<>();
   private List<Tier> repeatedTiers = List.of();
+  private List<Tier> failedTiers = List.of();
   private List<TierView> views = List.of();
   private boolean restored;
 
@@ -176,6 +188,21 @@ public final class TierManager {
         .toList();
   }
 
+  /**
+   * Returns the tiers that cover {@code demand} for the baskets that they have counted. A {@code
+   * minCount} is a lower support once the uncounted baskets of a slow site are added.
+   */
+  public List<Tier> findTiersWarmAtTheirCut(Demand demand) {
+    return views.stream()
+        .filter(view -> tiers.containsKey(view.id()))
+        .filter(view ->
+            TierPolicy.isWarmTier(
+                view,
+                demand.withBasketCount(OptionalLong.of(getTier(view.id()).getCountedBaskets()))))
+        .map(view -> getTier(view.id()))
+        .toList();
+  }
+
   private Optional<Tier> findCurveSource(SearchSpace space) {
     return TierPolicy.findCurveSource(views, space).map(view -> tiers.get(view.id()));
   }
@@ -185,10 +212,64 @@ public final class TierManager {
     if (!space.scope().limitsDates()) {
       return Optional.of(SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())));
     }
+    return findBasketCountView(space).map(TierView::basketCount);
+  }
+
+  /** Returns the tier from which {@link #findBasketCount} reads the baskets of a date range. */
+  public Optional<Tier> findBasketCountSource(SearchSpace space) {
+    return findBasketCountView(space).map(view -> tiers.get(view.id()));
+  }
+
+  private Optional<TierView> findBasketCountView(SearchSpace space) {
     return views.stream()
-        .filter(view -> view.state() == TierState.SERVING && view.space().includes(space))
-        .min(Comparator.comparingLong(TierView::backlog))
-        .map(TierView::basketCount);
+        .filter(view ->
+            space.scope().limitsDates()
+                && view.state() == TierState.SERVING
+                && view.space().includes(space))
+        .min(
+            Comparator.comparingLong((TierView view) -> -view.absentSequenceSum())
+                .thenComparingLong(TierView::backlog));
+  }
+
+  /** Returns the tiers from whose counts a build for {@code demand} would be sized or forked. */
+  public List<Tier> findBuildSources(Demand demand) {
+    return Stream.of(
+            findBasketCountView(demand.space()),
+            TierPolicy.findDeepestTier(views, demand.space()),
+            TierPolicy.findChainTier(views, demand, context.settings()))
+        .flatMap(Optional::stream)
+        .flatMap(view -> Stream.ofNullable(tiers.get(view.id())))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the tiers that have met a limit, which the policy's next decision takes in. */
+  public List<Tier> getFailedTiers() {
+    return failedTiers;
+  }
+
+  /**
+   * Has {@code tier} forked again if it lacks the {@code minimum} cut at one of the {@code lagging}
+   * sites, and a tier of all sites has it at each of them. Returns whether that is so.
+   */
+  public boolean replaceOutdatedSubset(Tier tier, Demand demand, List<Site> lagging, Cut minimum) {
+    boolean isReplaced =
+        tier.getCounts().getSpace().equals(demand.space())
+            && lagging.stream().anyMatch(site -> isBehind(tier, site, minimum))
+            && TierPolicy.findChainTier(views, demand, context.settings())
+                .map(view -> tiers.get(view.id()))
+                .filter(chain -> lagging.stream().noneMatch(site -> isBehind(chain, site, minimum)))
+                .isPresent();
+    if (isReplaced) {
+      outdatedSubsets.add(tier);
+      context.onProgress().run();
+    }
+    return isReplaced;
+  }
+
+  private static boolean isBehind(Tier tier, Site site, Cut minimum) {
+    return tier.getCounts().getContribution(site).position().getSequence()
+        < minimum.getPosition(site.getName()).sequence();
   }
 
   /** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
@@ -224,6 +305,10 @@ public final class TierManager {
 
   /** Takes in what the sites have completed. Queries read the tiers after this call. */
   public void collectProgress() {
+    getTiers().stream()
+        .filter(outdatedSubsets::contains)
+        .forEach(tier -> discardTier(tier, "another tier has later counts of a lagging site"));
+    outdatedSubsets.clear();
     for (Tier tier : getTiers()) {
       tier.findDefect()
           .ifPresentOrElse(
@@ -240,6 +325,8 @@ public final class TierManager {
     List<Site> changedSites = directory.takeChangedSites();
     tiers.values().forEach(tier -> tier.updateSites(changedSites));
     views = tiers.values().stream().map(Tier::createView).toList();
+    failedTiers =
+        tiers.values().stream().filter(tier -> tier.getLimitFailure().isPresent()).toList();
   }
 
   /** Does what the policy decides. Then it refreshes the tiers that need it. */
@@ -253,6 +340,10 @@ public final class TierManager {
               context.settings());
       tiers.values().forEach(Tier::startDecision);
       actions.forEach(this::execute);
+      // A step may discard other tiers.
+      getTiers().stream()
+          .filter(tier -> tiers.containsKey(tier.getId()))
+          .forEach(this::reserveMemory);
       storage.saveChanges(tiers.values());
     }
     for (Tier tier : tiers.values()) {
@@ -265,6 +356,39 @@ public final class TierManager {
       tier.advancer.setLongPolling(isFollowing && publisher.isCertain());
     }
     refreshRequests.clear();
+  }
+
+  /** Grants a step its memory if it fits. Only for a query are idle tiers discarded. */
+  private void reserveMemory(Tier tier) {
+    if (tier.isOutOfMemory() && !tier.isServing()) {
+      discardTier(tier, "the tiers in use leave no memory for it");
+      return;
+    }
+    Optional<List<TierView>> victims =
+        tier.growth.getRequestedSize().stream()
+            .mapToObj(planSize -> selectVictims(tier, planSize))
+            .flatMap(Optional::stream)
+            .filter(selected -> selected.isEmpty() || tier.isAwaited())
+            .findFirst();
+    victims.ifPresent(selected -> {
+      selected.forEach(view -> discardTier(getTier(view.id()), "a query needs its memory"));
+      tier.growth.grantMemory(selected.isEmpty() ? Duration.ZERO : RELEASE_DELAY);
+    });
+    tier.recordMemoryWait(tier.isAwaited() && tier.growth.getRequestedSize().isPresent());
+  }
+
+  private Optional<List<TierView>> selectVictims(Tier tier, int planSize) {
+    int addedCount = planSize - tier.getCounts().getSettled().size();
+    if (tier.isServing() && addedCount <= context.tuning().largePlanSize() / SMALL_STEP_DIVISOR) {
+      return Optional.of(List.of());
+    }
+    return new MemoryPolicy(
+            tiers.values().stream().map(Tier::createView).toList(),
+            tiers.values().stream()
+                .collect(Collectors.toMap(Tier::getId, other -> other.growth.getReservedSize())),
+            observer.getSiteCapacity(),
+            context.tuning())
+        .selectVictims(tier.createView(), planSize);
   }
 
   /** Does the work that is due by time. */
@@ -333,6 +457,7 @@ public final class TierManager {
       }
       case TierAction.Refresh refresh -> requestRefresh(getTier(refresh.tierId()));
       case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
+      case TierAction.RaiseSupport raise -> getTier(raise.tierId()).raiseSupport(raise.support());
       case TierAction.Discard discard -> discardTier(getTier(discard.tierId()), discard.reason());
     }
   }

@@ -72,8 +72,10 @@ class TierPolicyTest {
             1,
             BASKET_COUNT,
             0,
+            0,
             true,
             0,
+            false,
             unusedTime,
             2,
             statistics,
@@ -150,7 +152,11 @@ class TierPolicyTest {
     addTier(SearchSpace.DEFAULT, TierState.BUILDING, 0.0005);
     var failure =
         new StepPlanner.TooLarge(
-            Floor.toCount(0.0005, BASKET_COUNT), "exceeds the limit", Long.MAX_VALUE, 0);
+            Floor.toCount(0.0005, BASKET_COUNT),
+            "exceeds the limit",
+            Long.MAX_VALUE,
+            0,
+            BASKET_COUNT);
     changeLastTier(TierState.BUILDING, countedAhead, insertedCount, expiredCount, failure);
   }
 
@@ -174,8 +180,10 @@ class TierPolicyTest {
             1,
             BASKET_COUNT + insertedCount - expiredCount,
             insertedCount + expiredCount,
+            0,
             true,
             0,
+            false,
             Duration.ZERO,
             2,
             build.statistics(),

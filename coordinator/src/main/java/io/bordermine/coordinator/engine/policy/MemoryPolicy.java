@@ -1,0 +1,86 @@
+package io.bordermine.coordinator.engine.policy;
+
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides whether a tier's next plan fits beside the other tiers, at the coordinator and at each
+ * site. The limits for one plan alone are checked by the planner and by the sites.
+ *
+ * @param reservedSizes by tier id, the plan size that has been granted to a step in progress
+ * @param siteCapacity the tracked itemsets up to which count-ahead fills a site
+ */
+public record MemoryPolicy(
+    List<TierView> tiers,
+    Map<Long, Integer> reservedSizes,
+    long siteCapacity,
+    EngineTuning tuning) {
+  /** Beyond what count-ahead may take, this leaves memory for scoped tiers and for a fork. */
+  static final double MAX_SITE_CAPACITY_RATIO = 1.5;
+
+  private static final double MAX_MEMORY_RATIO = 1.25;
+
+  /**
+   * Returns the idle tiers without which {@code tier} may grow to {@code planSize}, or nothing if
+   * the tiers in use leave too little memory.
+   */
+  public Optional<List<TierView>> selectVictims(TierView tier, int planSize) {
+    List<TierView> others = new ArrayList<>(tiers);
+    others.removeIf(other -> other.id() == tier.id());
+    List<TierView> candidates =
+        others.stream()
+            .filter(other -> !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME))
+            .filter(other ->
+                other.getRole() == TierRole.SCOPED || getSize(other) > tuning.largePlanSize())
+            .sorted(
+                Comparator.comparing(TierView::getRole)
+                    .thenComparing(TierView::unusedTime)
+                    .reversed())
+            .toList();
+    int victimCount = 0;
+    while (!fitsAtCoordinator(tier, planSize, others) || !fitsAtSites(tier, planSize, others)) {
+      if (victimCount == candidates.size()) {
+        return Optional.empty();
+      }
+      others.remove(candidates.get(victimCount++));
+    }
+    return Optional.of(candidates.subList(0, victimCount));
+  }
+
+  private int getSize(TierView tier) {
+    return Math.max(tier.size(), reservedSizes.getOrDefault(tier.id(), 0));
+  }
+
+  private static long estimateByteSize(TierView tier, int planSize) {
+    return tier.getByteSize() + (long) StepPlanner.BYTES_PER_ITEMSET * (planSize - tier.size());
+  }
+
+  private boolean fitsAtCoordinator(TierView tier, int planSize, List<TierView> others) {
+    return Math.min(tuning.memoryBytes(), estimateByteSize(tier, planSize))
+            + others.stream().mapToLong(other -> estimateByteSize(other, getSize(other))).sum()
+        <= MAX_MEMORY_RATIO * tuning.memoryBytes();
+  }
+
+  private boolean fitsAtSites(TierView tier, int planSize, List<TierView> others) {
+    Set<String> sites = tier.space().sites();
+    long chainSize = 0;
+    Map<String, Long> sizesBySite = new HashMap<>();
+    for (TierView other : others) {
+      chainSize += other.space().sites().isEmpty() ? getSize(other) : 0;
+      other.space().sites().stream()
+          .filter(site -> sites.isEmpty() || sites.contains(site))
+          .forEach(site -> sizesBySite.merge(site, (long) getSize(other), Long::sum));
+    }
+    return Math.min(siteCapacity, planSize)
+            + chainSize
+            + sizesBySite.values().stream().reduce(0L, Math::max)
+        <= MAX_SITE_CAPACITY_RATIO * siteCapacity;
+  }
+}

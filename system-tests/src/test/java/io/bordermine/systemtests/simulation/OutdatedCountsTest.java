@@ -1,0 +1,272 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Counts that are outdated or lack a site neither refuse a query nor keep it from ending. */
+class OutdatedCountsTest extends SimulatedClusterTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final String BUNDLE = createBundle(30);
+  private static final PlanScope DATE_RANGE =
+      new PlanScope(SimulatedHistory.START_DATE.minusDays(1), LocalDate.MAX, null, List.of());
+  private static final QueryEngine.Scope DATES = new QueryEngine.Scope(Set.of(), DATE_RANGE);
+  private static final QueryEngine.Scope ALL = QueryEngine.Scope.ALL;
+  private static final List<String> SECOND_SITE = List.of("site-001");
+
+  /** The subsets of {@link #BUNDLE} exceed the result limit, and 100 baskets are a bulk load. */
+  private void startSites(int siteCount) {
+    startCluster(
+        Shape.createFlat(siteCount)
+            .withEngine(
+                EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA)
+                    .withUsualThreshold(Threshold.parseSupport("10%"))
+                    .withTuning(SimulatedTuning.createSmallBulkTuning())));
+  }
+
+  private AnswerStream sendQuery(
+      Threshold threshold, QueryEngine.Scope scope, AllowLag allowLag, int maxLength) {
+    return client.sendQuery(
+        cluster.getLeader().getEngine(),
+        new QueryEngine.Query(
+            threshold,
+            allowLag,
+            TIMEOUT,
+            true,
+            false,
+            scope,
+            new QueryEngine.Restriction(List.of(), maxLength)));
+  }
+
+  private AnswerStream awaitEnd(AnswerStream stream) {
+    long buildCount = cluster.sumCounter("bordermine.tier.constructions");
+    cluster.simulation.waitUntil(
+        () ->
+            stream.hasEnded()
+                || cluster.sumCounter("bordermine.tier.constructions") > buildCount + 10,
+        SimulatedCluster.TIMEOUT);
+    assertTrue(stream.hasEnded(), "the query has started more than 10 builds");
+    return stream;
+  }
+
+  private AnswerStream runQuery(Threshold threshold, QueryEngine.Scope scope, AllowLag allowLag) {
+    return awaitEnd(sendQuery(threshold, scope, allowLag, Integer.MAX_VALUE));
+  }
+
+  private AnswerStream runQuery(String support, QueryEngine.Scope scope) {
+    return runQuery(Threshold.parseSupport(support), scope, AllowLag.SLOW);
+  }
+
+  private AnswerStream runQuery(long minCount, QueryEngine.Scope scope) {
+    return runQuery(new Threshold.MinCount(minCount), scope, AllowLag.SLOW);
+  }
+
+  private static void assertError(ErrorCode expected, AnswerStream stream) {
+    assertNotNull(stream.error);
+    assertEquals(expected, stream.error.getCode(), stream.error::toString);
+  }
+
+  private static QueryEngine.Scope selectSites(String... sites) {
+    return new QueryEngine.Scope(Set.of(sites), PlanScope.ALL);
+  }
+
+  private void applyToSecondSite(Consumer<SimulatedNode> action) {
+    cluster.sites.get(1).nodes().forEach(copy -> action.accept(copy.machine));
+  }
+
+  private void expireAfterDateQuery() {
+    startSites(2);
+    client.insertBatch(0, "920x jam tea / 80x " + BUNDLE);
+    String batchId = client.insertBatch(1, "700x milk tea");
+    runQuery("30%", DATES).getExactAnswer();
+    client.expireBatch(1, batchId);
+  }
+
+  @Test
+  void dateRangeIsAnsweredAfterAnExpiry() {
+    expireAfterDateQuery();
+    assertEquals(3, runQuery(100, DATES).getCounts().size());
+  }
+
+  @Test
+  void dateRangeIsRefusedAfterAnExpiry() {
+    expireAfterDateQuery();
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery("5%", DATES));
+  }
+
+  @Test
+  void refusalOfADateRangeEndsWithNewBaskets() {
+    startSites(1);
+    client.insertBatch(0, "99x jam tea / " + BUNDLE);
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery("1%", DATES));
+    client.insertBatch(0, "10000x milk tea");
+    assertEquals(3, runQuery("1%", DATES).getCounts().size());
+  }
+
+  @Test
+  void dateRangeWaitsForTheBasketsOfAnAbsentSite() {
+    startSites(2);
+    client.insertBatch(0, "99x jam tea / " + BUNDLE);
+    client.insertBatch(1, "10000x milk tea");
+    runQuery("1%", ALL).getExactAnswer();
+    applyToSecondSite(SimulatedNode::crash);
+    runSeconds(12);
+    assertError(ErrorCode.SITE_UNREACHABLE, runQuery("1%", DATES));
+    cluster.simulation.schedule(
+        Duration.ofSeconds(5), () -> applyToSecondSite(cluster::startIfStopped));
+    assertEquals(3, runQuery("1%", DATES).getCounts().size());
+  }
+
+  @Test
+  void refusalEndsWithTheExpiryOfADenseBatch() {
+    startSites(1);
+    client.insertBatch(0, "30000x tea / 30000x jam");
+    runQuery(60, ALL).getExactAnswer();
+    String batchId = client.insertBatch(0, "70x " + createBundle(12));
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery(60, ALL));
+    runQuery(71, ALL).getExactAnswer();
+    runSeconds(3);
+    client.expireBatch(0, batchId);
+    assertEquals(2, runQuery(20, ALL).getCounts().size());
+  }
+
+  /**
+   * The parent has polled the bundle for its margin, so its fork meets the limit without a step.
+   */
+  @Test
+  void siteSetIsAnsweredAlthoughTheCountsOfItsParentExceedTheLimit() {
+    startSites(2);
+    client.insertBatch(0, "805x tea / 195x " + BUNDLE);
+    client.insertBatch(1, "1000x tea");
+    awaitEnd(sendQuery(new Threshold.MinCount(200), ALL, AllowLag.SLOW, 29)).getExactAnswer();
+    runSeconds(5);
+    client.insertBatch(0, "1200x jam");
+    AnswerStream stream =
+        awaitEnd(
+            sendQuery(new Threshold.MinCount(230), selectSites("site-000"), AllowLag.SLOW, 29));
+    assertEquals(Map.of("tea", 805L, "jam", 1200L), stream.getCounts());
+  }
+
+  @Test
+  void siteSetIsAnsweredAfterABulkLoadThatItsParentLacks() {
+    startSites(3);
+    insertAtEverySite("1000x tea jam");
+    client.insertBatch(0, "10000x tea jam");
+    Threshold threshold = Threshold.parseSupport("10%");
+    awaitEnd(sendQuery(threshold, ALL, AllowLag.SLOW, 1)).getExactAnswer();
+    client.insertBatch(1, "5000x tea jam");
+    client.insertBatch(2, "5000x tea jam");
+    QueryEngine.Scope scope = selectSites("site-001", "site-002");
+    assertEquals(
+        12_000, awaitEnd(sendQuery(threshold, scope, AllowLag.SLOW, 1)).getCounts().get("tea"));
+  }
+
+  @Test
+  void buildWaitsForASlowSiteWithALongHistory() {
+    startSites(3);
+    insertAtEverySite("100x tea jam");
+    client.expireBatch(1, client.insertBatch(1, "1000x rye"));
+    new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
+    AnswerStream stream =
+        sendQuery(Threshold.parseSupport("10%"), ALL, AllowLag.SLOW, Integer.MAX_VALUE);
+    runSeconds(9);
+    assertEquals(1, cluster.sumCounter("bordermine.tier.constructions"));
+    cluster.simulation.getNetwork().clearFaults();
+    assertEquals(300, awaitEnd(stream).getCounts().get("tea"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 7000})
+  void slowSiteWithABulkLoadIsHeldAndNamed(int basketCount) {
+    startSites(3);
+    insertAtEverySite("1000x tea jam");
+    runQuery("10%", ALL).getExactAnswer();
+    new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
+    client.insertBatch(1, basketCount + "x tea jam");
+    assertEquals(SECOND_SITE, runQuery("10%", ALL).getExactAnswer().laggingSites());
+  }
+
+  @Test
+  void uncountedBasketsOfASlowSiteDoNotMakeAMinCountCold() {
+    startSites(3);
+    insertAtEverySite("1000x tea jam");
+    runQuery(300, ALL).getExactAnswer();
+    new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
+    client.insertBatch(1, "4000x tea jam");
+    assertEquals(SECOND_SITE, runQuery(300, ALL).getExactAnswer().laggingSites());
+  }
+
+  @Test
+  void driftSummaryDoesNotBlockTheExactAnswer() {
+    startSites(3);
+    insertAtEverySite("6000x tea jam / 4000x rye");
+    runQuery("10%", ALL).getExactAnswer();
+    runSeconds(130);
+    client.insertBatch(1, "3x tea jam");
+    runSeconds(6);
+    applyToSecondSite(SimulatedNode::pause);
+    assertEquals(
+        SECOND_SITE, client.runQuery("10%", AllowLag.SLOW).getExactAnswer().laggingSites());
+  }
+
+  @Test
+  void provenSetOfAWatchDoesNotBlockTheExactAnswer() {
+    startSites(3);
+    insertAtEverySite("5000x rye / 333x tea");
+    Threshold threshold = new Threshold.MinCount(1000);
+    AnswerStream watch = client.startWatch(cluster.getLeader().getEngine(), threshold);
+    runSeconds(5);
+    watch.acceptsProvenSets = true;
+    client.insertBatch(1, "30x rye / tea");
+    runSeconds(5);
+    assertEquals(1, cluster.sumCounter("proven.sets"));
+    applyToSecondSite(SimulatedNode::pause);
+    assertEquals(1000, runQuery(1000, ALL).getCounts().get("tea"));
+  }
+
+  @Test
+  void siteSetTakesTheLaterCountsOfASilentSiteFromTheChain() {
+    startSites(3);
+    insertAtEverySite("600x tea / 400x rye");
+    QueryEngine.Scope scope = selectSites("site-000", "site-001");
+    runQuery("10%", ALL).getExactAnswer();
+    runQuery("10%", scope).getExactAnswer();
+    client.insertBatch(1, "60x tea / 40x rye");
+    runQuery("10%", ALL).getExactAnswer();
+    applyToSecondSite(SimulatedNode::pause);
+    assertEquals(Map.of("tea", 1260L, "rye", 840L), runQuery("10%", scope).getCounts());
+  }
+
+  @Test
+  void oversizedTierKeepsTheVectorOfAnAbsentSite() {
+    startSites(3);
+    insertAtEverySite("6000x tea / 4000x rye");
+    runQuery("0.1%", ALL).getExactAnswer();
+    applyToSecondSite(SimulatedNode::crash);
+    runSeconds(12);
+    client.insertBatch(0, "60x " + BUNDLE);
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery("0.1%", ALL));
+    runSeconds(3);
+    assertEquals(
+        2, runQuery(Threshold.parseSupport("5%"), ALL, AllowLag.UNREACHABLE).getCounts().size());
+  }
+}

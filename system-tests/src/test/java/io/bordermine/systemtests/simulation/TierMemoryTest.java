@@ -1,0 +1,118 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** All tiers together stay within the memory of the coordinator and of each site. */
+class TierMemoryTest extends SimulatedClusterTest {
+  /** What a site with the smallest heap reports. */
+  private static final int SITE_CAPACITY = 1 << 20;
+
+  private static final String EXACT = "exact";
+
+  private long peakItemsetCount;
+
+  private void startSites(int siteCount, long memoryBytes, String baskets) {
+    startCluster(
+        new Shape(
+            siteCount,
+            0,
+            1,
+            16 << 20,
+            EngineSettings.create(false, 1_000_000, EngineSettings.DEFAULT_ALPHA)
+                .withTuning(
+                    SimulatedTuning.createEngineTuning(memoryBytes, 1000, 20_000, 1 << 24))));
+    insertAtEverySite(baskets);
+    runSeconds(5);
+  }
+
+  /** Returns {@link #EXACT} or the error code. The oracle would take long for these results. */
+  private CompletableFuture<String> sendQuery(long minCount, Set<String> sites) {
+    var outcome = new CompletableFuture<String>();
+    cluster
+        .getLeader()
+        .getEngine()
+        .submitQuery(
+            new QueryEngine.Query(
+                new Threshold.MinCount(minCount),
+                QueryEngine.AllowLag.NONE,
+                Duration.ofMinutes(1),
+                true,
+                false,
+                new QueryEngine.Scope(sites, PlanScope.ALL),
+                QueryEngine.Restriction.NONE),
+            new QueryEngine.Listener() {
+              @Override
+              public void onAnswer(Answer answer) {
+                outcome.complete(EXACT);
+              }
+
+              @Override
+              public void onError(BordermineException error) {
+                outcome.complete(error.getCode().name());
+              }
+            });
+    return outcome;
+  }
+
+  private long countTrackedItemsets() {
+    return client.getStatus().tiers().stream()
+        .mapToLong(EngineStatus.TierStatus::trackedItemsetCount)
+        .sum();
+  }
+
+  private String awaitOutcome(CompletableFuture<String> outcome) {
+    while (!outcome.isDone()) {
+      cluster.simulation.runFor(Duration.ofMillis(20));
+      peakItemsetCount = Math.max(peakItemsetCount, countTrackedItemsets());
+    }
+    return outcome.join();
+  }
+
+  @Test
+  void concurrentScopedQueriesShareTheMemoryOfTheCoordinator() {
+    long memoryBytes = 8 << 20;
+    startSites(8, memoryBytes, "100x " + createBundle(15));
+    List<Set<String>> scopes = cluster.sites.stream().map(site -> Set.of(site.id())).toList();
+    List<CompletableFuture<String>> outcomes =
+        scopes.stream().map(sites -> sendQuery(50, sites)).toList();
+    for (int index = 0; index < scopes.size(); index++) {
+      if (awaitOutcome(outcomes.get(index)).equals(ErrorCode.OVERLOADED.name())) {
+        outcomes.forEach(this::awaitOutcome);
+        runSeconds(2);
+        assertEquals(EXACT, awaitOutcome(sendQuery(50, scopes.get(index))));
+      } else {
+        assertEquals(EXACT, outcomes.get(index).join());
+      }
+    }
+    assertTrue(
+        peakItemsetCount * StepPlanner.BYTES_PER_ITEMSET <= 1.25 * memoryBytes,
+        peakItemsetCount + " itemsets");
+  }
+
+  @Test
+  void loweredThresholdsStayWithinTheCapacityOfASite() {
+    startSites(1, 1L << 30, "1000x " + createBundle(19));
+    for (long minCount : new long[] {900, 200, 40, 8}) {
+      assertEquals(EXACT, awaitOutcome(sendQuery(minCount, Set.of())));
+      long itemsetCount = countTrackedItemsets();
+      assertTrue(itemsetCount <= 1.5 * SITE_CAPACITY, itemsetCount + " itemsets");
+    }
+  }
+}
