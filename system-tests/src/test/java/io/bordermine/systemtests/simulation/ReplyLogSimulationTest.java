@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +39,7 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   /** The least size at which segments have parts. */
   private static final int SPLIT_SEGMENT_BYTES = 8192;
 
+  private static final Duration MAX_COMMIT_TIME = Duration.ofMillis(50);
   private static final String BASKETS = "40x tea jam / 30x tea rye / 20x a b c d e f g / 10x oat";
   private static final String READ_BYTES = "bordermine.reply.log.read.bytes";
 
@@ -184,6 +187,15 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
     assertEquals(replyCount, countAdvances());
     assertEquals(readBytes, cluster.sumCounter(READ_BYTES, "host", follower.machine.getHost()));
     assertFirstSiteCanBeSubtracted();
+  }
+
+  /** With these seeds, the first commit of the term can take more than 10 ms. */
+  @ParameterizedTest
+  @CsvSource({"8100000, KILLED, 2048", "8100002, CUT_OFF, 8192"})
+  void electedFollowerAnswersAfterItsFirstCommit(
+      long failingSeed, FollowerFault fault, int segmentBytes) {
+    seed = failingSeed;
+    electedFollowerHasEveryTierAndAsksNoSiteAgain(fault, segmentBytes);
   }
 
   @Test
@@ -335,7 +347,15 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   private void electLeader(Coordinator follower) {
     requireNonNull(cluster.raft).startElection(follower.machine.getHost());
     cluster.simulation.waitUntil(() -> cluster.getLeader() == follower, Duration.ofSeconds(10));
-    cluster.simulation.runFor(Duration.ofMillis(10));
+    // The engine leads once the first entry of the term is committed.
+    long deadlineNanos = cluster.simulation.getNanoTime() + MAX_COMMIT_TIME.toNanos();
+    CompletableFuture<?> status;
+    do {
+      cluster.simulation.runFor(Duration.ofMillis(10));
+      status = follower.getEngine().getStatus();
+      cluster.simulation.waitUntil(status::isDone, MAX_COMMIT_TIME);
+      assertTrue(cluster.simulation.getNanoTime() < deadlineNanos, "the engine does not lead");
+    } while (status.isCompletedExceptionally());
   }
 
   private void dropLogMessagesTo(Coordinator coordinator) {
