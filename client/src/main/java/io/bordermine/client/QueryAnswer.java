@@ -1,11 +1,17 @@
 package io.bordermine.client;
 
+import io.bordermine.core.CountInterval;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
-/** One approximate or exact line of a query stream. Numbers that the line lacks are 0. */
+/**
+ * One approximate or exact line of a query stream. Numbers that the line lacks are 0.
+ *
+ * @param basketCountBounds contain the true basket count, which differs from {@code basketCount}
+ *     only in an approximate answer of a date range
+ */
 public record QueryAnswer(
     String status,
     String resultId,
@@ -19,8 +25,11 @@ public record QueryAnswer(
     List<Itemset> itemsets,
     boolean converged,
     long catalogVersion,
-    Map<String, Double> stageMillis) {
+    Map<String, Double> stageMillis,
+    CountInterval basketCountBounds) {
   public QueryAnswer {
+    basketCountBounds =
+        Objects.requireNonNullElse(basketCountBounds, CountInterval.ofCount(basketCount));
     stageMillis = Objects.requireNonNullElse(stageMillis, Map.of());
   }
 
@@ -51,7 +60,8 @@ public record QueryAnswer(
         itemsets,
         converged,
         catalogVersion,
-        Map.of());
+        Map.of(),
+        CountInterval.ofCount(basketCount));
   }
 
   public static QueryAnswer parseJson(JsonNode line) {

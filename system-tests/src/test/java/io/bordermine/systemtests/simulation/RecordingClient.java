@@ -296,8 +296,7 @@ final class RecordingClient {
       history.addAnswer(
           query,
           HistoryForms.convertAnswer(request, answer, lastResultId, simulation.getNanoTime()),
-          answer.membership(),
-          answer.getBasketCountBounds(request.scope()));
+          answer.membership());
       LOGGER.debug("{} for {}", query.answers().getLast(), request);
       answers.add(answer);
       if (acceptsProvenSets && !request.endsWith(answer)) {

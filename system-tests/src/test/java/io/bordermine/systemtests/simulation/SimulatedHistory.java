@@ -55,7 +55,6 @@ final class SimulatedHistory {
   private final List<Consumer<History>> declarations = new ArrayList<>();
   private final Map<String, Long> absenceStartNanos = new HashMap<>();
   private final Set<String> resultIdsAfterRestore = new HashSet<>();
-  private final Map<String, CountInterval> basketBoundsByResultId = new HashMap<>();
   private @Nullable Restore restore;
   private long restoreAcceptedNanos = Long.MAX_VALUE;
 
@@ -111,8 +110,7 @@ final class SimulatedHistory {
   }
 
   void addAnswer(
-      Query query, ReceivedAnswer answer, Membership membership, CountInterval basketCountBounds) {
-    basketBoundsByResultId.put(answer.line().resultId(), basketCountBounds);
+      Query query, ReceivedAnswer answer, Membership membership) {
     query.answers().add(answer);
     if (followsRestore(query.sentNanos(), membership)) {
       resultIdsAfterRestore.add(answer.line().resultId());
@@ -193,10 +191,6 @@ final class SimulatedHistory {
     for (Query query : history.getQueries()) {
       for (ReceivedAnswer answer : query.answers()) {
         long expected = countBaskets(logs, answer.line().cut(), query.scope());
-        CountInterval bounds = requireNonNull(basketBoundsByResultId.get(answer.line().resultId()));
-        assertTrue(
-            bounds.lowerBound() <= expected && expected <= bounds.upperBound(),
-            () -> "%s of %s excludes %d".formatted(bounds, answer.line(), expected));
         long unlistedBound = answer.line().unlistedUpperBound();
         assertTrue(
             unlistedBound > answer.line().minCount()

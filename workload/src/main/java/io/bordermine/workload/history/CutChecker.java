@@ -2,6 +2,7 @@ package io.bordermine.workload.history;
 
 import io.bordermine.client.LogEntry;
 import io.bordermine.client.QueryAnswer;
+import io.bordermine.core.CountInterval;
 import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Restriction;
 import io.bordermine.workload.oracle.Scope;
@@ -113,13 +114,7 @@ final class CutChecker {
     line.cut()
         .forEach((site, sequence) -> {
           long required = acknowledged.getSequenceBefore(site, sentNanos);
-          // A converged answer promises freshness only for the reachable sites.
-          boolean exempt =
-              line.laggingSites().contains(site)
-                  || (!line.isExact()
-                      && line.converged()
-                      && line.unreachableSites().contains(site));
-          if (sequence < required && !exempt) {
+          if (sequence < required && !line.laggingSites().contains(site)) {
             report.addViolation(
                 Rule.FRESHNESS,
                 line,
@@ -147,6 +142,13 @@ final class CutChecker {
             && (line.status().equals("approximate") || !line.laggingSites().isEmpty());
     if (line.basketCount() != basketCount && !isEstimate) {
       report.addViolation(Rule.EXACTNESS, line, "expected basketCount=" + basketCount);
+    }
+    // The reply of a count has no basketCountBounds.
+    CountInterval bounds = line.basketCountBounds();
+    if (isEstimate
+        && line.status().equals("approximate")
+        && (basketCount < bounds.lowerBound() || basketCount > bounds.upperBound())) {
+      report.addViolation(Rule.SOUND_BOUNDS, line, "basketCountBounds exclude " + basketCount);
     }
   }
 

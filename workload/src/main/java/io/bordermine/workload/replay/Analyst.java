@@ -156,7 +156,8 @@ final class Analyst implements AutoCloseable {
           List.of(),
           line.converged(),
           line.catalogVersion(),
-          line.stageMillis());
+          line.stageMillis(),
+          line.basketCountBounds());
     }
 
     List<Chunk> downloadResult(QueryAnswer line) {

@@ -20,6 +20,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Each test injects one defect into a correct history. Every letter is an item. */
 class HistoryCheckerTest {
@@ -314,6 +316,36 @@ class HistoryCheckerTest {
     assertViolatedRules();
     addStream(createLine("converged", OLD_CUT, 3, 3, List.of()));
     assertViolatedRules(Rule.FRESHNESS);
+  }
+
+  @Test
+  void requiresAnUnreachableSiteWithAnOldCutToBeListedAsLagging() {
+    addStream(
+        editLine(
+            createLine("converged", OLD_CUT, 3, 3, List.of("west")), "{\"laggingSites\": []}"));
+    assertViolatedRules(Rule.FRESHNESS);
+  }
+
+  @Test
+  void requiresBoundsAroundAnEstimatedBasketCount() {
+    LocalDate date = LocalDate.of(2027, 1, 1);
+    batches.setDate("east", "first", date);
+    batches.setDate("west", "first", date);
+    Scope scope = new Scope(null, date, date, null);
+    QueryAnswer estimate = createLine("approximate", NEW_CUT, 3, 5, List.of());
+    addStream(
+        scope,
+        Restriction.NONE,
+        editLine(estimate, "{\"basketCountBounds\": {\"lowerBound\": 3, \"upperBound\": 5}}"));
+    assertViolatedRules();
+    addStream(scope, Restriction.NONE, estimate);
+    assertViolatedRules(Rule.SOUND_BOUNDS);
+  }
+
+  private static QueryAnswer editLine(QueryAnswer line, String changedFields) {
+    ObjectNode json = JsonMapper.shared().valueToTree(line);
+    return QueryAnswer.parseJson(
+        json.setAll(JsonMapper.shared().readTree(changedFields).asObject()));
   }
 
   @Test
