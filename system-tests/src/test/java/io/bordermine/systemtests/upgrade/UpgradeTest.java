@@ -1,5 +1,8 @@
 package io.bordermine.systemtests.upgrade;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -29,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Starts the current code on the files that release 0.1.0 left when it was killed. */
+/** Starts the current code on the files that each earlier release left when it was killed. */
 final class UpgradeTest {
   private static final String SITE = "site-000";
   private static final List<String> SITE_PROCESSES = List.of("sites-0", "sites-1", "sites-2");
@@ -39,9 +42,10 @@ final class UpgradeTest {
 
   @TempDir private Path directory;
 
-  @Test
-  void singleCoordinatorSitesAndBackupOpenWhole() throws Exception {
-    ReleaseArchive.extractArchive("0.1.0/single.zip", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void singleCoordinatorSitesAndBackupOpenWhole(String release) throws Exception {
+    ReleaseArchive.extractArchive(release + "/single.zip", directory);
     try (var _ = reserveStoredPorts(12_800);
         var cluster = ClusterFixture.openDirectory(directory);
         BordermineClient client = cluster.createClient()) {
@@ -53,6 +57,10 @@ final class UpgradeTest {
       cluster.startProcesses();
       assertAnswerUnchanged(client);
       runCommand("ingest", directory.resolve("receipts.csv"), "--source=receipts");
+      if (!release.equals("0.1.0")) {
+        runCommand("ingest", directory.resolve("corrected.csv"), "--site=" + SITE);
+        assertDocumentsUnchanged(client);
+      }
       assertRepeatedWritesAreDuplicates(client);
       assertAnswerUnchanged(client);
 
@@ -70,9 +78,10 @@ final class UpgradeTest {
   }
 
   /** A site that is still on the release is unreachable, and the release stored no vector of it. */
-  @Test
-  void queriesConvergeUntilTheLastSiteIsUpgraded() throws Exception {
-    ReleaseArchive.extractArchive("0.1.0/single.zip", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void queriesConvergeUntilTheLastSiteIsUpgraded(String release) throws Exception {
+    ReleaseArchive.extractArchive(release + "/single.zip", directory);
     Path clusterFile = directory.resolve("cluster.json");
     String configuration = Files.readString(clusterFile);
     try (var _ = reserveStoredPorts(12_800);
@@ -84,7 +93,11 @@ final class UpgradeTest {
       cluster.killProcess("coordinator-0");
       cluster.launchProcess("coordinator-0");
       assertMembershipUnchanged(client);
-      runCommand("cluster", "confirm-cut");
+      if (release.equals("0.3.0")) {
+        runCommand("cluster", "confirm-cut", "--former-disks-deleted");
+      } else {
+        runCommand("cluster", "confirm-cut");
+      }
       JsonNode withoutSite = JsonMapper.shared().readTree(configuration);
       withoutSite.withArray("sites").remove(1);
       Files.writeString(clusterFile, withoutSite.toString());
@@ -109,9 +122,10 @@ final class UpgradeTest {
     }
   }
 
-  @Test
-  void raftStateRetiredSiteAndCredentialsOpenWhole() throws Exception {
-    ReleaseArchive.extractArchive("0.1.0/replicated.zip", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void raftStateRetiredSiteAndCredentialsOpenWhole(String release) throws Exception {
+    ReleaseArchive.extractArchive(release + "/replicated.zip", directory);
     ReleaseArchive.renewValidity(directory);
     try (var _ = reserveStoredPorts(12_900);
         var cluster = ClusterFixture.openDirectory(directory.resolve("hosts/127.0.0.1"));
@@ -132,7 +146,7 @@ final class UpgradeTest {
               .getCode());
       assertRepeatedWritesAreDuplicates(writer);
 
-      // The release did not store the published position of a retired site.
+      // Release 0.1.0 did not store the published position of a retired site.
       runCommand("cluster", "add-site", "site-001");
       List<QueryAnswer> answers = new ArrayList<>();
       try {
@@ -145,8 +159,40 @@ final class UpgradeTest {
 
       cluster.startProcesses();
       assertAnswerUnchanged(analyst);
+      if (!release.equals("0.1.0")) {
+        assertDocumentsUnchanged(analyst);
+      }
       assertNextWriteSurvivesRestart(cluster, administrator);
     }
+  }
+
+  @Test
+  void backupOfTheCoordinatorsIsRestoredWhole() throws Exception {
+    ReleaseArchive.extractArchive("0.3.0/single.zip", directory);
+    try (var _ = reserveStoredPorts(12_800);
+        var cluster = ClusterFixture.openDirectory(directory);
+        BordermineClient client = cluster.createClient()) {
+      Files.move(cluster.getDataDirectory("coordinator-0"), directory.resolve("lost"));
+      cluster.startProcesses();
+      runCommand("restore", "--id=coordinator-0", directory.resolve("coordinator-backup"));
+      assertDocumentsUnchanged(client);
+      assertAnswerUnchanged(client);
+    }
+  }
+
+  private void assertDocumentsUnchanged(BordermineClient client) throws IOException {
+    assertEquals(readExpectedJson("group.json"), fetchJson(client, "/v1/site-groups/north"));
+    ObjectNode expected = readExpectedJson("saved.json").asObject();
+    // This field depends on the token of the request.
+    expected.remove("editable");
+    JsonNode actual = fetchJson(client, "/v1/saved-results/week");
+    expected.propertyNames().forEach(name -> assertEquals(expected.get(name), actual.get(name)));
+    assertEquals(
+        Files.readString(directory.resolve("expected/saved.csv")),
+        client.downloadResult(
+            expected.get("resultId").asString(),
+            Map.of("format", "csv"),
+            body -> new String(body.readAllBytes(), UTF_8)));
   }
 
   private static QueryAnswer runUntilConverged(BordermineClient client, int minCount) {
