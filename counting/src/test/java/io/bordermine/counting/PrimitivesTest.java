@@ -15,7 +15,7 @@ class PrimitivesTest {
 
   @BeforeEach
   void requireVectors() {
-    Assumptions.assumeTrue(VectorPrimitives.isSupported());
+    Assumptions.assumeTrue(VectorPrimitives.isSupported(), "the SIMD instruction set is absent");
   }
 
   @Test

@@ -191,7 +191,7 @@ class MineCommandTest {
   @Test
   void matchesPublishedCountsOfPublicData() throws IOException {
     Path data = Path.of(System.getProperty("bordermine.root"), "..", "shared", "data");
-    assumeTrue(Files.isDirectory(data));
+    assumeTrue(Files.isDirectory(data), data + " is absent");
     List<String> rows = Files.readAllLines(data.resolve("expected.tsv"));
     for (String row : rows.subList(1, rows.size())) {
       List<String> expected = List.of(row.split("\t"));
