@@ -62,7 +62,9 @@ final class HistoryForms {
             answer.unreachableSites(),
             List.of(),
             answer.converged(),
-            getCatalogVersion(query.scope()), Map.of(), answer.getBasketCountBounds(query.scope()));
+            getCatalogVersion(query.scope()),
+            Map.of(),
+            answer.getBasketCountBounds(query.scope()));
     return new ReceivedAnswer(receivedNanos, line, () -> table);
   }
 

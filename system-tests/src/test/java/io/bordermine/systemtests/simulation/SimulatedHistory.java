@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.LogEntry;
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.core.CountInterval;
 import io.bordermine.core.Membership;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.simulation.SimulatedNode;
@@ -109,8 +108,7 @@ final class SimulatedHistory {
     }
   }
 
-  void addAnswer(
-      Query query, ReceivedAnswer answer, Membership membership) {
+  void addAnswer(Query query, ReceivedAnswer answer, Membership membership) {
     query.answers().add(answer);
     if (followsRestore(query.sentNanos(), membership)) {
       resultIdsAfterRestore.add(answer.line().resultId());
