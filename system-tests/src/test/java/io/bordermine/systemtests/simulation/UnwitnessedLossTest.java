@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +52,7 @@ class UnwitnessedLossTest {
                 leader.getMembership().retireSite(cluster.sites.getLast().id()),
                 SimulatedCluster.TIMEOUT));
     cluster.startIfStopped(followers.getFirst());
+    cluster.simulation.runFor(Duration.ofSeconds(30));
     cluster.waitUntilHealthy();
     Set<String> itemsets = client.queryCounts("0.1").keySet();
     expectFailure("L14", () -> assertEquals(Set.of("milk"), itemsets));

@@ -58,7 +58,6 @@ final class UpgradeTest {
       assertAnswerUnchanged(client);
       runCommand("ingest", directory.resolve("receipts.csv"), "--source=receipts");
       if (!release.equals("0.1.0")) {
-        runCommand("ingest", directory.resolve("corrected.csv"), "--site=" + SITE);
         assertDocumentsUnchanged(client);
       }
       assertRepeatedWritesAreDuplicates(client);

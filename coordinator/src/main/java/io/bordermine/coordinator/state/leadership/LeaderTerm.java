@@ -106,6 +106,10 @@ public final class LeaderTerm {
     }
     if (certainty.defersLeadershipId(log.getState())) {
       leadershipAnnounced = true;
+      if (certainty.getProof() == LogProof.POSSIBLY_STALE) {
+        // The fence starts only once an entry holds the doubt.
+        submitCommand(_ -> StateChange.newBuilder(), new CompletableFuture<>());
+      }
       return;
     }
     loggingLeadership = true;
