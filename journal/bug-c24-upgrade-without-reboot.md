@@ -8,6 +8,6 @@
 stale. The fence starts once an entry holds that doubt. Normally the entry with the leadership's id does, but [O3](bug-o3-confirm-cut-after-restart.md) defers that entry for such a log.
 The archives of 0.1.0 have no witness, so they never took this path. Those of 0.2.0 took it only because the machine that had written them still had it.
 
-**Fix.** The leader logs an empty entry in its place.
+**Fix.** The leader logs an empty entry in its place, and repeats it after a failed write, which would otherwise cause the same wait.
 
 **Cost.** None. **Test.** `CutCertaintyTest.runningSitesFenceAWitnessedLogWithoutLeadershipIds`.

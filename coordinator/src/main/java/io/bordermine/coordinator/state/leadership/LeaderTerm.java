@@ -106,10 +106,7 @@ public final class LeaderTerm {
     }
     if (certainty.defersLeadershipId(log.getState())) {
       leadershipAnnounced = true;
-      if (certainty.getProof() == LogProof.POSSIBLY_STALE) {
-        // The fence starts only once an entry holds the doubt.
-        submitCommand(_ -> StateChange.newBuilder(), new CompletableFuture<>());
-      }
+      logDoubt();
       return;
     }
     loggingLeadership = true;
@@ -127,6 +124,15 @@ public final class LeaderTerm {
                   loggingLeadership = false;
                   logLeadership();
                 }));
+  }
+
+  /** The fence counts only once an entry holds the doubt, and no request may ever append one. */
+  private void logDoubt() {
+    if (!ended && certainty.getProof() == LogProof.POSSIBLY_STALE) {
+      CompletableFuture<Void> result = new CompletableFuture<>();
+      submitCommand(_ -> StateChange.newBuilder(), result);
+      Tasks.addCallbacks(result, loop, _ -> {}, _ -> loop.schedule(RETRY_DELAY, this::logDoubt));
+    }
   }
 
   /** Uses the last heartbeats of the reachable copies to rule out a lost publication. */

@@ -14,12 +14,15 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.simulation.Simulation;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutCertaintyTest {
   /** Release 0.2.0 had the witness, but logged no leadership ids. */
@@ -32,8 +35,12 @@ class CutCertaintyTest {
                       .setAssignment(SiteAssignment.newBuilder().setSite("north")))
               .build());
 
-  @Test
-  void runningSitesFenceAWitnessedLogWithoutLeadershipIds() {
+  private int remainingFailureCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void runningSitesFenceAWitnessedLogWithoutLeadershipIds(int failedAppendCount) {
+    remainingFailureCount = failedAppendCount;
     var simulation = new Simulation(1);
     EventLoop loop = simulation.addNode("coordinator").start().loop();
     var term = new LeaderTerm(loop, new MemoryLog(), 1, 7, () -> 0, LogProof.WITNESSED, () -> {});
@@ -43,7 +50,7 @@ class CutCertaintyTest {
             term::start, term::abandonEchoes, () -> term.recordEvidence(List.of(echo), Set.of()));
     for (Runnable step : steps) {
       loop.execute(step);
-      simulation.runFor(Duration.ofSeconds(1));
+      simulation.runFor(Duration.ofSeconds(5));
     }
     assertTrue(term.getLeaderState().formerDisksFenced());
     assertEquals(List.of(7L), state.getLeaderships().ids());
@@ -71,6 +78,9 @@ class CutCertaintyTest {
 
     @Override
     public CompletableFuture<Void> appendChange(StateChange change) {
+      if (remainingFailureCount-- > 0) {
+        return CompletableFuture.failedFuture(new IOException("disk error"));
+      }
       state = state.applyChange(change);
       return CompletableFuture.allOf();
     }
