@@ -231,6 +231,12 @@ public final class RaftNode implements Closeable {
               .toList();
       return Optional.of("this coordinator has restarted and waits for coordinators " + missing);
     }
+    List<String> oneWayPeers = gate.listOneWayPeers();
+    if (!isCaughtUp() && !oneWayPeers.isEmpty()) {
+      return Optional.of(
+          "coordinators %s do not reach this one; if it has moved, restart them with the new cluster.json"
+              .formatted(oneWayPeers));
+    }
     if (getLeaderId().isEmpty()) {
       return Optional.of("the coordinators have no leader");
     }

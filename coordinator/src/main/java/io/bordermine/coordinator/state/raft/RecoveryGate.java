@@ -50,6 +50,7 @@ public final class RecoveryGate {
     @Nullable PeerStatus status;
     int refusalCount;
     int failureCount;
+    boolean hasPolled;
     long requestedPromise;
     // The peer's position when it gave the requested promise; null while none is held.
     @Nullable RaftPosition promisedPosition;
@@ -108,6 +109,7 @@ public final class RecoveryGate {
             .setPosition(position.toBuilder().setTerm(fenced.getTerm()))
             .setRecovering(fence == null);
     PeerState peer = getPeer(request.getSender());
+    peer.hasPolled = true;
     if (peer.promisedPosition != null) {
       status
           .setHeldPromise(peer.requestedPromise)
@@ -153,6 +155,13 @@ public final class RecoveryGate {
 
   public synchronized boolean hasFailedPoll(String peerId) {
     return getPeer(peerId).failureCount > 0;
+  }
+
+  /** Returns the peers that answer polls but have sent none, as if they had another address. */
+  synchronized List<String> listOneWayPeers() {
+    return peers.keySet().stream()
+        .filter(peerId -> getPeer(peerId).status != null && !getPeer(peerId).hasPolled)
+        .toList();
   }
 
   private void updateFence(RaftPosition ownPosition) {

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state.raft;
 
 import static io.bordermine.coordinator.state.log.LogPositions.createPosition;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -63,6 +64,15 @@ class RecoveryGateTest {
     pollPeers("a", "b", "c");
     pollPeers("b", "a", "c");
     pollPeers("c", "a", "b");
+  }
+
+  @Test
+  void movedCoordinatorNamesThePeersThatPollItsFormerAddress() {
+    RecoveryGate moved = restartNode("c", EMPTY);
+    pollPeers("c", "a", "b");
+    assertEquals(List.of("a", "b"), moved.listOneWayPeers());
+    pollPeers("a", "c");
+    assertEquals(List.of("b"), moved.listOneWayPeers());
   }
 
   @Test
