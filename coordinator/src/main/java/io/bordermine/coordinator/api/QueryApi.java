@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -34,6 +36,7 @@ public final class QueryApi implements AutoCloseable {
   private final ResultWorkspace workspace;
   private final ResourceLimit requestMemory;
   private Supplier<List<String>> warningSource = List::of;
+  private Function<String, Optional<String>> nodeProblemSource = _ -> Optional.empty();
   private final ScheduledExecutorService reclaimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("result-reclaimer").daemon().factory());
@@ -102,6 +105,11 @@ public final class QueryApi implements AutoCloseable {
     warningSource = source;
   }
 
+  /** Sets why a node, given its id, cannot connect. Must precede the registration. */
+  public void setNodeProblemSource(Function<String, Optional<String>> source) {
+    nodeProblemSource = source;
+  }
+
   public void registerRoutes(Routes routes) {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
     var scopes =
@@ -120,7 +128,8 @@ public final class QueryApi implements AutoCloseable {
             () ->
                 Stream.concat(
                         warningSource.get().stream(), LossNotice.findWarning(documents).stream())
-                    .toList());
+                    .toList(),
+            nodeProblemSource);
     var console = new ConsoleEndpoints(router);
 
     routes.post(

@@ -11,13 +11,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Serves {@code GET /v1/status}. */
 record StatusEndpoint(
-    QueryEngine engine, LeaderRouter router, Supplier<List<String>> warningSource) {
+    QueryEngine engine,
+    LeaderRouter router,
+    Supplier<List<String>> warningSource,
+    Function<String, Optional<String>> nodeProblemSource) {
   private record SiteJson(
       String site,
       String health,
@@ -72,7 +79,7 @@ record StatusEndpoint(
     return fields;
   }
 
-  private static SiteJson describeSite(EngineStatus.SiteStatus site, Cut published) {
+  private SiteJson describeSite(EngineStatus.SiteStatus site, Cut published) {
     return new SiteJson(
         site.site(),
         site.health().name().toLowerCase(Locale.ROOT),
@@ -80,16 +87,18 @@ record StatusEndpoint(
         site.latest().sequence(),
         countLatestBaskets(site, published),
         site.blockingReason(),
-        site.copies().stream().map(StatusEndpoint::describeCopy).toList());
+        site.copies().stream().map(this::describeCopy).toList());
   }
 
-  private static CopyJson describeCopy(EngineStatus.NodeStatus copy) {
+  private CopyJson describeCopy(EngineStatus.NodeStatus copy) {
     return new CopyJson(
         copy.node(),
         copy.epoch(),
         copy.serving(),
         copy.sequence(),
         copy.silenceMillis(),
-        copy.problem());
+        Stream.concat(nodeProblemSource.apply(copy.node()).stream(), Stream.of(copy.problem()))
+            .filter(problem -> !problem.isEmpty())
+            .collect(Collectors.joining("; ")));
   }
 }

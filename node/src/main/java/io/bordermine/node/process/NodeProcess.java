@@ -8,7 +8,6 @@ import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.system.ProcessExecutors;
-import io.bordermine.runtime.transport.ProtocolMismatches;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -22,6 +21,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -61,9 +63,7 @@ public final class NodeProcess {
     var context = new NodeContext(cluster, processId, platform, tuning, metrics);
     RoleEndpoints endpoints =
         switch (process.role()) {
-          case COORDINATOR ->
-              RoleEndpoints.startCoordinator(
-                  context, file, dataDirectory, network.getProtocolMismatches());
+          case COORDINATOR -> RoleEndpoints.startCoordinator(context, file, dataDirectory, network);
           case AGGREGATOR -> RoleEndpoints.startAggregator(context);
           case SITE -> RoleEndpoints.startSites(context);
         };
@@ -77,7 +77,7 @@ public final class NodeProcess {
             credentials,
             cluster.queryUrls(),
             metrics,
-            () -> addMismatch(endpoints.notReadyReason().get(), network.getProtocolMismatches()));
+            () -> addCauses(endpoints.notReadyReason().get(), network, credentials));
     try (var _ = new HttpServer(options, endpoints.routes())) {
       if (process.role() == Role.SITE) {
         ProcessExecutors.prioritizeRequestThreads();
@@ -92,10 +92,16 @@ public final class NodeProcess {
     return new TcpNetwork(clusterId, credentials, threadCount);
   }
 
-  private static String addMismatch(String notReadyReason, ProtocolMismatches mismatches) {
+  private static String addCauses(
+      String notReadyReason, TcpNetwork network, @Nullable Credentials credentials) {
     return notReadyReason.isEmpty()
         ? ""
-        : mismatches.findDescription().map(text -> text + "; ").orElse("") + notReadyReason;
+        : Stream.of(
+                Optional.ofNullable(credentials).flatMap(Credentials::findClockProblem),
+                network.getProtocolMismatches().findDescription(),
+                Optional.of(notReadyReason))
+            .flatMap(Optional::stream)
+            .collect(Collectors.joining("; "));
   }
 
   private static ProcessExecutors startExecutors(Role role, int siteCount) {

@@ -11,13 +11,15 @@ import io.bordermine.node.SiteServices;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
-import io.bordermine.runtime.transport.ProtocolMismatches;
+import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.Routes;
 import io.bordermine.site.ingestion.SiteRoutes;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -31,7 +33,7 @@ import java.util.stream.Collectors;
  */
 record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
   static RoleEndpoints startCoordinator(
-      NodeContext context, Path clusterFile, Path dataDirectory, ProtocolMismatches mismatches)
+      NodeContext context, Path clusterFile, Path dataDirectory, TcpNetwork network)
       throws IOException {
     var services = CoordinatorServices.start(context);
     Map<String, URI> urlsById =
@@ -55,7 +57,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
                         context.cluster().settings().minDisclosedCount(),
                         QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT)),
             context.metrics());
-    queries.setWarningSource(() -> mismatches.findDescription().stream().toList());
+    queries.setWarningSource(() -> listWarnings(context.cluster(), network));
+    queries.setNodeProblemSource(network.getClockHints()::findDescription);
     // Not at once, because a restarted coordinator first has to catch up.
     DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
     var membership =
@@ -70,6 +73,18 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
           membership.registerRoutes(routes);
         },
         services::getNotReadyReason);
+  }
+
+  private static List<String> listWarnings(ClusterConfiguration cluster, TcpNetwork network) {
+    List<String> warnings = new ArrayList<>();
+    network.getProtocolMismatches().findDescription().ifPresent(warnings::add);
+    for (ProcessConfiguration process : cluster.processes()) {
+      network
+          .getClockHints()
+          .findDescription(process.id())
+          .ifPresent(problem -> warnings.add(process.id() + " cannot connect: " + problem));
+    }
+    return warnings;
   }
 
   static RoleEndpoints startAggregator(NodeContext context) throws IOException {

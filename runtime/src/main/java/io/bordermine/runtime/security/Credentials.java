@@ -11,6 +11,8 @@ import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +30,10 @@ import org.slf4j.LoggerFactory;
 public final class Credentials {
   public static final String AUTHORITY_FILE = "ca.pem";
   public static final String REVOCATIONS_FILE = "revoked.pem";
+  public static final String CLOCK_REMEDY = "correct the clock or renew the certificate";
   private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
 
+  private final String processId;
   private final Path keyFile;
   private final Path revocationsFile;
   private final X509Certificate authority;
@@ -44,6 +48,7 @@ public final class Credentials {
 
   public Credentials(Path directory, String processId)
       throws IOException, GeneralSecurityException {
+    this.processId = processId;
     keyFile = getKeyFile(directory, processId);
     revocationsFile = directory.resolve(REVOCATIONS_FILE);
     authority = Pem.parseCertificate(Files.readString(directory.resolve(AUTHORITY_FILE)));
@@ -122,6 +127,22 @@ public final class Credentials {
 
   public X509Certificate getCertificate() {
     return keyManager.getCertificate();
+  }
+
+  public String getProcessId() {
+    return processId;
+  }
+
+  /** Returns a description if the own certificate is not valid by the clock of this host. */
+  public Optional<String> findClockProblem() {
+    Instant now = Instant.now();
+    Instant start = getCertificate().getNotBefore().toInstant();
+    Instant end = getCertificate().getNotAfter().toInstant();
+    return now.isBefore(start) || now.isAfter(end)
+        ? Optional.of(
+            "the clock shows %s, but the certificate is valid from %s to %s; %s"
+                .formatted(now.truncatedTo(ChronoUnit.SECONDS), start, end, CLOCK_REMEDY))
+        : Optional.empty();
   }
 
   private TrustManager createTrustManager(boolean refuseRevoked) throws GeneralSecurityException {

@@ -19,6 +19,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,11 @@ final class MutualTls implements PeerSecurity {
   private int peerRevocationHash;
 
   /** {@code remote} is the address to connect to, or null on the accepting side. */
-  MutualTls(Credentials credentials, HandshakeThreads threads, @Nullable Address remote) {
+  MutualTls(
+      Credentials credentials,
+      HandshakeThreads threads,
+      ClockHints clockHints,
+      @Nullable Address remote) {
     this.threads = threads;
     this.credentials = credentials;
     engine =
@@ -49,12 +54,19 @@ final class MutualTls implements PeerSecurity {
     parameters.setProtocols(new String[] {"TLSv1.3"});
     if (remote == null) {
       parameters.setNeedClientAuth(true);
+      engine.setHandshakeApplicationProtocolSelector((_, protocols) -> {
+        clockHints.recordProtocols(protocols);
+        // Selects none.
+        return "";
+      });
     } else {
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
       priority = remote.service().equals(TcpNetwork.PRIORITY_SERVICE);
-      if (priority) {
-        parameters.setApplicationProtocols(new String[] {PRIORITY_PROTOCOL});
-      }
+      parameters.setApplicationProtocols(
+          Stream.concat(
+                  priority ? Stream.of(PRIORITY_PROTOCOL) : Stream.empty(),
+                  ClockHints.createProtocol(credentials).stream())
+              .toArray(String[]::new));
     }
     engine.setSSLParameters(parameters);
   }

@@ -44,6 +44,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final HandshakeThreads handshakeThreads;
   private final ConnectionLimit<Channel> unidentifiedPeers;
   private final ProtocolMismatches mismatches = new ProtocolMismatches();
+  private final ClockHints clockHints = new ClockHints();
   private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
 
   record Listener(EventLoop loop, Function<Connection, Connection.Handler> acceptor) {}
@@ -148,6 +149,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
     return mismatches;
   }
 
+  public ClockHints getClockHints() {
+    return clockHints;
+  }
+
   HandshakeThreads getHandshakeThreads() {
     return handshakeThreads;
   }
@@ -202,6 +207,6 @@ public final class TcpNetwork implements Network, AutoCloseable {
         channel,
         credentials == null
             ? PeerSecurity.PLAINTEXT
-            : new MutualTls(credentials, handshakeThreads, remote));
+            : new MutualTls(credentials, handshakeThreads, clockHints, remote));
   }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.security.CertificateAuthority;
+import io.bordermine.runtime.security.CertificateDates;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -76,6 +78,29 @@ final class MutualTlsTest {
     var otherName = new Address("localhost", address.port(), address.service());
     assertContains("localhost", fixture.openConnection(siteNetwork, otherName).takeCloseReason());
     assertEquals(0, fixture.accepted.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3650, 3650})
+  void processWhoseClockContradictsItsCertificateIsRefusedAndNamed(int offsetDays)
+      throws Exception {
+    TcpNetwork server = fixture.createNetwork(coordinator);
+    Address target = fixture.startListening(server);
+    fixture.openConnection(siteNetwork, target);
+    fixture.takeAccepted();
+    assertEquals(Optional.empty(), site.findClockProblem());
+    assertEquals(Optional.empty(), server.getClockHints().findDescription("site"));
+
+    CertificateDates.shiftValidity(
+        directory.resolve("authority"),
+        directory.resolve("site"),
+        "site",
+        Duration.ofDays(offsetDays));
+    site.reloadFiles();
+    fixture.openConnection(siteNetwork, target).takeCloseReason();
+    assertEquals(0, fixture.accepted.size());
+    assertContains("the clock shows", site.findClockProblem().orElseThrow());
+    assertContains("clock", server.getClockHints().findDescription("site").orElseThrow());
   }
 
   @Test
