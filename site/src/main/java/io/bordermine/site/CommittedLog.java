@@ -40,6 +40,11 @@ public interface CommittedLog {
   /** Returns a committed operation above the base sequence, without blocking. */
   Operation getOperation(long sequence);
 
+  /** Returns whether the insert at {@code sequence} was staged, and so added no basket. */
+  default boolean wasStaged(long sequence) {
+    return false;
+  }
+
   /**
    * Reads the baskets of a batch from disk. Returns null if the batch has expired and its space has
    * been reclaimed; the most recently expired batches are retained.

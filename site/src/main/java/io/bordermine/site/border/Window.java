@@ -259,7 +259,7 @@ final class Window {
       CommittedLog.Operation insert = getInsert(key);
       long count =
           CommittedLog.getRevisionCount(key) == 0
-              ? insert.basketCount()
+              ? (log.wasStaged(key) ? 0 : insert.basketCount())
               : cache.readBatches(new long[] {key}, context, Segment::countBaskets);
       if (count > 0) {
         counts.merge(insert.epochDay(), count, Long::sum);

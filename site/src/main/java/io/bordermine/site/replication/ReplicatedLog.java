@@ -155,6 +155,11 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
+  public boolean wasStaged(long sequence) {
+    return index.getHeader(sequence).summary().receipts().isStaged();
+  }
+
+  @Override
   public Operation getOperation(long sequence) {
     RecordHeader header = index.getHeader(sequence);
     List<Revision> revisions = new ArrayList<>();

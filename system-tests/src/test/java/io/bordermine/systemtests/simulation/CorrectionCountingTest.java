@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.EncodedBatch;
@@ -11,8 +13,11 @@ import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.InsertOptions.Mode;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,35 @@ class CorrectionCountingTest {
       cluster.simulation.waitFor(getIngestion().expireBatch(batchId), SimulatedCluster.TIMEOUT);
     }
     assertEquals(Map.of("rye", 30L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void stagedBasketsAreOnNoDate() {
+    insertReceipts("small", 0, Mode.ADD, 0, 0, 1, "\"tea\"");
+    insertReceipts("fix.1", 0, Mode.STAGE, 0, 0, 70, "\"jam\"");
+    assertEquals(List.of(1L), fetchBasketCountsByDay());
+    insertReceipts("fix", 1, Mode.REPLACE_DATES, 1, 0, 30, "\"rye\"");
+    assertEquals(List.of(30L, 70L), fetchBasketCountsByDay());
+  }
+
+  private List<Long> fetchBasketCountsByDay() {
+    var _ = client.queryCounts("0.1");
+    var scope =
+        new QueryEngine.Scope(
+            Set.of(), new PlanScope(LocalDate.EPOCH, LocalDate.MAX, null, List.of()));
+    return cluster
+        .simulation
+        .waitFor(
+            cluster
+                .getLeader()
+                .getEngine()
+                .describeWindows(scope, Map.of(), SimulatedCluster.TIMEOUT),
+            SimulatedCluster.TIMEOUT)
+        .values()
+        .stream()
+        .flatMap(window -> Objects.requireNonNull(window.dates()).countsByDay().values().stream())
+        .sorted()
+        .toList();
   }
 
   private long countUpdatedBaskets() {
