@@ -929,6 +929,7 @@ components:
         resultId: {type: string}
         savedAt: {type: string, format: date-time}
         editable: {type: boolean, description: Whether this token may replace or delete it.}
+        administratorOnly: {const: true, description: Only if an analyst token may not use its scope.}
         view: {$ref: "#/components/schemas/SavedView"}
         query: {$ref: "#/components/schemas/Query"}
       additionalProperties: true

@@ -63,7 +63,7 @@ final class DisclosurePolicy {
       QueryEngine.Scope scope,
       Duration timeout,
       Runnable onIdle) {
-    Permit permit = new Permit(context, threshold, scope, timeout, onIdle);
+    Permit permit = new Permit(context, getDisclosure(context), threshold, scope, timeout, onIdle);
     permit.renew();
     return permit;
   }
@@ -82,6 +82,27 @@ final class DisclosurePolicy {
         ::hideUncheckedSites;
   }
 
+  /** Returns whether an analyst token may see the counts of {@code scope} at {@code cut}. */
+  boolean permitsAnalysts(Context context, QueryEngine.Scope scope, Cut cut) {
+    Permit permit =
+        new Permit(
+            context,
+            getStrictestDisclosure(context),
+            null,
+            scope,
+            QueryParameters.DEFAULT_TIMEOUT,
+            ClientConnection.of(context)::checkConnected);
+    try {
+      permit.renew();
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+      return false;
+    }
+    return permit.listUncheckedSites(cut, permit.outdatedSites).isEmpty();
+  }
+
   /** The outcome of the check of one request. */
   final class Permit {
     private final Disclosure disclosure;
@@ -97,11 +118,12 @@ final class DisclosurePolicy {
 
     private Permit(
         Context context,
+        Disclosure disclosure,
         @Nullable Threshold threshold,
         QueryEngine.Scope scope,
         Duration timeout,
         Runnable onIdle) {
-      this.disclosure = getDisclosure(context);
+      this.disclosure = disclosure;
       this.connection = ClientConnection.of(context);
       this.threshold = threshold;
       this.scope = scope;

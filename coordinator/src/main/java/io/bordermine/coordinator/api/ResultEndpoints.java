@@ -199,6 +199,9 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     }
 
     Result getResult() {
+      if (SavedResults.isSavedId(resultId)) {
+        SavedScopes.checkVisible(readDescription(), disclosure);
+      }
       return getLease().getResult().applyDisclosure(disclosure);
     }
 

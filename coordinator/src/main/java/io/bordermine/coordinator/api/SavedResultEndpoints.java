@@ -196,6 +196,11 @@ final class SavedResultEndpoints {
               .remove(List.of("name", "resultId", "view"))
               .remove(TOKEN_DEPENDENT_FIELDS)
               .put("savedAt", savedAt);
+      if (SavedResults.isSavedId(resultId)) {
+        SavedScopes.checkVisible(description, services.disclosure().getDisclosure(context));
+      } else {
+        SavedScopes.flagSmallScope(services.disclosure(), context, description);
+      }
       if (description.has("item")) {
         // Substitutes have no rows if the item's count is 0, which is a masked count.
         description.set(
@@ -278,7 +283,7 @@ final class SavedResultEndpoints {
         .orElseThrow(() ->
             new BordermineException(
                 ErrorCode.PERMISSION_DENIED,
-                "saved result '%s' has a lower threshold than an analyst token may use"
+                "saved result '%s' has a lower threshold or a smaller scope than an analyst token may use"
                     .formatted(context.pathParam("name"))));
   }
 
@@ -310,6 +315,8 @@ final class SavedResultEndpoints {
             .allMatch(answer ->
                 disclosure.permitsThreshold(
                     answer.path("minCount").asLong(), answer.path("basketCount").asLong()));
-    return permitted ? Optional.of(description) : Optional.empty();
+    return permitted && !SavedScopes.isHidden(description, disclosure)
+        ? Optional.of(description)
+        : Optional.empty();
   }
 }

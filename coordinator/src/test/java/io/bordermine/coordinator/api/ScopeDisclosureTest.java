@@ -102,6 +102,36 @@ class ScopeDisclosureTest {
   }
 
   @Test
+  void hidesASavedResultWhoseScopeAnAnalystMayNotUse() throws Exception {
+    api.countsByDay = Map.of("site-000", Map.of(0, 20L, 1, 1L, 2, 20L));
+    api.role = Token.Role.ADMINISTRATOR;
+    List<String> ids = new ArrayList<>();
+    for (String date : List.of("1970-01-01", "1970-01-02")) {
+      JsonNode answer =
+          parseLines(sendRequest("/v1/queries", "{'toDate': '" + date + "'}")).getLast();
+      ids.add(
+          parseLines(sendSave(date, answer.get("resultId").asString()))
+              .getFirst()
+              .get("resultId")
+              .asString());
+    }
+    assertEquals(200, sendSave("copy", ids.getLast()).statusCode());
+    assertEquals(200, api.sendGet("/v1/results/" + ids.getLast()).statusCode());
+
+    api.role = Token.Role.ANALYST;
+    assertEquals(
+        List.of("1970-01-01"),
+        parseLines(api.sendGet("/v1/saved-results")).getFirst().findValuesAsString("name"));
+    assertEquals(200, api.sendGet("/v1/results/" + ids.getFirst()).statusCode());
+    assertEquals(403, api.sendGet("/v1/results/" + ids.getLast()).statusCode());
+    assertEquals(403, sendSave("mine", ids.getLast()).statusCode());
+  }
+
+  private HttpResponse<String> sendSave(String name, String resultId) throws Exception {
+    return api.sendRequest("PUT", "/v1/saved-results/" + name, "{'resultId': '" + resultId + "'}");
+  }
+
+  @Test
   void countsShowOnlyTheSumOfDividedSites() throws Exception {
     Map<Integer, Long> days = Map.of(0, 3L, 1, 30L);
     api.countsByDay = Map.of("a", days, "b", days, "c", Map.of(0, 50L, 1, 50L));

@@ -19,8 +19,11 @@ import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -86,6 +89,48 @@ class ScopeResolutionTest extends SimulatedClusterTest {
         assertThrows(
             CompletionException.class,
             () -> cluster.simulation.waitFor(counts, SimulatedCluster.TIMEOUT));
+    assertEquals(
+        ErrorCode.RESULT_EXPIRED,
+        assertInstanceOf(BordermineException.class, failure.getCause()).getCode());
+  }
+
+  /**
+   * Expected to fail: the rules of a result with included items need batches that a site has
+   * reclaimed. See journal/bug-o22-reclaimed-subsets.md. Once fixed, keep only the inner assertion.
+   */
+  @Test
+  void knownBugSubsetsAreCountedAfterTheirBatchesAreReclaimed() {
+    startCluster(1);
+    List<String> batchIds = new ArrayList<>();
+    for (int batch = 0; batch < 100; batch++) {
+      byte[] incompressible = new byte[500];
+      new Random(batch).nextBytes(incompressible);
+      batchIds.add(client.insertBatch(0, "milk item" + HexFormat.of().formatHex(incompressible)));
+    }
+    var request =
+        new QueryEngine.CountRequest(
+            List.of(List.of("milk")),
+            AllowLag.NONE,
+            Duration.ofSeconds(20),
+            QueryEngine.Scope.ALL,
+            client.runQuery("10%", AllowLag.NONE).getExactAnswer().toAnsweredCut());
+    batchIds.forEach(batchId -> client.expireBatch(0, batchId));
+    runSeconds(40);
+    var counts = cluster.getLeader().getEngine().countItemsets(request);
+    var failure =
+        assertThrows(
+            CompletionException.class,
+            () ->
+                assertEquals(
+                    100,
+                    cluster
+                        .simulation
+                        .waitFor(counts, SimulatedCluster.TIMEOUT)
+                        .countsBySite()
+                        .values()
+                        .iterator()
+                        .next()
+                        .lower()[0]));
     assertEquals(
         ErrorCode.RESULT_EXPIRED,
         assertInstanceOf(BordermineException.class, failure.getCause()).getCode());

@@ -1,0 +1,65 @@
+package io.bordermine.coordinator.api;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.javalin.http.Context;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Hides a saved result from analysts if its scope would let them isolate a few baskets. */
+final class SavedScopes {
+  private static final String FLAG_NAME = "administratorOnly";
+
+  private SavedScopes() {}
+
+  /** Flags the {@code description} of an administrator's new result, if it needs hiding. */
+  static void flagSmallScope(DisclosurePolicy policy, Context context, ObjectNode description) {
+    if (!policy.getDisclosure(context).equals(policy.getStrictestDisclosure(context))
+        && !Stream.of(description, description.path("base"))
+            .allMatch(answer -> permitsAnalysts(policy, context, answer))) {
+      description.put(FLAG_NAME, true);
+    }
+  }
+
+  private static boolean permitsAnalysts(
+      DisclosurePolicy policy, Context context, JsonNode answer) {
+    if (!answer.has("scope")) {
+      return true;
+    }
+    ScopeRequest request = ScopeRequest.readField(new RequestParameters("answer", answer), "scope");
+    Map<String, SitePosition> positions = new TreeMap<>();
+    answer
+        .path("cut")
+        .forEachEntry(
+            (site, sequence) -> positions.put(site, new SitePosition(sequence.asLong(), 0, 0, 0)));
+    // A site group may have changed since the answer, whose cut names exactly its sites.
+    var scope =
+        new QueryEngine.Scope(
+            request.sites() == null && request.siteGroup() == null ? Set.of() : positions.keySet(),
+            ItemCatalog.EMPTY.createScope(request.fromDate(), request.toDate(), null),
+            true);
+    return policy.permitsAnalysts(context, scope, new Cut(positions));
+  }
+
+  static boolean isHidden(JsonNode description, Disclosure disclosure) {
+    return description.has(FLAG_NAME) && !disclosure.equals(Disclosure.UNRESTRICTED);
+  }
+
+  /** Fails with {@code PERMISSION_DENIED} if the result of {@code description} is hidden. */
+  static void checkVisible(JsonNode description, Disclosure disclosure) {
+    if (isHidden(description, disclosure)) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          "the scope of this saved result would let an analyst token isolate too few baskets");
+    }
+  }
+}
