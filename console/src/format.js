@@ -68,7 +68,8 @@ export function normalizeText(text) {
     .replace(/\p{M}/gu, "")
     .replace(/[\s,]+/g, " ")
     .trim()
-    .toLowerCase();
+    .toLowerCase()
+    .toUpperCase();
 }
 
 /** Returns whether `text` contains every word of `search`. @param {string} text @param {string} search */

@@ -5,6 +5,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.core.plan.PlanScope;
 import io.javalin.http.Context;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +44,7 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
     return new ResolvedScope(
         request,
         new QueryEngine.Scope(
-            Set.copyOf(sites), baskets, group.isPresent() && namedSites.isEmpty()),
+            Collections.unmodifiableSet(sites), baskets, group.isPresent() && namedSites.isEmpty()),
         catalog.items().selectLevel(request.level()),
         catalog.version(),
         group);
