@@ -20,7 +20,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Expected to fail: an analyst token derives a count below 5 by a subtraction. See
- * journal/bug-s4-s6-differences.md. Once a case is fixed, keep only its inner assertion.
+ * journal/bug-s4-s6-differences.md and journal/bug-s10-upper-bound.md. Once a case is fixed, keep
+ * only its inner assertion.
  */
 @Timeout(120)
 final class DifferencingTest {

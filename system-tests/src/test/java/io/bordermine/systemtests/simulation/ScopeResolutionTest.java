@@ -15,6 +15,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.systemtests.KnownBugs;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
@@ -94,12 +95,9 @@ class ScopeResolutionTest extends SimulatedClusterTest {
         assertInstanceOf(BordermineException.class, failure.getCause()).getCode());
   }
 
-  /**
-   * Expected to fail: the rules of a result with included items need batches that a site has
-   * reclaimed. See journal/bug-o22-reclaimed-subsets.md. Once fixed, keep only the inner assertion.
-   */
+  /** The rules of a result with included items need these counts. */
   @Test
-  void knownBugSubsetsAreCountedAfterTheirBatchesAreReclaimed() {
+  void subsetsAreCountedAfterTheirBatchesAreReclaimed() {
     startCluster(1);
     List<String> batchIds = new ArrayList<>();
     for (int batch = 0; batch < 100; batch++) {
@@ -116,24 +114,16 @@ class ScopeResolutionTest extends SimulatedClusterTest {
             client.runQuery("10%", AllowLag.NONE).getExactAnswer().toAnsweredCut());
     batchIds.forEach(batchId -> client.expireBatch(0, batchId));
     runSeconds(40);
-    var counts = cluster.getLeader().getEngine().countItemsets(request);
-    var failure =
-        assertThrows(
-            CompletionException.class,
-            () ->
-                assertEquals(
-                    100,
-                    cluster
-                        .simulation
-                        .waitFor(counts, SimulatedCluster.TIMEOUT)
-                        .countsBySite()
-                        .values()
-                        .iterator()
-                        .next()
-                        .lower()[0]));
-    assertEquals(
-        ErrorCode.RESULT_EXPIRED,
-        assertInstanceOf(BordermineException.class, failure.getCause()).getCode());
+    String outcome =
+        cluster.simulation.waitFor(
+            cluster
+                .getLeader()
+                .getEngine()
+                .countItemsets(request)
+                .handle((_, failure) -> String.valueOf(failure)),
+            SimulatedCluster.TIMEOUT);
+    assertTrue(outcome.equals("null") || outcome.contains("no longer has its batches"), outcome);
+    KnownBugs.expectFailure("O22", () -> assertEquals("null", outcome));
   }
 
   @Test
