@@ -42,4 +42,5 @@ each entry, three at a time. A link with items takes one lookup before its query
 
 **Tests.** console/test/consistency.test.js, pickers.test.js, saved-views.test.js and absent-sites.test.js;
 `ResultLabelsTest.metadataDescribesTheRowsOfAFilteredDownload`. The tests of the order of ties check the order itself and a
-mocked expiry; they do not make two tiers answer.
+mocked expiry; they do not make two tiers answer. The test of two absent sites first passed on 0.3.0, because the return also changed the number of itemsets,
+which made the page count again. It now starts from stored counts.

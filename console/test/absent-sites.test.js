@@ -47,9 +47,10 @@ test("marks the rules of an exact answer as approximate until a site returns", a
 });
 
 test("counts an itemset again when one of two absent sites returns", async (context) => {
+  // With stored counts, the return changes nothing in the answer but its absent sites.
+  await openExactAnswer("threshold=10%&itemset=jam&allowLag=none");
   pauseProcesses(context, "south");
   const resumeNorth = pauseProcesses(context, "north");
-  await openConsole("threshold=10%&itemset=jam");
   await waitForText("#health-summary", "2 unreachable");
   await clickButton("Run query");
   await waitForText("#answer-warning", "2 sites could not be reached");

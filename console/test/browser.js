@@ -25,7 +25,7 @@ let pageErrors = [];
 
 beforeEach(async () => {
   page = await (await browser.newContext()).newPage();
-  page.setDefaultTimeout(TIMEOUT_MS);
+  page.context().setDefaultTimeout(TIMEOUT_MS);
   pageErrors = [];
   page.on("pageerror", (error) => pageErrors.push(error));
   page.on("dialog", (dialog) => dialog.accept());
