@@ -26,3 +26,4 @@ then elected a leader and served the old catalog. Requiring the proof from share
 failure. It is wrong if both have run elsewhere in between, so it weakens the guard, and it does not help after a power cut.
 
 **Test.** `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird` runs history 2, and fails with that attempt.
+`CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` runs history 1, and is expected to fail.

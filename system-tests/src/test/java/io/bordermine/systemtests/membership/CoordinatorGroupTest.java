@@ -1,6 +1,8 @@
 package io.bordermine.systemtests.membership;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -91,6 +93,28 @@ class CoordinatorGroupTest {
               .runQueryAndDownload(
                   Map.of("minCount", 1), _ -> {}, answer -> client.readResult(answer.resultId()))
               .getRowCount());
+    }
+  }
+
+  /** Going on could lose a confirmed change; see journal/bug-o11-two-restarted-coordinators.md. */
+  @Test
+  void twoRestartedCoordinatorsAnswerWithoutTheThird() throws Exception {
+    try (var cluster =
+            ClusterFixture.startCluster(
+                directory, "--sites=1", "--site-processes=2", "--coordinators=3");
+        BordermineClient client = cluster.createClient().withRetryTimeout(Duration.ofSeconds(30))) {
+      client.insertBatch("site-000", "first", null, RequestBody.ofText("tea\n".getBytes(UTF_8)));
+      cluster.killProcess(COORDINATORS.getLast());
+      client.runQuery(Map.of("minCount", 1), _ -> {});
+      List<String> survivors = COORDINATORS.subList(0, 2);
+      for (String coordinator : survivors) {
+        cluster.killProcess(coordinator);
+      }
+      for (String coordinator : survivors) {
+        cluster.launchProcess(coordinator);
+      }
+      expectFailure(
+          "O11", () -> assertDoesNotThrow(() -> client.runQuery(Map.of("minCount", 1), _ -> {})));
     }
   }
 
