@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
@@ -125,6 +126,19 @@ class LogBaseTest {
     slideWindow(150);
     assertEquals(0, site.primary.getLog().getBaseSequence());
     assertEquals(2, insertReceipts("rerun", Mode.ADD, "1:tea", "2:jam").receipts().skippedCount());
+  }
+
+  /** Expected to fail; see journal/bug-c11-growth.md. */
+  @Test
+  void correctedBatchKeepsNoLaterRecords() {
+    insertReceipts("night", Mode.ADD, "1:tea", "2:jam");
+    insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye");
+    slideWindow(600);
+    int recordCount = site.primary.getCommittedHeaders().size();
+    assertTrue(
+        recordCount >= 250,
+        "C11 no longer shows: expect a recordCount below 250, and remove the README's known issue");
+    abort("known bug C11: the log has " + recordCount + " records");
   }
 
   /** A receipt is written as {@code ID:ITEM}. */

@@ -190,7 +190,8 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
       cluster.startIfStopped(leader.machine);
       cluster.simulation.waitUntil(
           () -> cluster.sumCounter(READ_BYTES) > readBytes, Duration.ofSeconds(10));
-      cluster.simulation.runFor(Duration.ofMillis(400));
+      // Adding up all vectors would take about 2 s.
+      runSeconds(3);
       double readRatio = (double) (cluster.sumCounter(READ_BYTES) - readBytes) / initialBytes;
       assertTrue(readRatio < 0.35, "read ratio " + readRatio);
       runSeconds(12);

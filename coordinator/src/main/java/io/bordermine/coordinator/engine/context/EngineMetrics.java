@@ -16,7 +16,8 @@ public record EngineMetrics(
     Counter repeatedRequests,
     Counter replyBytes,
     Counter siteVisits,
-    Counter decodedVectors) {
+    Counter decodedVectors,
+    Counter absentBoundComputations) {
   public static EngineMetrics register(MeterRegistry registry) {
     return new EngineMetrics(
         registry.counter("bordermine.polled.itemsets"),
@@ -30,6 +31,7 @@ public record EngineMetrics(
         registry.counter("bordermine.repeated.requests"),
         registry.counter("bordermine.reply.received.bytes"),
         registry.counter("bordermine.site.visits"),
-        registry.counter("bordermine.decoded.vectors"));
+        registry.counter("bordermine.decoded.vectors"),
+        registry.counter("bordermine.absent.bound.computations"));
   }
 }

@@ -106,6 +106,7 @@ final class AbsentSites {
 
   private CompletableFuture<AbsentBounds> startComputation(
       PlanVersion version, Map<Key, Contribution> absent) {
+    context.metrics().absentBoundComputations().increment(absent.isEmpty() ? 0 : 1);
     decoders.keySet().removeIf(key -> !isCurrent(key));
     int firstIndex =
         absent.values().stream()
