@@ -30,6 +30,7 @@ final class ClientConnection {
 
   private final EndPoint endPoint;
   private final String clientId;
+  private RequestMemory memory = RequestMemory.createUnlimited();
   private volatile @Nullable Long blockedSinceNanos;
 
   private ClientConnection(Context context) {
@@ -46,6 +47,14 @@ final class ClientConnection {
   /** Returns the token and address, by which clients take turns. */
   String getClientId() {
     return clientId;
+  }
+
+  RequestMemory getMemory() {
+    return memory;
+  }
+
+  void setMemory(RequestMemory limited) {
+    memory = limited;
   }
 
   /** Returns for how long the current read or write has been waiting for the client. */

@@ -23,6 +23,9 @@ record CountEndpoint(ApiServices services) {
   private static final int MAX_ITEMSET_COUNT = 1000;
   private static final int MAX_ITEMSET_LENGTH = 1000;
 
+  /** The bounds of one itemset at one site, and the reply that they are read from. */
+  private static final long BYTES_PER_SITE_COUNT = 32;
+
   void handleCounts(Context context) throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = services.readAuditedBody(context);
     List<List<String>> itemsets = readItemsets(parameters.getRequiredArray("itemsets"));
@@ -37,6 +40,11 @@ record CountEndpoint(ApiServices services) {
         services
             .disclosure()
             .checkRequest(context, null, scope.engineScope(), timeout, connection::checkConnected);
+    int siteCount =
+        scope.engineScope().sites().isEmpty()
+            ? connection.awaitResult(services.engine().getStatus()).membership().members().size()
+            : scope.engineScope().sites().size();
+    connection.getMemory().addBytes(BYTES_PER_SITE_COUNT * siteCount * itemsets.size());
     long startMillis = System.currentTimeMillis();
     var countRequest =
         new QueryEngine.CountRequest(itemsets, allowLag, timeout, scope.engineScope(), null);
@@ -86,8 +94,8 @@ record CountEndpoint(ApiServices services) {
                     nameCatalog,
                     sites,
                     mask.maskCounts(getSiteCounts(counts, sites, index))))
-            .toList());
-    context.json(reply);
+            .iterator());
+    JsonReplies.streamReply(context, reply);
   }
 
   private static List<List<String>> readItemsets(List<JsonNode> arrays) {

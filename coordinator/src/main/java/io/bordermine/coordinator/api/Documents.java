@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -11,11 +12,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteOrder;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.ToIntFunction;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The names and the gzipped JSON of the documents that the API stores. */
@@ -48,6 +51,34 @@ final class Documents {
       JsonMapper.shared().writeValue(output, content);
     }
     return bytes.toByteArray();
+  }
+
+  /** Returns the size of the JSON text, with which gzip ends. */
+  static long getDecodedSize(DocumentStore.Document document) {
+    ByteString content = document.content();
+    return Integer.toUnsignedLong(
+        content
+            .substring(content.size() - Integer.BYTES)
+            .asReadOnlyByteBuffer()
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .getInt());
+  }
+
+  /** Returns a string field without building the other fields, or "" if it is absent. */
+  static String readField(DocumentStore.Document document, String name) {
+    try (InputStream input = new GZIPInputStream(document.content().newInput());
+        JsonParser parser = JsonMapper.shared().createParser(input)) {
+      parser.nextToken();
+      for (String field; (field = parser.nextName()) != null; parser.skipChildren()) {
+        parser.nextToken();
+        if (field.equals(name)) {
+          return parser.getString();
+        }
+      }
+      return "";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Fails if the document's {@code version} is above {@code maxVersion}. */

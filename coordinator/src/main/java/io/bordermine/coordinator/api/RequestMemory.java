@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.DocumentStore;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ final class RequestMemory {
   /** The body itself, the decoded strings, and the text that is retained with a result. */
   private static final long COPIES_PER_JSON_BYTE = 4;
 
-  private static final String ATTRIBUTE = RequestMemory.class.getName();
+  /** The tree of the densest document, which is a list of one-letter codes. */
+  private static final long BYTES_PER_DOCUMENT_BYTE = 20;
 
   private final ResourceLimit.@Nullable Reservation reservation;
   private final long maxBytes;
   private long byteCount;
+  private long documentBytes;
 
   private RequestMemory(ResourceLimit.@Nullable Reservation reservation, long maxBytes) {
     this.reservation = reservation;
@@ -29,18 +32,21 @@ final class RequestMemory {
   /** Returns a handler that charges the memory of {@code handler} to {@code limit}. */
   static Handler limitHandler(ResourceLimit limit, Handler handler) {
     return context -> {
-      try (var reservation = limit.createReservation(ClientConnection.of(context))) {
+      ClientConnection connection = ClientConnection.of(context);
+      try (var reservation = limit.createReservation(connection)) {
         // A request that took the whole capacity could never run beside a watch.
-        context.attribute(ATTRIBUTE, new RequestMemory(reservation, limit.getCapacity() / 2));
+        connection.setMemory(new RequestMemory(reservation, limit.getCapacity() / 2));
         handler.handle(context);
       }
     };
   }
 
-  /** Outside {@link #limitHandler}, the result reserves nothing. */
   static RequestMemory of(Context context) {
-    RequestMemory memory = context.attribute(ATTRIBUTE);
-    return memory == null ? new RequestMemory(null, 0) : memory;
+    return ClientConnection.of(context).getMemory();
+  }
+
+  static RequestMemory createUnlimited() {
+    return new RequestMemory(null, 0);
   }
 
   static long estimateParsedBytes(byte[] json) {
@@ -51,6 +57,14 @@ final class RequestMemory {
       }
     }
     return BYTES_PER_JSON_VALUE * valueCount + COPIES_PER_JSON_BYTE * json.length;
+  }
+
+  /** Reserves the heap to decode {@code document}. A request decodes one at a time. */
+  void reserveDocument(DocumentStore.Document document) {
+    long neededBytes =
+        Math.max(documentBytes, BYTES_PER_DOCUMENT_BYTE * Documents.getDecodedSize(document));
+    addBytes(neededBytes - documentBytes);
+    documentBytes = neededBytes;
   }
 
   /** Waits briefly for {@code change} more bytes, and then fails with {@code OVERLOADED}. */

@@ -56,9 +56,9 @@ final class ResultWorkspace {
       ItemsetSort sort,
       ItemCatalog catalog,
       boolean includeNames) {
-    /** The key keeps the filter of its result after that has expired. */
+    /** The key keeps its result on the heap after that has expired. */
     long estimateByteCount() {
-      return ResultView.estimateByteCount(filter) + result.view().estimateByteCount();
+      return ResultView.estimateByteCount(filter) + result.estimateHeapBytes();
     }
   }
 

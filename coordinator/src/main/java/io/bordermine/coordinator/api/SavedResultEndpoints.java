@@ -51,10 +51,14 @@ final class SavedResultEndpoints {
 
   void handleList(Context context) {
     Requests.rejectQueryParameters(context);
-    context.json(
+    List<DocumentStore.Document> documents = store.listDocuments(SavedResults.DOCUMENT_PREFIX);
+    // A refusal must precede the first byte.
+    documents.forEach(ClientConnection.of(context).getMemory()::reserveDocument);
+    JsonReplies.streamReply(
+        context,
         Map.of(
             "savedResults",
-            store.listDocuments(SavedResults.DOCUMENT_PREFIX).stream()
+            documents.stream()
                 .flatMap(document -> findDescription(context, document).stream())
                 .map(description ->
                     ResultDescription.removeFields(description, List.of("cut", "membership")))
@@ -84,7 +88,7 @@ final class SavedResultEndpoints {
         description.setAll(describeResult(context, lease, session).retain(TOKEN_DEPENDENT_FIELDS));
       }
     }
-    context.json(description);
+    JsonReplies.streamReply(context, description);
   }
 
   private ObjectNode describeResult(
@@ -290,6 +294,7 @@ final class SavedResultEndpoints {
   /** Below the lowest permitted threshold, even the number of itemsets reveals small counts. */
   private Optional<ObjectNode> findDescription(Context context, DocumentStore.Document document) {
     Disclosure disclosure = services.disclosure().getDisclosure(context);
+    ClientConnection.of(context).getMemory().reserveDocument(document);
     SavedResults.StoredResult stored = SavedResults.decodeDocument(document);
     ObjectNode description =
         SavedResults.describeDocument(document, stored)

@@ -4,7 +4,6 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
 import io.bordermine.coordinator.results.ResultStore;
-import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.analysis.ItemCatalog;
@@ -19,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Finds retained results, and loads saved ones from their documents on demand. */
-record SavedResults(DocumentStore store, ResultStore results) {
+record SavedResults(DocumentStore store, ResultStore results, ResourceLimit loads) {
   static final String DOCUMENT_PREFIX = "saved-results/";
 
   /** Version 1 has no author and no view, and version 2 has no {@code viewMatches}. */
@@ -27,6 +26,9 @@ record SavedResults(DocumentStore store, ResultStore results) {
 
   /** No coordinator id has a dot. The document's id follows, so an id never changes its rows. */
   private static final String ID_PREFIX = "saved.";
+
+  /** The heap that a result takes is known only once it is loaded. */
+  private static final int MAX_LOAD_COUNT = 4;
 
   /**
    * The content of a document, whose attachment has the rows.
@@ -46,6 +48,10 @@ record SavedResults(DocumentStore store, ResultStore results) {
     StoredResult {
       view = view == null || view.isNull() ? null : view;
     }
+  }
+
+  SavedResults(DocumentStore store, ResultStore results) {
+    this(store, results, new ResourceLimit(MAX_LOAD_COUNT, "concurrent loads of saved results"));
   }
 
   static boolean isSavedId(String resultId) {
@@ -76,7 +82,9 @@ record SavedResults(DocumentStore store, ResultStore results) {
     return store.listDocuments(DOCUMENT_PREFIX).stream()
         .filter(saved ->
             resultId.equals(
-                isSavedId(resultId) ? getResultId(saved) : decodeDocument(saved).sourceResultId()))
+                isSavedId(resultId)
+                    ? getResultId(saved)
+                    : Documents.readField(saved, "sourceResultId")))
         .findFirst();
   }
 
@@ -122,19 +130,21 @@ record SavedResults(DocumentStore store, ResultStore results) {
     if (document.isEmpty()) {
       return null;
     }
+    connection.getMemory().reserveDocument(document.get());
     // The description changes with the version.
     String cacheId = resultId + "." + document.get().version();
     ResultStore.Lease loaded = results.findResult(cacheId);
     if (loaded != null) {
       return loaded;
     }
-    results.checkCapacity(connection.getClientId(), ResultView.ALL);
-    Result result = ResultArchive.openResult(() -> openArchive(document.get()));
-    return results.addResult(
-        cacheId,
-        describeDocument(document.get(), decodeDocument(document.get())).toString(),
-        new ResultStore.Owner(connection.getClientId(), Runnable::run),
-        _ -> result);
+    try (var load = loads.createReservation(connection)) {
+      load.resize(1);
+      return results.cacheResult(
+          cacheId,
+          describeDocument(document.get(), decodeDocument(document.get())).toString(),
+          connection.getClientId(),
+          ResultArchive.openResult(() -> openArchive(document.get())));
+    }
   }
 
   private InputStream openArchive(DocumentStore.Document document) {

@@ -8,6 +8,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ public record Result(
     ResultView view,
     @Nullable Result base,
     @Nullable ResultRows viewMatches) {
+  private static final long BYTES_PER_CATALOG_ITEM = 400;
 
   /** Returns a result that needs neither further subsets nor supersets. */
   public static Result ofRows(
@@ -144,5 +146,19 @@ public record Result(
         highestMinCount,
         unlistedUpperBound,
         rows.exact() && subsetSource == null);
+  }
+
+  /** Estimates the heap of the filters, and of a saved result's own item names and catalog. */
+  public long estimateHeapBytes() {
+    long byteCount = view.estimateByteCount() + (base == null ? 0 : base.estimateHeapBytes());
+    boolean sharesNames =
+        rows.prefix() != null
+            || rows.storedBlocks().stream()
+                .anyMatch(block -> block.storage() instanceof BlockStorage);
+    return sharesNames
+        ? byteCount
+        : byteCount
+            + ResultView.estimateByteCount(Arrays.stream(rows.itemNames()))
+            + BYTES_PER_CATALOG_ITEM * view.catalog().getItemCount();
   }
 }

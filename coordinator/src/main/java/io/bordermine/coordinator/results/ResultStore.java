@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,6 +52,9 @@ public final class ResultStore implements AutoCloseable {
   /** Packed snapshots keep plans and bases on the heap, up to the memory budget divided by this. */
   private static final int PACKING_BUDGET_DIVISOR = 3;
 
+  /** Saved results that are loaded take heap up to the memory budget divided by this. */
+  private static final int CACHE_BUDGET_DIVISOR = 4;
+
   private static final int RESULT_OVERHEAD_BYTES = 512;
   private static final long STORED_BYTES_PER_ROW = 9;
 
@@ -63,6 +67,10 @@ public final class ResultStore implements AutoCloseable {
     final String description;
     final List<BlockStorage> storages;
     final Duration retention;
+
+    /** The heap of a result that can be loaded again; 0 for any other. */
+    long cachedBytes;
+
     int leaseCount;
     long lastUseNanos;
 
@@ -80,7 +88,11 @@ public final class ResultStore implements AutoCloseable {
     }
 
     long getOverheadBytes() {
-      return (long) RESULT_OVERHEAD_BYTES + description.length();
+      return cachedBytes > 0 ? 0 : (long) RESULT_OVERHEAD_BYTES + description.length();
+    }
+
+    long getViewBytes() {
+      return cachedBytes > 0 ? 0 : result.view().estimateByteCount();
     }
   }
 
@@ -101,6 +113,7 @@ public final class ResultStore implements AutoCloseable {
   private final Map<String, Long> pendingBytesByClient = new HashMap<>();
 
   private long storageCount;
+  private long cachedBytes;
 
   /** Deletes the files that an earlier process left in {@code spillDirectory}. */
   public ResultStore(Path spillDirectory, long memoryBudgetBytes, Duration retention)
@@ -303,6 +316,49 @@ public final class ResultStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Keeps a result whose rows are stored elsewhere, unless {@code id} exists. Drops others of that
+   * kind to make room, and fails with {@code OVERLOADED} if they are in use.
+   */
+  public Lease cacheResult(String id, String description, String clientId, Result result) {
+    var entry = new Entry(clientId, result, description, List.of(), retention);
+    entry.cachedBytes = entry.getOverheadBytes() + result.estimateHeapBytes();
+    synchronized (this) {
+      if (!entriesById.containsKey(id)) {
+        // One result above the budget is loaded alone.
+        evictCachedResults(
+            Math.max(0, budget.memoryBytes / CACHE_BUDGET_DIVISOR - entry.cachedBytes));
+      }
+      return addEntry(id, entry);
+    }
+  }
+
+  private void evictCachedResults(long targetBytes) {
+    if (cachedBytes <= targetBytes) {
+      return;
+    }
+    for (String id :
+        entriesById.entrySet().stream()
+            .filter(named -> named.getValue().cachedBytes > 0 && named.getValue().leaseCount == 0)
+            .sorted(Comparator.comparingLong(named -> named.getValue().lastUseNanos))
+            .map(Map.Entry::getKey)
+            .toList()) {
+      releaseEntry(requireNonNull(entriesById.remove(id)));
+      if (cachedBytes <= targetBytes) {
+        return;
+      }
+    }
+    throw new BordermineException(
+        ErrorCode.OVERLOADED,
+        "the saved results that are being read take %d bytes, and leave no room for another"
+            .formatted(cachedBytes));
+  }
+
+  private void releaseEntry(Entry entry) {
+    requireNonNull(entriesByClient.get(entry.clientId)).remove(entry);
+    chargeEntry(entry, -1);
+  }
+
   /** Returns null if the result has expired or never existed. */
   public synchronized @Nullable Lease findResult(String id) {
     Entry entry = entriesById.get(id);
@@ -321,8 +377,7 @@ public final class ResultStore implements AutoCloseable {
     }
     checkShare(clientId);
     if (view.estimateByteCount() > SMALL_VIEW_BYTES) {
-      budget.checkViews(
-          () -> sumClientBytes(clientId, entry -> entry.result.view().estimateByteCount()));
+      budget.checkViews(() -> sumClientBytes(clientId, Entry::getViewBytes));
     }
   }
 
@@ -447,7 +502,8 @@ public final class ResultStore implements AutoCloseable {
   private void chargeEntry(Entry entry, int sign) {
     addReferences(entry.storages, sign);
     budget.residentBytes.addAndGet(sign * entry.getOverheadBytes());
-    budget.viewBytes.addAndGet(sign * entry.result.view().estimateByteCount());
+    budget.viewBytes.addAndGet(sign * entry.getViewBytes());
+    cachedBytes += sign * entry.cachedBytes;
   }
 
   /** Returns the storages that no result refers to any more. */
@@ -457,8 +513,7 @@ public final class ResultStore implements AutoCloseable {
       Entry entry = entries.next();
       if (entry.leaseCount == 0 && nowNanos - entry.lastUseNanos > entry.retention.toNanos()) {
         entries.remove();
-        requireNonNull(entriesByClient.get(entry.clientId)).remove(entry);
-        chargeEntry(entry, -1);
+        releaseEntry(entry);
       }
     }
     entriesByClient.values().removeIf(Set::isEmpty);

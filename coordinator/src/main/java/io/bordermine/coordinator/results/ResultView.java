@@ -36,14 +36,17 @@ public record ResultView(ItemsetFilter filter, ItemCatalog catalog, int topK) {
 
   /** Estimates the heap memory of the filter's lists. */
   public static long estimateByteCount(ItemsetFilter filter) {
-    return Stream.of(
-            filter.include(),
-            filter.exclude(),
-            filter.includeCategories(),
-            filter.excludeCategories(),
-            List.of(filter.search()))
-        .flatMap(List::stream)
-        .mapToLong(text -> STRING_OVERHEAD_BYTES + 2L * text.length())
-        .sum();
+    return estimateByteCount(
+        Stream.of(
+                filter.include(),
+                filter.exclude(),
+                filter.includeCategories(),
+                filter.excludeCategories(),
+                List.of(filter.search()))
+            .flatMap(List::stream));
+  }
+
+  static long estimateByteCount(Stream<String> strings) {
+    return strings.mapToLong(text -> STRING_OVERHEAD_BYTES + 2L * text.length()).sum();
   }
 }

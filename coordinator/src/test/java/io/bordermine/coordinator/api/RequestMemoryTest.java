@@ -6,8 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Token;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
@@ -15,13 +18,18 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The heap that requests hold outside the budgets of results. */
 @Timeout(300)
@@ -128,5 +136,84 @@ class RequestMemoryTest {
 
   private static long countRemainingBytes(Socket socket) throws IOException {
     return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+  }
+
+  @Test
+  void countRequestIsChargedForEachItemsetAtEachSite() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256));
+        var executor = Executors.newCachedThreadPool()) {
+      var release = new CompletableFuture<Boolean>();
+      var waitingCount = new AtomicInteger();
+      api.onCount =
+          _ -> {
+            waitingCount.incrementAndGet();
+            release.join();
+            throw new BordermineException(ErrorCode.TIMEOUT, "released");
+          };
+      String body =
+          "{'itemsets': %s, 'scope': {'sites': %s}}"
+              .formatted(Collections.nCopies(1000, "['a']"), formatCodes(0, 600));
+      try {
+        for (int count = 1; count <= 2; count++) {
+          var _ = executor.submit(() -> api.sendRequest("POST", "/v1/counts", body));
+          int expectedCount = count;
+          waitUntil(() -> waitingCount.get() == expectedCount);
+        }
+        assertOverloaded(api.sendRequest("POST", "/v1/counts", body));
+      } finally {
+        release.complete(true);
+      }
+    }
+  }
+
+  @Test
+  void loadedSavedResultsMakeRoomForEachOther() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      String resultId = api.createResult(createAnswer(50_000, true)).replace("/v1/results/", "");
+      long initialBytes = measureLiveHeapBytes();
+      // The item names take 150 MB together.
+      for (int index = 0; index < 60; index++) {
+        String page =
+            "/v1/results/%s?limit=1&order=asc"
+                .formatted(saveResult(api, "copy-" + index, resultId, "null"));
+        assertEquals("{\"items\":[\"i049999\"],\"count\":1}\n", api.sendGet(page).body());
+      }
+      long growthBytes = measureLiveHeapBytes() - initialBytes;
+      assertTrue(growthBytes < WORKING_MEMORY_BYTES / 2, "growthBytes is " + growthBytes);
+    }
+  }
+
+  @Test
+  void listingHoldsOneDescriptionAtATime() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      String resultId = api.createResult(createAnswer(3, true)).replace("/v1/results/", "");
+      // Each view has 1 MB, and a few KB once it is compressed.
+      String view =
+          "{'exclude': %s}"
+              .formatted(Collections.nCopies(1000, "'%s'".formatted("x".repeat(1000))));
+      int resultCount = 100;
+      for (int index = 0; index < resultCount; index++) {
+        saveResult(api, "view-" + index, resultId, view);
+      }
+      long initialBytes = measureLiveHeapBytes();
+      try (InputStream listing = api.openDownload("/v1/saved-results", "identity").body()) {
+        long growthBytes = measureLiveHeapBytes() - initialBytes;
+        assertTrue(growthBytes < WORKING_MEMORY_BYTES / 4, "growthBytes is " + growthBytes);
+        assertEquals(
+            resultCount, JsonMapper.shared().readTree(listing).path("savedResults").size());
+      }
+    }
+  }
+
+  /** Returns the id of the saved result. */
+  private static String saveResult(ApiFixture api, String name, String resultId, String view)
+      throws Exception {
+    HttpResponse<String> response =
+        api.sendRequest(
+            "PUT",
+            "/v1/saved-results/" + name,
+            "{'resultId': '%s', 'view': %s}".formatted(resultId, view));
+    assertEquals(200, response.statusCode());
+    return ApiFixture.parseLines(response).getFirst().path("resultId").asString();
   }
 }
