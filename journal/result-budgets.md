@@ -11,8 +11,8 @@ Retained results were spilled until the disk had 256 MiB left, and then every cl
 | Drop the largest client's results | Breaks the retention that its answers promised |
 | Keep the last quarter for clients that hold at most a sixteenth, and divide shared rows by their references (chosen) | The rule of `ResourceLimit`. A client's results are summed only while the budget is nearly full. |
 
-Spilled rows now take at most a quarter of the disk. A request is admitted before its size is known, so concurrent large ones can still
-fill the last quarter.
+Spilled rows now take at most a quarter of the disk. A request is admitted before its size is known, so a large one is
+[checked again](bug-c12-handshakes-and-reserve.md) when it is stored.
 
 ## A page of a saved result
 
