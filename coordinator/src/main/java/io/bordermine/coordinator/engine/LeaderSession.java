@@ -248,9 +248,13 @@ final class LeaderSession implements ChildRegistry.Listener {
             .distinct()
             .toList(),
         this::isFollowingCommits);
-    prober.startRequestedRound();
-    if (isActive() || !publisher.isCertain() || dispatcher.hasOpenCalls()) {
-      prober.probeChangedSites();
+    // The tiers of an old disk may belong to a history that a site has abandoned. Only a probe from
+    // their positions reveals that.
+    if (publisher.isCertain() || tiers.isRestored()) {
+      prober.startRequestedRound();
+      if (isActive() || !publisher.isCertain() || dispatcher.hasOpenCalls()) {
+        prober.probeChangedSites();
+      }
     }
     scheduleTickIfBusy();
   }

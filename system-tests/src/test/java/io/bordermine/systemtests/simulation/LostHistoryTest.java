@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -46,7 +48,7 @@ class LostHistoryTest extends SimulatedClusterTest {
     }
   }
 
-  private void assertStoppedUntilRestore() {
+  private void restoreSiteAndInsertCoffee() {
     site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
     cluster.coordinators.forEach(coordinator -> cluster.startIfStopped(coordinator.machine));
     assertFalse(
@@ -60,7 +62,10 @@ class LostHistoryTest extends SimulatedClusterTest {
     client.insertBatch(0, "coffee");
     client.insertBatch(0, "coffee");
     assertEquals(Map.of("milk", 1L, "coffee", 2L), client.queryCounts("0.1"));
+  }
 
+  private void assertStoppedUntilRestore() {
+    restoreSiteAndInsertCoffee();
     site.nodes().forEach(node -> node.machine.crash());
     site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
     cluster.waitUntilHealthy();
@@ -96,6 +101,53 @@ class LostHistoryTest extends SimulatedClusterTest {
     cluster.simulation.getNetwork().setDropFilter(_ -> false);
     runSeconds(15);
     assertStoppedUntilRestore();
+  }
+
+  @Test
+  void writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
+    // No request reaches the site, so no tier counts the writes.
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE) && message.target().startsWith(site.id()));
+    insertTea();
+    runSeconds(3);
+    restoreOldDisks(SimulatedNode::losePower);
+    cluster.simulation.getNetwork().setDropFilter(_ -> false);
+    for (SimulatedCluster.Coordinator coordinator : cluster.coordinators) {
+      runSeconds(15);
+      coordinator.machine.crash();
+      cluster.startIfStopped(coordinator.machine);
+    }
+    runSeconds(15);
+    assertStoppedUntilRestore();
+  }
+
+  @Test
+  void oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1));
+    insertTea();
+    runSeconds(15);
+    SimulatedNode coordinator = cluster.getLeader().machine;
+    SimulatedDisk.Snapshot oldDisk = coordinator.getDisk().takeSnapshot();
+    restoreOldDisks(SimulatedNode::losePower);
+    restoreSiteAndInsertCoffee();
+
+    coordinator.losePower();
+    SimulatedDisk.Snapshot currentDisk = coordinator.getDisk().takeSnapshot();
+    coordinator.getDisk().restoreSnapshot(oldDisk);
+    // The site answers a probe before the tiers are restored.
+    coordinator.setMaxWorkerDelay(Duration.ofSeconds(10));
+    cluster.startIfStopped(coordinator);
+    runSeconds(90);
+    coordinator.setMaxWorkerDelay(Duration.ZERO);
+    assertEquals(List.of(), client.runQuery("0.1", AllowLag.UNREACHABLE).answers);
+
+    coordinator.losePower();
+    coordinator.getDisk().restoreSnapshot(currentDisk);
+    site.nodes().forEach(node -> node.machine.crash());
   }
 
   @Test
