@@ -40,6 +40,9 @@ public interface ClusterStateStore {
    */
   void reportCopies(List<CopyStatus> copies);
 
+  /** Offers the last commits of the sites that do not serve to the peers, and returns theirs. */
+  List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports);
+
   /**
    * Reports the same heartbeats while sites are uncertain. They may show that no publication was
    * lost, so that a new or restarted cluster answers before every site has started.

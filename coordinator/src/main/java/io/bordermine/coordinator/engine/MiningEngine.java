@@ -93,6 +93,7 @@ public final class MiningEngine implements QueryEngine {
             epochs.updateMembership(state);
             if (session == null) {
               term = state.term();
+              children.exchangeCommitReports(store::exchangeCommitReports);
               session =
                   new LeaderSession(
                       runtime, settings, metrics, children, epochs, store, replicator);
@@ -110,6 +111,7 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private void reportCopies() {
+    children.exchangeCommitReports(store::exchangeCommitReports);
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children

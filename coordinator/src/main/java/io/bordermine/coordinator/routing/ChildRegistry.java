@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -134,6 +135,16 @@ public final class ChildRegistry {
   public SitePosition findCommittedPosition(SiteAssignment assignment) {
     return committedReports.findHighestPosition(
         assignment.getSite(), assignment.getAcceptedLossEpoch());
+  }
+
+  /** Passes the last commits of the sites that do not serve, and records the returned ones. */
+  public void exchangeCommitReports(UnaryOperator<List<CopyStatus>> exchange) {
+    exchange
+        .apply(
+            committedReports.listHighestReports(site ->
+                getCopies(site).stream()
+                    .noneMatch(copy -> copy.isConnected() && copy.status().hasCommitted())))
+        .forEach(committedReports::recordPeerReport);
   }
 
   public Stream<SiteCopy> streamCopies() {

@@ -159,6 +159,11 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   @Override
+  public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
+    return log.exchangeCommitReports(reports);
+  }
+
+  @Override
   public void reportCopies(List<CopyStatus> copies) {
     ClusterState state = log.getState();
     log.setReachableSiteCount(

@@ -11,6 +11,7 @@ import io.bordermine.coordinator.state.log.DiskWitness;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.coordinator.state.raft.CommitReportExchange;
 import io.bordermine.coordinator.state.raft.LeadershipPolicy;
 import io.bordermine.coordinator.state.raft.RaftNode;
 import io.bordermine.coordinator.state.raft.RaftTransport;
@@ -20,6 +21,7 @@ import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
@@ -52,6 +54,7 @@ final class RaftModelNode implements StateLog {
   private final NodeRuntime runtime;
   private final RecoveryGate gate;
   private final LeadershipPolicy policy;
+  private final CommitReportExchange commitReports = new CommitReportExchange();
   private final DiskWitness witness;
   private final List<RaftModelChannel> channels;
   private final Queue<PendingAppend> appends = new ArrayDeque<>();
@@ -149,6 +152,7 @@ final class RaftModelNode implements StateLog {
     long nowNanos = runtime.loop().nanoTime();
     gate.recordStatus(channel.peerId, status, readPosition());
     policy.recordStatus(channel.peerId, status, nowNanos);
+    commitReports.recordStatus(channel.peerId, status);
     if (leadingTerm > 0 && appends.isEmpty() && status.getLeader().equals(id)) {
       if (!status.getCaughtUp()) {
         var _ =
@@ -178,7 +182,9 @@ final class RaftModelNode implements StateLog {
         gate.answerStatusRequest(request, this::readPosition)
             .setLeader(leaderId)
             .setCaughtUp(getProof() == LogProof.COMPLETE);
-    return policy.describeStatus(status, runtime.loop().nanoTime()).build();
+    return policy
+        .describeStatus(commitReports.describeStatus(status), runtime.loop().nanoTime())
+        .build();
   }
 
   private void checkTimeouts() {
@@ -389,6 +395,11 @@ final class RaftModelNode implements StateLog {
         : DiskWitness.combineProofs(
             getProof(),
             electingVote.term() == durable.term() ? electingVote.proof() : LogProof.POSSIBLY_STALE);
+  }
+
+  @Override
+  public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
+    return commitReports.exchangeReports(reports);
   }
 
   @Override

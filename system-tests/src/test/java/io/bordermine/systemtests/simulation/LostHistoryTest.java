@@ -106,7 +106,9 @@ class LostHistoryTest extends SimulatedClusterTest {
   @Test
   void writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators() {
     startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
-    // No request reaches the site, so no tier counts the writes.
+    // An idle leader has no long poll, and no request reaches the site, so no tier counts the
+    // writes.
+    runSeconds(400);
     cluster
         .simulation
         .getNetwork()

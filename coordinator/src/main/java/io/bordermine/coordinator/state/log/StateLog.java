@@ -3,6 +3,8 @@ package io.bordermine.coordinator.state.log;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.CopyStatus;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +37,11 @@ public interface StateLog {
 
   /** Records how many sites this coordinator reaches. A leader yields to one that reaches more. */
   default void setReachableSiteCount(int siteCount) {}
+
+  /** Offers {@code reports} to the other coordinators, and returns theirs. */
+  default List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
+    return List.of();
+  }
 
   /** Returns whether the last poll of {@code peerId} has failed. */
   default boolean isPeerSilent(String peerId) {

@@ -12,6 +12,7 @@ import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
@@ -63,6 +64,7 @@ public final class RaftNode implements Closeable {
   private final RaftSettings settings;
   private final RaftDirectory directory;
   private final LeadershipPolicy policy;
+  private final CommitReportExchange commitReports = new CommitReportExchange();
   private final RecoveryGate gate;
   private final RaftTransport transport;
   private final RaftStateMachine stateMachine;
@@ -203,6 +205,10 @@ public final class RaftNode implements Closeable {
     policy.setReachableSiteCount(siteCount);
   }
 
+  List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
+    return commitReports.exchangeReports(reports);
+  }
+
   Optional<Leadership> findLeadership() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
@@ -303,12 +309,13 @@ public final class RaftNode implements Closeable {
         && request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
       transport.recordLeaderContact(server, leaderId, request.getLeaderTerm());
     }
-    return policy.describeStatus(
-        gate.answerStatusRequest(request, this::readPosition)
-            .setLeader(leaderId)
-            .setLogLost(isLogLost())
-            .setCaughtUp(isCaughtUp()),
-        System.nanoTime());
+    return commitReports.describeStatus(
+        policy.describeStatus(
+            gate.answerStatusRequest(request, this::readPosition)
+                .setLeader(leaderId)
+                .setLogLost(isLogLost())
+                .setCaughtUp(isCaughtUp()),
+            System.nanoTime()));
   }
 
   /** Asks {@code peerId} for its status and acts on the result. */
@@ -332,6 +339,7 @@ public final class RaftNode implements Closeable {
     gate.recordStatus(peerId, status, position);
     long nowNanos = System.nanoTime();
     policy.recordStatus(peerId, status, nowNanos);
+    commitReports.recordStatus(peerId, status);
     if (status.getLeader().equals(settings.id())
         && status.getPosition().getTerm() == position.getTerm()) {
       transport.recordFollowerContact(peerId);

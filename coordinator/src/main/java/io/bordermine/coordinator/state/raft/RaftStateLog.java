@@ -12,6 +12,7 @@ import io.bordermine.coordinator.state.wire.PeerRequest;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Disk;
@@ -241,6 +242,11 @@ public final class RaftStateLog implements StateLog {
     } catch (IOException | RejectedExecutionException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  @Override
+  public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
+    return node.map(current -> current.exchangeCommitReports(reports)).orElse(List.of());
   }
 
   @Override

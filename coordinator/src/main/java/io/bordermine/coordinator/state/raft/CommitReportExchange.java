@@ -1,0 +1,30 @@
+package io.bordermine.coordinator.state.raft;
+
+import io.bordermine.coordinator.state.wire.PeerStatus;
+import io.bordermine.protocol.wire.CopyStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Shares the last commits of the sites that do not serve, so that any leader knows what one
+ * coordinator has heard; see journal/bug-l28-writes-known-to-a-follower.md.
+ */
+public final class CommitReportExchange {
+  private final Map<String, List<CopyStatus>> reportsByPeer = new TreeMap<>();
+  private List<CopyStatus> ownReports = List.of();
+
+  /** Offers {@code reports} to the peers, and returns their last ones. */
+  public synchronized List<CopyStatus> exchangeReports(List<CopyStatus> reports) {
+    ownReports = reports;
+    return reportsByPeer.values().stream().flatMap(List::stream).toList();
+  }
+
+  public synchronized PeerStatus.Builder describeStatus(PeerStatus.Builder status) {
+    return status.addAllLastCommits(ownReports);
+  }
+
+  public synchronized void recordStatus(String peerId, PeerStatus status) {
+    reportsByPeer.put(peerId, status.getLastCommitsList());
+  }
+}
