@@ -7,25 +7,26 @@ import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.Loopback;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Assigns processes and ports to a host list. A host keeps its process, and thus its data
- * directory, at whichever index it is listed. A new host takes the id of a host that has left.
+ * directory, at whichever index it is listed, and gets it back when it returns. New hosts take the
+ * ids of the hosts that have left, in the order in which those were listed.
  */
 final class DeploymentLayout {
   private final int basePort;
   private final Path dataDirectory;
+  private final HostHistory history;
   private final Map<String, ProcessConfiguration> previous = new LinkedHashMap<>();
   private final Map<String, SiteConfiguration> previousSites = new HashMap<>();
   private final Map<String, Integer> nextPorts = new HashMap<>();
@@ -34,23 +35,26 @@ final class DeploymentLayout {
   DeploymentLayout(
       List<ProcessConfiguration> knownProcesses,
       List<SiteConfiguration> knownSites,
+      HostHistory history,
       int basePort,
       Path dataDirectory) {
     this.basePort = basePort;
     this.dataDirectory = dataDirectory;
+    this.history = history;
     knownSites.forEach(site -> previousSites.put(site.id(), site));
-    for (ProcessConfiguration process : knownProcesses) {
-      previous.put(process.id(), process);
-      int nextPort = Math.max(process.url().getPort(), process.nodePort()) + 1;
-      nextPorts.merge(process.url().getHost(), nextPort, Math::max);
+    knownProcesses.forEach(process -> previous.put(process.id(), process));
+    for (var reserved : List.of(knownProcesses, history.listAllProcesses())) {
+      for (ProcessConfiguration process : reserved) {
+        int nextPort = Math.max(process.url().getPort(), process.nodePort()) + 1;
+        nextPorts.merge(process.url().getHost(), nextPort, Math::max);
+      }
     }
   }
 
   void addProcesses(Role role, List<String> hosts) {
     List<String> previousIds =
         previous.keySet().stream().filter(id -> getPrevious(id).role() == role).toList();
-    assignHosts(previousIds, hosts, index -> role + "-" + index)
-        .forEach((id, host) -> addProcess(id, role, host));
+    addLine(role.toString(), role, previousIds, hosts, index -> role + "-" + index, false);
   }
 
   /** With {@code packNewSite}, the nodes of a new site join one shared process on each host. */
@@ -65,38 +69,65 @@ final class DeploymentLayout {
         existing == null
             ? packNewSite
             : existing.primary().equals(formatPackedId(getPreviousHost(existing.primary())));
-    List<String> processIds = new ArrayList<>();
-    assignHosts(previousIds, hosts, index -> SiteConfiguration.formatProcessId(site, index))
-        .forEach((ownId, host) -> {
-          String id = packed ? formatPackedId(host) : ownId;
-          addProcess(id, Role.SITE, host);
-          processIds.add(id);
-        });
-    return SiteConfiguration.fromProcessIds(site, processIds, null);
+    IntFunction<String> formatId = index -> SiteConfiguration.formatProcessId(site, index);
+    return SiteConfiguration.fromProcessIds(
+        site, addLine("site " + site, Role.SITE, previousIds, hosts, formatId, packed), null);
   }
 
-  /** Returns the host of each process id, in the order of {@code previousIds} and then new ids. */
-  private Map<String, String> assignHosts(
-      List<String> previousIds, List<String> hosts, IntFunction<String> formatId) {
-    Deque<String> newHosts = new ArrayDeque<>(hosts);
-    Set<String> keptIds = new HashSet<>();
-    for (String id : previousIds) {
-      if (newHosts.remove(getPreviousHost(id))) {
-        keptIds.add(id);
-      }
+  /** Returns the ids of the line's processes, in the order of {@code previousIds}, then new ids. */
+  private List<String> addLine(
+      String line,
+      Role role,
+      List<String> previousIds,
+      List<String> hosts,
+      IntFunction<String> formatId,
+      boolean packed) {
+    List<ProcessConfiguration> current = previousIds.stream().map(this::getPrevious).toList();
+    List<ProcessConfiguration> known = history.listProcesses(line, current);
+    List<ProcessConfiguration> listed = known.stream().filter(current::contains).toList();
+    // A packed id names its host, so a returning host needs no former id.
+    List<String> ids = assignIds(hosts, listed, packed ? List.of() : known, formatId);
+    List<ProcessConfiguration> assigned = new ArrayList<>();
+    for (int index = 0; index < hosts.size(); index++) {
+      String host = hosts.get(index);
+      assigned.add(
+          createProcess(packed ? formatPackedId(host) : ids.get(index), role, host, known));
     }
-    Map<String, String> hostsById = new LinkedHashMap<>();
-    for (String id : previousIds) {
-      if (keptIds.contains(id)) {
-        hostsById.put(id, getPreviousHost(id));
-      } else if (!newHosts.isEmpty()) {
-        hostsById.put(id, newHosts.remove());
-      }
+    history.recordLine(line, assigned, known);
+    List<ProcessConfiguration> ordered =
+        Stream.concat(previousIds.stream().filter(ids::contains), ids.stream())
+            .distinct()
+            .map(id -> assigned.get(ids.indexOf(id)))
+            .toList();
+    ordered.forEach(process -> processes.put(process.id(), process));
+    return ordered.stream().map(ProcessConfiguration::id).toList();
+  }
+
+  /** Returns one id for each of {@code hosts}. {@code listed} is the line in its previous order. */
+  private static List<String> assignIds(
+      List<String> hosts,
+      List<ProcessConfiguration> listed,
+      List<ProcessConfiguration> former,
+      IntFunction<String> formatId) {
+    Map<String, Integer> indexesById = new HashMap<>();
+    List<Integer> unassigned = new ArrayList<>(IntStream.range(0, hosts.size()).boxed().toList());
+    for (ProcessConfiguration process : Stream.concat(listed.stream(), former.stream()).toList()) {
+      unassigned.removeIf(index ->
+          hosts.get(index).equals(process.url().getHost())
+              && indexesById.putIfAbsent(process.id(), index) == null);
     }
-    for (int index = 0; !newHosts.isEmpty(); index++) {
-      hostsById.computeIfAbsent(formatId.apply(index), _ -> newHosts.remove());
+    Iterator<String> candidates =
+        Stream.concat(
+                listed.stream().map(ProcessConfiguration::id),
+                IntStream.range(0, hosts.size()).mapToObj(formatId))
+            .iterator();
+    while (!unassigned.isEmpty()) {
+      indexesById.computeIfAbsent(candidates.next(), _ -> unassigned.removeFirst());
     }
-    return hostsById;
+    return indexesById.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private ProcessConfiguration getPrevious(String id) {
@@ -115,16 +146,17 @@ final class DeploymentLayout {
     return List.copyOf(processes.values());
   }
 
-  private void addProcess(String id, Role role, String host) {
-    ProcessConfiguration existing = previous.get(id);
-    if (existing != null && existing.url().getHost().equals(host)) {
-      processes.put(id, existing);
-    } else if (!processes.containsKey(id)) {
-      int port = nextPorts.getOrDefault(host, basePort);
-      nextPorts.put(host, port + ProcessConfiguration.PORT_COUNT);
-      processes.put(
-          id,
-          new ProcessConfiguration(
+  /** Returns the process that {@code id} has or once had on {@code host}, or else a new one. */
+  private ProcessConfiguration createProcess(
+      String id, Role role, String host, List<ProcessConfiguration> known) {
+    return Stream.concat(Stream.of(processes.get(id), previous.get(id)), known.stream())
+        .filter(Objects::nonNull)
+        .filter(process -> process.id().equals(id) && process.url().getHost().equals(host))
+        .findFirst()
+        .orElseGet(() -> {
+          int port = nextPorts.getOrDefault(host, basePort);
+          nextPorts.put(host, port + ProcessConfiguration.PORT_COUNT);
+          return new ProcessConfiguration(
               id,
               role,
               URI.create("https://" + host + ":" + port),
@@ -132,7 +164,7 @@ final class DeploymentLayout {
               // On the host itself, its name may resolve to loopback or to a NAT gateway.
               Loopback.isLoopback(host) ? null : "0.0.0.0",
               dataDirectory.resolve(id).toString(),
-              dataDirectory.resolve(id + ".pid").toString()));
-    }
+              dataDirectory.resolve(id + ".pid").toString());
+        });
   }
 }

@@ -65,8 +65,13 @@ final class InitCommand implements Callable<Integer> {
     HostList hosts = HostList.readFile(hostsFile);
     ClusterConfiguration cluster;
     try (var _ = ConfigurationLock.acquireLock(deploymentDirectory)) {
-      cluster = createConfiguration(hosts);
+      HostHistory history =
+          Files.exists(deploymentDirectory.resolve(ClusterConfiguration.FILE_NAME))
+              ? HostHistory.readFile(deploymentDirectory)
+              : HostHistory.createEmpty();
+      cluster = createConfiguration(hosts, history);
       Deployment.writeDirectory(deploymentDirectory, cluster);
+      history.writeFile(deploymentDirectory);
     }
     System.err.printf(
         "Configured %d processes for %d sites. Copy each bundle in %s to its host.%n",
@@ -74,7 +79,7 @@ final class InitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ClusterConfiguration createConfiguration(HostList hosts) {
+  private ClusterConfiguration createConfiguration(HostList hosts, HostHistory history) {
     Optional<ClusterConfiguration> previous =
         Optional.of(deploymentDirectory.resolve(ClusterConfiguration.FILE_NAME))
             .filter(Files::exists)
@@ -85,6 +90,7 @@ final class InitCommand implements Callable<Integer> {
         new DeploymentLayout(
             known.map(FormerSites::processes).orElse(List.of()),
             known.map(FormerSites::sites).orElse(List.of()),
+            history,
             basePort,
             dataDirectory);
     layout.addProcesses(Role.COORDINATOR, hosts.coordinators());

@@ -1,6 +1,7 @@
 package io.bordermine.cli.cluster;
 
 import io.bordermine.node.process.NodeProcess;
+import io.bordermine.node.process.SiblingDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    SiblingDirectories.checkEmptyStart(clusterFile.toAbsolutePath(), processId);
     NodeProcess.runUntilKilled(clusterFile.toAbsolutePath(), processId);
     return 0;
   }

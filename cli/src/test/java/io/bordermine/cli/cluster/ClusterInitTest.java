@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.BordermineException;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.process.NodeBackup;
+import io.bordermine.node.process.SiblingDirectories;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import java.nio.file.Files;
@@ -204,6 +205,52 @@ final class ClusterInitTest {
     String remaining = "coordinator b.invalid\naggregator b.invalid\nsite s y.invalid z.invalid";
     assertTrue(first.processes().containsAll(runInit(remaining).processes()));
     assertTrue(first.processes().containsAll(runInit(remaining, "--pack").processes()));
+  }
+
+  @Test
+  void renamedHostsKeepTheIdsAtTheirIndexes() throws Exception {
+    runInit("coordinator a b c\nsite s x y z");
+    ClusterConfiguration moved = runInit("coordinator b c d\nsite s y z w");
+    assertEquals(
+        moved.processes().stream().map(process -> process.id() + process.getHost() + "2").toList(),
+        runInit("coordinator b2 c2 d2\nsite s y2 z2 w2").processes().stream()
+            .map(process -> process.id() + process.getHost())
+            .toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, y z", "b typo1 typo2, y typo1 typo2"})
+  void returningHostsGetTheirFormerProcesses(String coordinators, String siteHosts)
+      throws Exception {
+    runInit("coordinator a b c\nsite s x y z");
+    ClusterConfiguration moved = runInit("coordinator b c d\nsite s y z w");
+    runInit("coordinator " + coordinators + "\nsite s " + siteHosts);
+    assertEquals(
+        Set.copyOf(moved.processes()),
+        Set.copyOf(runInit("coordinator b d c\nsite s y w z", "--data-dir=/other").processes()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "coordinator-0, coordinator-1, coordinator-1, true",
+    "s-primary, s-replica, s, true",
+    "coordinator-0, s-replica, s, false",
+    "s-primary, t-replica, t, false"
+  })
+  void processDoesNotStartEmptyBesideTheDirectoryOfAnotherId(
+      String processId, String siblingId, String owner, boolean refused) throws Exception {
+    String clusterId = runInit("coordinator a b c\nsite s a b", "--data-dir=data").clusterId();
+    Path file = directory.resolve("hosts/a/cluster.json");
+    Path sibling = Files.createDirectories(file.resolveSibling("data/" + siblingId));
+    Files.writeString(
+        sibling.resolve("identity.json"),
+        "{\"formatVersion\": 1, \"clusterId\": \"%s\", \"owners\": [\"%s\"]}"
+            .formatted(clusterId, owner));
+    if (refused) {
+      assertRefused(sibling + " holds", () -> SiblingDirectories.checkEmptyStart(file, processId));
+      Files.createDirectory(sibling.resolveSibling(processId));
+    }
+    SiblingDirectories.checkEmptyStart(file, processId);
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * @param owners site ids, or the process id of a coordinator or an aggregator
  */
 record DirectoryIdentity(int formatVersion, String clusterId, List<String> owners) {
+  static final String FILE_NAME = "identity.json";
   private static final int FORMAT_VERSION = 1;
 
   DirectoryIdentity {
@@ -30,7 +31,7 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
   static void claimDirectory(Path directory, String clusterId, List<String> owners)
       throws IOException {
     var expected = new DirectoryIdentity(FORMAT_VERSION, clusterId, owners);
-    Path file = directory.resolve("identity.json");
+    Path file = directory.resolve(FILE_NAME);
     Path checksumFile = directory.resolve("identity.crc");
     if (Files.exists(file)
         && Files.exists(checksumFile)
