@@ -158,10 +158,23 @@ final class MembershipCommands {
         if (replacementId != null) {
           body.put("replacement", describeNode(topology.ensureReplacement(site, replacementId)));
         }
-        adoptMember(topology, sendChange("POST", "/replace", body));
+        JsonNode membership = sendChange("POST", "/replace", body);
+        if (replacementId == null && isSpare(membership)) {
+          System.err.printf("Node %s has been replaced, and stays a spare of %s.%n", nodeId, site);
+        }
+        adoptMember(topology, membership);
         topology.applyLocally(site, Stream.ofNullable(replacementId).toList());
       }
       return 0;
+    }
+
+    private boolean isSpare(JsonNode membership) {
+      return membership
+          .path("sites")
+          .valueStream()
+          .filter(member -> member.path("site").asString().equals(site))
+          .flatMap(member -> member.path("spares").valueStream())
+          .anyMatch(spare -> spare.path("id").asString().equals(nodeId));
     }
   }
 

@@ -142,7 +142,8 @@ public final class MembershipService {
     return observeSite(site)
         .thenCompose(observation -> {
           observation.requireRestorable();
-          return changeMembership(editor -> editor.restoreSite(observation.record()));
+          return changeMembership(editor ->
+              editor.restoreSite(observation.record(), observation.computeRestoreEpoch()));
         });
   }
 

@@ -23,7 +23,7 @@ class EarlierRestoreTest {
     var fixture = new SingleStoreFixture(1, 2);
     fixture.waitFor(
         fixture.store.changeMembership(editor -> {
-          StateChange.Builder change = editor.restoreSite(editor.state().getSite("site-0"));
+          StateChange.Builder change = editor.restoreSite(editor.state().getSite("site-0"), 1);
           change.getSitesBuilder(0).getAssignmentBuilder().clearAcceptedLossEpoch();
           change
               .getEventsBuilder(0)

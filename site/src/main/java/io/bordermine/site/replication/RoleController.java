@@ -46,6 +46,7 @@ final class RoleController {
   private long coordinatorEpoch = Long.MAX_VALUE;
   private long inquiryId;
   private volatile boolean startedEmpty;
+  private volatile boolean logRecovered;
   private long firstLeadershipId;
   private Cancellable role = () -> {};
   private Phase phase = Phase.UPDATING_DISK;
@@ -90,6 +91,7 @@ final class RoleController {
           if (witness.isPresent()) {
             witness.get().requireLastRecord();
           }
+          logRecovered = true;
           return file.readAssignment(settings.initialAssignment());
         });
   }
@@ -227,6 +229,10 @@ final class RoleController {
         && hasHistory()
         && copy.getIndex().isComplete()) {
       status.setStoredSequence(copy.getIndex().getCommitted().sequence());
+    }
+    if (!status.hasCommitted() && logRecovered) {
+      status.setKnownSequence(copy.getIndex().getCommitted().sequence());
+      status.setRequiredEpoch(copy.spareRecords().getMaxHistoryEpoch());
     }
     if (stored.getEpoch() > coordinatorEpoch) {
       status.setNewerAssignment(stored);

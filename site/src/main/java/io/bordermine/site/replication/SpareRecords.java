@@ -61,6 +61,13 @@ final class SpareRecords {
     ownFormerLog = log;
   }
 
+  /** Returns the highest {@code historyEpoch} of the recorded logs, or 0. */
+  synchronized long getMaxHistoryEpoch() {
+    return logsByNode.values().stream()
+        .mapToLong(SpareLog::historyEpoch)
+        .reduce(ownFormerLog == null ? 0 : ownFormerLog.historyEpoch, Math::max);
+  }
+
   /** Throws unless this copy has every committed record that it or a spare has reported. */
   synchronized void requireRecords(SiteAssignment assignment) throws IOException {
     removeResolvedLogs(assignment);

@@ -168,6 +168,54 @@ class NodeMoveTest {
     assertEquals(Map.of("jam", 1L), test.client.queryCounts("0.1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void spareThatIsAddedAgainCanBeRemovedAgain(boolean otherSpareAdded) {
+    var test = new Fixture(FLAT.withThreeCoordinators(), true);
+    test.getMachine(SPARE).crash();
+    test.runForSeconds(6);
+    test.replaceNode(SPARE, null);
+    if (otherSpareAdded) {
+      test.configureNode("other", "other-host");
+      test.configureSite(PRIMARY, REPLICA, SPARE, "other");
+    }
+    SiteNodes nodes = test.configuration.createSiteNodes(test.configuration.sites().getFirst());
+    test.waitFor(test.getService().addSite(nodes));
+    test.replaceNode(SPARE, null);
+    assertFalse(test.readNodes().listNodeIds().contains(SPARE));
+  }
+
+  @Test
+  void repeatedReplacementUnderLoadKeepsTheFormerCopy() {
+    var test = new Fixture(FLAT, true);
+    test.getMachine(PRIMARY).crash();
+    test.runForSeconds(30);
+    for (int count = 0; count < 20; count++) {
+      test.client.insertBatch(0, "tea");
+      test.client.queryCounts("0.1");
+      test.simulation.waitFor(test.getService().replaceNode(SITE, PRIMARY, null), TIMEOUT);
+    }
+    assertTrue(test.readNodes().listNodeIds().contains(PRIMARY));
+  }
+
+  @Test
+  void retiredSiteReturnsWithOtherPorts() throws IOException {
+    var test = new Fixture(Shape.createFlat(2).withThreeCoordinators(), true);
+    test.replaceNode(PRIMARY, null);
+    test.waitFor(test.getService().retireSite(SITE));
+    test.site.nodes().forEach(node -> node.machine.crash());
+    List<String> ids = List.of(PRIMARY, REPLICA, SPARE);
+    ids.forEach(id -> test.configureNode(id, id, 11));
+    SiteNodes nodes = test.configuration.createSiteNodes(test.configuration.sites().getFirst());
+    test.waitFor(test.getService().addSite(nodes));
+    assertEquals(nodes.assignCopies(nodes.replica(), nodes.spares().getFirst()), test.readNodes());
+    test.startNode(PRIMARY, test.getMachine(PRIMARY));
+    test.startNode(SPARE, test.getMachine(SPARE));
+    SiteNode primary = test.startNode(REPLICA, test.getMachine(REPLICA));
+    assertTrue(primary.getIngestion().getLog().isReplicating(), primary::getNotReadyReason);
+    assertEquals(1, primary.getIngestion().getLog().getState().loggedSequence());
+  }
+
   @Test
   void replacementOfASpareCanBeRepeated() {
     var test = new Fixture(FLAT, true);
@@ -266,10 +314,14 @@ class NodeMoveTest {
     }
 
     void configureNode(String id, String host) {
+      configureNode(id, host, 1);
+    }
+
+    void configureNode(String id, String host, int port) {
       List<ProcessConfiguration> processes = new ArrayList<>(configuration.processes());
       processes.removeIf(process -> process.id().equals(id));
-      URI url = URI.create("https://" + host + ":1");
-      processes.add(new ProcessConfiguration(id, Role.SITE, url, 2, null, id, id + ".pid"));
+      URI url = URI.create("https://" + host + ":" + port);
+      processes.add(new ProcessConfiguration(id, Role.SITE, url, port + 1, null, id, id + ".pid"));
       configuration = configuration.withTopology(processes, configuration.sites());
     }
 

@@ -80,7 +80,7 @@ class SpareRecoveryTest extends SpareSiteTest {
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
     assertTrue(first.toString().contains("committed sequence 5"), first::toString);
     assertEquals(5, spare.getIngestion().getLog().getIndex().getTail().sequence());
-    assertRestoreRefused(5);
+    assertRestoreRefused("holds sequence 5");
 
     restartWithEmptyDisk(spare);
     runSeconds(10);
@@ -95,9 +95,59 @@ class SpareRecoveryTest extends SpareSiteTest {
     spare.machine.crash();
     restartCopiesWithOldDisks();
     runSeconds(30);
-    assertRestoreRefused(3);
+    assertRestoreRefused("holds sequence 3");
     cluster.startIfStopped(spare.machine);
     assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void restoreIsRefusedAfterAnOutdatedReportOfTheSpare() {
+    simulation.getNetwork().cutLink(spare.machine.getHost(), "coordinator-0");
+    takeSnapshotsAndInsertBatches();
+    client.queryCounts("0.1");
+    spare.machine.crash();
+    restartCopiesWithOldDisks();
+    runSeconds(30);
+    assertRestoreRefused("has not reported its log");
+    simulation.getNetwork().clearFaults();
+    cluster.startIfStopped(spare.machine);
+    assertEquals(Map.of("tea", 1L, "jam", 4L), client.queryCounts("0.1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreIsRefusedWhileTheSparesLogIsDamaged(boolean truncated) {
+    client.queryCounts("0.1");
+    spare.machine.crash();
+    SimulatedDisk disk = spare.machine.getDisk();
+    SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+    if (truncated) {
+      snapshot.files().keySet().removeIf(name -> name.endsWith(".log"));
+      disk.restoreSnapshot(snapshot);
+    } else {
+      disk.setFull(true);
+      snapshot.files().keySet().forEach(name -> disk.setUnreadable(name, 0));
+    }
+    restartCopiesWithOldDisks();
+    cluster.startIfStopped(spare.machine);
+    runSeconds(30);
+    assertRestoreRefused(truncated ? "holds sequence 3" : "has not reported its log");
+  }
+
+  @Test
+  void oneRestoreSufficesAfterAllDisksLostTheEpoch() {
+    simulation.waitFor(
+        cluster.getLeader().getMembership().replaceNode(site.id(), first.machine.getHost(), null),
+        SimulatedCluster.TIMEOUT);
+    client.insertBatch(0, "rye");
+    simulation.getNodes().forEach(SimulatedNode::crash);
+    simulation.getNodes().forEach(machine -> machine.getDisk().wipe());
+    simulation.getNodes().forEach(cluster::startIfStopped);
+    runSeconds(30);
+    assertFalse(site.isHealthy());
+    restoreSite();
+    runSeconds(30);
+    assertTrue(site.isHealthy(), first::toString);
   }
 
   /** The spare's last heartbeat promises a log that it no longer has. */
@@ -150,8 +200,8 @@ class SpareRecoveryTest extends SpareSiteTest {
         cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
   }
 
-  private void assertRestoreRefused(long spareSequence) {
+  private void assertRestoreRefused(String expectedMessagePart) {
     String message = assertThrows(CompletionException.class, this::restoreSite).toString();
-    assertTrue(message.contains("holds sequence " + spareSequence), message);
+    assertTrue(message.contains(expectedMessagePart), message);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Validates membership changes against {@code state} and turns them into log entries. A change that
@@ -48,7 +49,9 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
         : Optional.of(
             updateSite(
                 "replace",
-                "added spares from the configuration",
+                spares.stream()
+                    .map(node -> "spare " + node.getId())
+                    .collect(Collectors.joining(", ", "added ", " from the configuration")),
                 record.get().toBuilder().addAllSpares(spares).build()));
   }
 
@@ -91,7 +94,7 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
               .toList();
       checkArgument(
           missingNodes.isEmpty(),
-          "site %s is already a member, with other nodes: %s; replace-node moves or removes a node"
+          "site %s is already a member, with other nodes: %s; `replace-node %1$s NODE --with NODE` moves a node, and `replace-node %1$s NODE` removes a lost spare"
               .formatted(site, missingNodes));
       return findSiteChange(nodes).orElseGet(StateChange::newBuilder);
     }
@@ -112,7 +115,12 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
   /** Any other assignment could let an outdated or empty node overwrite the retired site's data. */
   private StateChange.Builder addRetiredSite(
       SiteNodes nodes, MembershipEvent retirement, String summary) {
-    SiteAssignment retired = retirement.getRetiredAssignment();
+    SiteAssignment former = retirement.getRetiredAssignment();
+    SiteAssignment retired =
+        former.toBuilder()
+            .setPrimary(updatePorts(former.getPrimary(), nodes))
+            .setReplica(updatePorts(former.getReplica(), nodes))
+            .build();
     SiteRecord record =
         nodes
             .assignCopies(retired.getPrimary(), retired.getReplica())
@@ -126,6 +134,14 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
     }
     int siteIndex = -1 - Collections.binarySearch(state.getMembership().getSites(), nodes.site());
     return change.addSiteIndexes(siteIndex).addPositions(retirement.getRetiredPosition());
+  }
+
+  /** The former ports may have been reused. Another host is another disk, and needs a move. */
+  private static NodeEndpoint updatePorts(NodeEndpoint former, SiteNodes requested) {
+    return requested
+        .findNode(former.getId())
+        .filter(node -> node.getHost().equals(former.getHost()))
+        .orElse(former);
   }
 
   public StateChange.Builder retireSite(String site) {
@@ -145,10 +161,9 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
         .addRetiredSites(site);
   }
 
-  public StateChange.Builder restoreSite(SiteRecord current) {
+  public StateChange.Builder restoreSite(SiteRecord current, long epoch) {
     requireUnchanged(current);
     String site = current.getAssignment().getSite();
-    long epoch = current.getAssignment().getEpoch() + 1;
     SiteRecord.Builder next =
         SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch).toBuilder();
     next.getAssignmentBuilder().setAcceptedLossEpoch(epoch);

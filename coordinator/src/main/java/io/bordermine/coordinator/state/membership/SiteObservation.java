@@ -126,12 +126,28 @@ public record SiteObservation(
     return createReassignment(next, "replaced lost " + summary);
   }
 
-  /** Matches the log lines of this class and of {@link FailureDetector}, except those of a move. */
+  /**
+   * Matches the log lines of this class and of {@link FailureDetector}, except those of a move. A
+   * line from before the node's last addition concerns an earlier node with its id.
+   */
   private boolean wasReplaced(String nodeId, List<MembershipEvent> events) {
-    var mention = Pattern.compile(" node %1$s(,| (?!by %1$s ))".formatted(Pattern.quote(nodeId)));
-    return events.stream()
-        .filter(event -> event.getSite().equals(record.getAssignment().getSite()))
-        .anyMatch(event -> mention.matcher(event.getDescription()).find());
+    String id = Pattern.quote(nodeId);
+    var replacement = Pattern.compile(" node %1$s(,| (?!by %1$s ))".formatted(id));
+    var addition = Pattern.compile("(?<! node %1$s) by %1$s at | spare %1$s[, ]".formatted(id));
+    boolean present = getNodes().findNode(nodeId).isPresent();
+    boolean replaced = false;
+    for (MembershipEvent event : events) {
+      String line = event.getDescription();
+      if (!event.getSite().equals(record.getAssignment().getSite())) {
+        continue;
+      }
+      if (replacement.matcher(line).find()) {
+        replaced = true;
+      } else if (present && (event.getType().equals("add") || addition.matcher(line).find())) {
+        replaced = false;
+      }
+    }
+    return replaced;
   }
 
   /** No role changes, so {@code moved} recovers as after any restart: some node needs a log. */
@@ -176,10 +192,11 @@ public record SiteObservation(
                     node,
                     report ->
                         report.getIncomplete() || report.getLoggedSequence() < latest.sequence()));
-    boolean needsDeclaration =
-        listCopies().stream().noneMatch(reports::isIntact)
-            && !listCopies().stream().allMatch(reports::isLive);
-    if (replaced && !(silent && (needsRestore || needsDeclaration || !epochVerified))) {
+    boolean needsDeclaration = !listCopies().stream().allMatch(reports::isLive);
+    // Replies raise `latest` before the heartbeats of serving copies show it.
+    boolean siteWaits =
+        listCopies().stream().noneMatch(reports::isIntact) && (needsRestore || needsDeclaration);
+    if (replaced && !(silent && (siteWaits || !epochVerified))) {
       return Optional.empty();
     }
     if (!silent) {
@@ -217,7 +234,7 @@ public record SiteObservation(
     long knownSequence =
         reports.nodes().stream()
             .filter(status -> status.epoch() == getEpoch())
-            .mapToLong(status -> Math.max(status.sequence(), status.report().getStoredSequence()))
+            .mapToLong(status -> Math.max(status.sequence(), status.report().getKnownSequence()))
             .reduce(latest.sequence(), Math::max);
     String cause;
     if (!reports.hasCurrentReport(survivor, _ -> true) || isRecordOutdated()) {
@@ -248,14 +265,10 @@ public record SiteObservation(
             .formatted(lost.getId(), survivor.getId(), cause));
   }
 
-  /** A node answers an inquiry, or leaves {@code STARTING}, only after it has read its log. */
+  /** The last report of a silent spare may be outdated: it copies records without a coordinator. */
   private boolean hasReportedLog(NodeEndpoint node) {
     return reports.isLive(node)
-        && reports
-            .findReport(node)
-            .filter(
-                report -> report.getHealth() != CopyHealth.STARTING || report.getInquiryId() != 0)
-            .isPresent();
+        && reports.findReport(node).filter(CopyStatus::hasKnownSequence).isPresent();
   }
 
   /**
@@ -276,10 +289,15 @@ public record SiteObservation(
     return found;
   }
 
-  /**
-   * Throws unless both copies run, and each spare's last report shows that it holds no more than
-   * they do. A silent spare may be paused, so its last report counts.
-   */
+  /** Returns the epoch of a restore, which must abandon every record that a node waits for. */
+  public long computeRestoreEpoch() {
+    return 1
+        + reports.nodes().stream()
+            .mapToLong(status -> status.report().getRequiredEpoch())
+            .reduce(getEpoch(), Math::max);
+  }
+
+  /** Throws unless all nodes run, and no spare knows of more records than the copies hold. */
   public void requireRestorable() {
     // At another address, a node with a log may be a former host, and an empty one is a new host.
     long sequence =
@@ -288,18 +306,17 @@ public record SiteObservation(
             .min()
             .orElseThrow();
     for (NodeEndpoint spare : record.getSparesList()) {
-      Optional<CopyStatus> report =
-          reports.findReport(spare).filter(status -> status.getHealth() != CopyHealth.STARTING);
-      if (report.isEmpty() || report.get().getStoredSequence() > sequence) {
+      long spareSequence = reports.findReport(spare).map(CopyStatus::getKnownSequence).orElse(0L);
+      if (spareSequence > sequence || !hasReportedLog(spare)) {
         throw createRefusal(
             ("the copies end at sequence %d, but spare %s %s. Start it, so that they fetch its"
-                    + " records; to give those up, start it with an empty data directory or replace it")
+                    + " records; to give those up, start it with an empty data directory, or stop it and run replace-node")
                 .formatted(
                     sequence,
                     spare.getId(),
-                    report
-                        .map(status -> "holds sequence " + status.getStoredSequence())
-                        .orElse("has not reported its log")));
+                    spareSequence > sequence
+                        ? "holds sequence " + spareSequence
+                        : "has not reported its log"));
       }
     }
   }
