@@ -11,7 +11,7 @@
 | `[A1] Tea, green [500g]` | A list of two | One item: its first bracket closes before the end |
 | `1,200` and `-2` | A return of 0.8 | The column's other numbers decide. `1,200,000` was 1200 |
 | A store and date in a nested object, or a parallel list of quantities | Ignored | Refused, in JSON, Parquet, CSV cells and frames |
-| Direction marks around a code | Another item | Removed |
+| Direction marks around a code | Another item | Removed, if the rest is ASCII (bug-w38-formatting-across-upgrade.md) |
 | A last row cut within its item | The item `40` | Refused if it has no line end and fewer cells than every other row |
 | Two jobs in one directory | One receipt | The UUID in a name is the job. `data_20260301.csv` is no generated name any more |
 

@@ -50,9 +50,9 @@ def normalize_text(text: str) -> str:
 
 
 def normalize_item(text: str) -> str:
-    """Also remove what stored basket ids may have: a receipt whose id changed would count again."""
-    visible = text if text.isascii() else FORMATTING.sub("", text)
-    return normalize_text(visible).strip(CONTROL_CHARACTERS)
+    """Also remove formatting characters if the rest is ASCII, whose glyphs they do not change."""
+    plain = normalize_text(text if text.isascii() else FORMATTING.sub("", text))
+    return (plain if plain.isascii() else normalize_text(text)).strip(CONTROL_CHARACTERS)
 
 
 def format_item(value: Any) -> str:

@@ -10,16 +10,20 @@ _LIST = re.compile(
 )
 _QUOTED = r"""'(?:[^'\\]++|\\.)*+'|"(?:[^"\\]++|\\.)*+\""""
 _QUOTED_OR_BRACKET = re.compile(rf"(?<![^\W_])(?:{_QUOTED})|[\[\]{{}}()]")
-# NumPy separates quoted text and numbers by white space, and wraps a scalar in its type.
+_SPACED_MISSING = r"""(?:None|nan)(?=\s++(?:['"]|None\b|nan\b))"""
+# NumPy separates its elements by white space, and wraps a scalar in its type.
 _ELEMENT = re.compile(
-    rf"""\s*+(?:({_QUOTED})(?=[\s,]|$)|np\.\w+\(({_QUOTED}|[^()]+)\)|([^,'"][^,]*+))\s*+,?""",
+    rf"""\s*+(?:({_QUOTED})(?=[\s,]|$)|np\.\w+\(({_QUOTED}|[^()]+)\)"""
+    rf"""|({_SPACED_MISSING}|[^,'"][^,]*+))\s*+,?""",
     re.ASCII,
 )
-_NUMBERS = re.compile(r"(?:[\s\d.+-]|nan|e[+-])++", re.ASCII)
+_NUMBERS = re.compile(r"(?:[\s\d.+-]|nan|None|e[+-])++", re.ASCII)
 # A nested list, a constructor, a pair of a mapping, another separator or an ellipsis.
 _STRUCTURE = re.compile(
     r"[\[\]{};|\t\n]|^[\w.]*\(|^[^(]*\)|(:|=>?|->)\s*[-\d.]+$|^[:=-]|^\.\.\.", re.ASCII
 )
+# Printed bytes, or another value before the quoted text of a NumPy array.
+_PREFIXED_TEXT = re.compile(r"""([bu]|(<NA>|NaT|[\d.+-]+)\s.*)['"].*['"]""", re.DOTALL | re.ASCII)
 _JSON_ESCAPES = {"\\x": "\\u00", "\\'": "'", '"': '\\"'}
 
 
@@ -34,11 +38,16 @@ def parse_list(cell: str) -> list[str] | None:
     while offset < len(content):
         if not (element := _ELEMENT.match(content, offset)):
             raise _create_error(cell)
+        follows_space = offset > 0 and content[offset - 1] != ","
         offset = element.end()
         text = "".join(element.groups("")).strip()
         if len(text) > 1 and text[0] in "'\"":
             items.append(_decode_escapes(text[1:-1]) if "\\" in text else text[1:-1])
-        elif _STRUCTURE.search(text):
+        elif (
+            _STRUCTURE.search(text)
+            or _PREFIXED_TEXT.fullmatch(text)
+            or (follows_space and " " in text)
+        ):
             raise _create_error(cell)
         elif text not in ("None", "nan", "null"):
             # NumPy prints 4011.0 as "4011.".

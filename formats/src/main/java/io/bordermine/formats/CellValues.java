@@ -35,11 +35,17 @@ public final class CellValues {
   private CellValues() {}
 
   /**
-   * Also removes the formatting characters that {@link #normalizeText} keeps. Stored basket ids may
-   * have those, and a receipt whose id changed would count again.
+   * Also removes the formatting characters that {@link #normalizeText} keeps, if the rest is ASCII.
+   * In other text they can change how it is shown, and stored items and basket ids have them.
    */
   public static String normalizeItem(String text) {
-    return normalizeText(hasFormatting(text) ? FORMATTING.matcher(text).replaceAll("") : text);
+    if (hasFormatting(text)) {
+      String plain = normalizeText(FORMATTING.matcher(text).replaceAll(""));
+      if (plain.chars().allMatch(character -> character < 0x80)) {
+        return plain;
+      }
+    }
+    return normalizeText(text);
   }
 
   public static List<String> normalizeItems(List<String> items) {

@@ -50,7 +50,8 @@ final class ChunkBuilder {
     if (itemSeparator == null) {
       addItem(CellValues.normalizeItem(cell));
     } else {
-      CellValues.splitCell(CellValues.normalizeItem(cell), itemSeparator).forEach(this::addItem);
+      CellValues.normalizeItems(CellValues.splitCell(CellValues.normalizeText(cell), itemSeparator))
+          .forEach(this::addItem);
     }
   }
 

@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class MixedFormatCheck {
   private static final Pattern DOCUMENT_NAME =
       Pattern.compile("(?i)(readme|licen[cs]e|manifest|changelog)\\b.*|.*\\.md");
+
+  /** The letters that {@code split} appends, before the extension of a compression. */
+  private static final Pattern SPLIT_SUFFIX =
+      Pattern.compile("\\.(?!gz$)[a-z]{2}(\\.(gz|zstd?|bz2))?$");
+
   private static final String ADVICE =
       "; start the name of a file without baskets with _, or pass the files one by one";
 
@@ -43,13 +48,23 @@ final class MixedFormatCheck {
     if (DOCUMENT_NAME.matcher(String.valueOf(path.getFileName())).matches()) {
       throw new InputException("the file is named like a document" + ADVICE);
     }
-    // Rotated and split files end with a number.
-    if (!file.getExtension().matches("\\d+")) {
+    // Rotated and split files end with a number or a date.
+    if (!file.getExtension().matches("\\d[\\d_-]*") && !continuesSplitFile(path)) {
       checkEqual("extension", path, "the extension '" + file.getExtension() + "'");
     }
     if (grammar != null && grammar.kind() != ItemKind.CODE) {
       checkEqual("items", path, grammar.kind() == ItemKind.INTEGER ? "integer items" : "words");
     }
+  }
+
+  /** Returns whether {@code path} and the first file are named like sales.ab and sales.aa. */
+  private boolean continuesSplitFile(Path path) {
+    Property first = firstProperties.get("extension");
+    return first != null && removeSplitSuffix(first.file).equals(removeSplitSuffix(path));
+  }
+
+  private static String removeSplitSuffix(Path file) {
+    return SPLIT_SUFFIX.matcher(String.valueOf(file.getFileName())).replaceFirst(".");
   }
 
   private void checkEqual(String name, Path file, String value) {

@@ -16,18 +16,24 @@ final class PrintedList {
   private static final Pattern QUOTED_OR_BRACKET =
       Pattern.compile("(?<![\\p{L}\\p{N}])(?:" + QUOTED + ")|[\\[\\]{}()]");
 
-  /** NumPy separates quoted text and numbers by white space, and wraps a scalar in its type. */
+  private static final String SPACED_MISSING = "(?:None|nan)(?=\\s++(?:['\"]|None\\b|nan\\b))";
+
+  /** NumPy separates its elements by white space, and wraps a scalar in its type. */
   private static final Pattern ELEMENT =
       Pattern.compile(
-          "\\s*+(?:(%1$s)(?=[\\s,]|$)|np\\.\\w+\\((%1$s|[^()]+)\\)|([^,'\"][^,]*+))\\s*+,?"
-              .formatted(QUOTED));
+          "\\s*+(?:(%1$s)(?=[\\s,]|$)|np\\.\\w+\\((%1$s|[^()]+)\\)|(%2$s|[^,'\"][^,]*+))\\s*+,?"
+              .formatted(QUOTED, SPACED_MISSING));
 
-  private static final Pattern NUMBERS = Pattern.compile("(?:[\\s\\d.+-]|nan|e[+-])++");
+  private static final Pattern NUMBERS = Pattern.compile("(?:[\\s\\d.+-]|nan|None|e[+-])++");
 
   /** A nested list, a constructor, a pair of a mapping, another separator or an ellipsis. */
   private static final Pattern STRUCTURE =
       Pattern.compile(
           "[\\[\\]{};|\t\n]|^[\\w.]*\\(|^[^(]*\\)|(:|=>?|->)\\s*[-\\d.]+$|^[:=-]|^\\.\\.\\.");
+
+  /** Printed bytes, or another value before the quoted text of a NumPy array. */
+  private static final Pattern PREFIXED_TEXT =
+      Pattern.compile("(?s)([bu]|(<NA>|NaT|[\\d.+-]+)\\s.*)['\"].*['\"]");
 
   private static final Set<String> MISSING_ELEMENTS = Set.of("None", "nan", "null");
 
@@ -58,7 +64,9 @@ final class PrintedList {
             text.contains("\\")
                 ? JsonLinesParser.parseString(text)
                 : text.substring(1, text.length() - 1));
-      } else if (STRUCTURE.matcher(text).find()) {
+      } else if (STRUCTURE.matcher(text).find()
+          || PREFIXED_TEXT.matcher(text).matches()
+          || (offset > 0 && content.charAt(offset - 1) != ',' && text.contains(" "))) {
         throw createError(cell);
       } else if (!MISSING_ELEMENTS.contains(text)) {
         // NumPy prints 4011.0 as "4011.".

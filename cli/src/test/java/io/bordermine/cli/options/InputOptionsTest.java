@@ -209,6 +209,7 @@ final class InputOptionsTest {
           a.dat | egg ham | notes.txt
           a.txt | 1 2~2~1 2 3~3 | notes.txt
           a.txt | egg ham | README.txt
+          a.aa | egg ham | load.py
           """)
   void rejectsDirectoryWithFileOfAnotherFormat(String name, String lines, String otherName)
       throws IOException {
@@ -220,6 +221,14 @@ final class InputOptionsTest {
     assertRefused("--separate-tables", otherName, directory);
     Files.move(other, directory.resolve("_" + otherName));
     assertEquals(baskets, readBaskets(null, directory));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sales.2026-03-01,sales.2026-03-02", "sales.aa,sales.ab"})
+  void readsDirectoryOfRotatedOrSplitFiles(String firstName, String secondName) throws IOException {
+    writeFile(firstName, "1 2");
+    writeFile(secondName, "3");
+    assertEquals("1 2 + 3", readBaskets(null, directory));
   }
 
   @Test
