@@ -5,6 +5,7 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.UnreadableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,13 @@ final class LeadershipRecord {
   }
 
   private static Content readFile(StateFile source) throws IOException {
-    byte[] bytes = source.readContent();
+    byte[] bytes;
+    try {
+      bytes = source.readContent();
+    } catch (UnreadableException _) {
+      // Like a corrupt file, so that the next write replaces it.
+      return EMPTY;
+    }
     if (bytes == null || bytes.length != CONTENT_BYTES) {
       return EMPTY;
     }

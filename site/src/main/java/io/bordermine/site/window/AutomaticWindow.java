@@ -34,6 +34,10 @@ public final class AutomaticWindow {
   private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;
   private boolean clockLoaded;
+
+  /** Whether the other copy has had a check interval to send its reading, or no batch needs it. */
+  private boolean readingsExchanged;
+
   private volatile boolean suspended;
 
   public AutomaticWindow(NodeRuntime runtime, SiteSettings settings, ReplicatedLog log) {
@@ -46,8 +50,8 @@ public final class AutomaticWindow {
   public void start() {
     if (settings.windowDays() > 0) {
       log.addListener(this::loadClock);
-      runPeriodicCheck();
     }
+    runPeriodicCheck();
   }
 
   public void close() {
@@ -123,6 +127,7 @@ public final class AutomaticWindow {
     SitePosition committed = log.getState().committed();
     if (committed != null && !clockRequested) {
       clockRequested = true;
+      readingsExchanged = committed.sequence() == 0;
       long lastWriteMillis =
           committed.sequence() == 0
               ? loop.currentTimeMillis()
@@ -133,9 +138,12 @@ public final class AutomaticWindow {
 
   private void runPeriodicCheck() {
     timer = loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
-    if (clockLoaded) {
+    if (settings.windowDays() == 0) {
+      clock.followCoordinator();
+    } else if (clockLoaded && (readingsExchanged || !clock.needsPeerReading())) {
       expireDueBatches();
     }
+    readingsExchanged |= clockLoaded;
   }
 
   private void expireDueBatches() {

@@ -50,6 +50,9 @@ final class ClockMonitor {
    */
   private boolean predatesRestart;
 
+  /** Whether the reading follows the coordinator's clock, at a site without a window. */
+  private boolean followsCoordinator;
+
   private boolean shutdownExcluded;
   private long persistedMillis;
   private State persistedState = State.RESTARTED;
@@ -106,6 +109,38 @@ final class ClockMonitor {
       corroborated = true;
       shutdownExcluded = true;
     }
+    if (shutdownExcluded || state == State.JUMPED) {
+      clocks.recordTime(Source.TRUSTED, getTrustedMillis());
+    }
+  }
+
+  boolean needsPeerReading() {
+    return state == State.RESTARTED
+        && !shutdownExcluded
+        && !(corroborated && isNearTrusted(loop.currentTimeMillis()));
+  }
+
+  /** The other copy's reading spans this node's shutdown, so it tells that from a jump. */
+  private void adoptPeerReading() {
+    Stream.of(Source.TRUSTED_BY_PRIMARY, Source.TRUSTED_BY_REPLICA)
+        .flatMapToLong(source -> clocks.estimateTime(source).stream())
+        .max()
+        .ifPresent(millis -> {
+          setTrustedMillis(millis);
+          clocks.recordTime(Source.TRUSTED, millis);
+          corroborated = true;
+          predatesRestart = false;
+          shutdownExcluded = true;
+        });
+  }
+
+  /** Replaces {@link #findProblem} at a site without a window, where no jump needs a decision. */
+  void followCoordinator() {
+    long nowMillis = loop.currentTimeMillis();
+    if (agreesWith(Source.COORDINATOR, nowMillis)) {
+      setTrustedMillis(nowMillis);
+      followsCoordinator = true;
+    }
   }
 
   void trustReading(long nowMillis, boolean isCorroborated) {
@@ -121,6 +156,9 @@ final class ClockMonitor {
   /** Returns why the clocks cannot be trusted, or "". */
   String findProblem() {
     long nowMillis = loop.currentTimeMillis();
+    if (needsPeerReading()) {
+      adoptPeerReading();
+    }
     if (!isPlausible(nowMillis)) {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
         return "the node was off, and waits for a coordinator's clock";
@@ -131,10 +169,15 @@ final class ClockMonitor {
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
     }
+    // The two copies may share a wrong time server, so the coordinator can veto their first
+    // reading.
+    boolean replicaConfirms =
+        agreesWith(Source.REPLICA, nowMillis) && (corroborated || !hasCoordinatorTime());
     trustReading(
         nowMillis,
-        Stream.of(Source.COORDINATOR, Source.REPLICA, Source.TRUSTED_BY_PRIMARY)
-            .anyMatch(source -> agreesWith(source, nowMillis)));
+        replicaConfirms
+            || agreesWith(Source.COORDINATOR, nowMillis)
+            || agreesWith(Source.TRUSTED_BY_PRIMARY, nowMillis));
     long skewMillis =
         Math.abs(clocks.estimateTime(Source.COORDINATOR).orElse(nowMillis) - nowMillis);
     return skewMillis > MAX_JUMP_MILLIS
@@ -144,11 +187,13 @@ final class ClockMonitor {
   }
 
   private boolean isPlausible(long nowMillis) {
-    return Math.abs(nowMillis - getTrustedMillis()) <= MAX_JUMP_MILLIS
+    return isNearTrusted(nowMillis)
         || agreesWith(Source.TRUSTED_BY_PRIMARY, nowMillis)
-        // Without a stored reading, the time of the last record says little about a jump.
-        || (predatesRestart && !corroborated && agreesWith(Source.TRUSTED_BY_REPLICA, nowMillis))
         || (mayFollowShutdown(nowMillis) && agreesWith(Source.COORDINATOR, nowMillis));
+  }
+
+  private boolean isNearTrusted(long millis) {
+    return Math.abs(millis - getTrustedMillis()) <= MAX_JUMP_MILLIS;
   }
 
   private boolean mayFollowShutdown(long nowMillis) {
@@ -195,7 +240,7 @@ final class ClockMonitor {
       return new Estimate(Math.min(own, replica), Math.max(own, replica));
     }
     // An early date would expire the batch as soon as the clocks are corrected.
-    if (isSetBack(millis) && (coordinator.isEmpty() || (corroborated && isSetBack(own)))) {
+    if (corroborated && isSetBack(millis) && (coordinator.isEmpty() || isSetBack(own))) {
       millis = getTrustedMillis();
     }
     return new Estimate(millis, millis);
@@ -211,13 +256,16 @@ final class ClockMonitor {
    * if all three differ, because a reading may be from before the correction of its clock.
    */
   private long selectAmongThreeClocks(long own, long replica, long coordinator) {
+    long median = clocks.computeMedianMillis();
+    if (!corroborated && !followsCoordinator) {
+      return median;
+    }
     long trusted = getTrustedMillis();
     if (!agreesWith(Source.REPLICA, own)
         && !agreesWith(Source.COORDINATOR, own)
         && !agreesWith(Source.COORDINATOR, replica)) {
       return selectNearer(trusted, selectNearer(trusted, own, replica), coordinator);
     }
-    long median = clocks.computeMedianMillis();
     return agreesWith(Source.COORDINATOR, median) || (predatesRestart && median > trusted)
         ? median
         : selectNearer(trusted, median, coordinator);

@@ -320,6 +320,73 @@ class AutomaticWindowTest {
     assertEquals(List.of("batch"), getExpiredIds());
   }
 
+  @Test
+  void rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown() {
+    site.waitFor(insertBatch("oldest", -90));
+    setClocks(0, 0);
+    site.runSeconds(12); // The replica takes the primary's reading.
+    site.primary.machine.crash();
+    site.replica.machine.setClockSkew(Duration.ofDays(20));
+    site.primary.machine.setClockSkew(Duration.ofDays(20));
+    site.primary.start();
+    setClocks(480, 480);
+    setClocks(480, 480);
+    assertEquals(List.of(), getExpiredIds());
+
+    site.insertBatch("stamped-after-the-jump");
+    for (Node node : List.of(site.replica, site.primary)) {
+      node.restartWith(SimulatedDisk::wipe);
+      setClocks(480, 480);
+      setClocks(480, 480);
+      assertEquals(List.of(), getExpiredIds());
+    }
+    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
+  }
+
+  @Test
+  void oldDiskOfThePrimaryDoesNotSuspendExpiry() {
+    site.waitFor(insertBatch("batch", -50));
+    setClocks(0, 0);
+    SimulatedDisk.Snapshot oldDisk = site.primary.disk.takeSnapshot();
+    for (int hours : new int[] {480, 960}) {
+      restartSiteAfterHours(hours);
+      setClocks(hours, hours);
+    }
+    site.primary.restartWith(disk -> disk.restoreSnapshot(oldDisk));
+    setClocks(960, 960);
+    advanceDays(40, 41);
+    assertEquals(List.of("batch"), getExpiredIds());
+  }
+
+  @Test
+  void clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow() {
+    for (int days : new int[] {10, -10}) {
+      site = SimulatedSite.startPair(0);
+      site.primary.machine.setClockSkew(Duration.ofDays(days));
+      site.primary.restartWith(_ -> {});
+      site.runSeconds(12);
+      site.primary.machine.setClockSkew(Duration.ZERO);
+      site.runSeconds(12);
+      assertDatedToday("without-coordinator");
+      setClocks(0, 24 * days);
+      assertDatedToday("wrong-coordinator");
+    }
+  }
+
+  @Test
+  void correctionOfBothCopiesClocksMisdatesNoBatch() {
+    for (Node node : List.of(site.primary, site.replica)) {
+      node.machine.crash();
+      node.machine.setClockSkew(Duration.ofDays(300));
+      node.disk.wipe();
+      node.start();
+    }
+    setClocks(300 * 24, 0);
+    site.replica.machine.setClockSkew(Duration.ZERO);
+    setClocks(0, 0);
+    assertDatedToday("undated");
+  }
+
   private void restartSiteAfterHours(int hours) {
     site.primary.machine.crash();
     site.replica.machine.crash();
