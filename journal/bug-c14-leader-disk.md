@@ -28,5 +28,5 @@ The leader started a replacement, neither copy could store the new epoch, and th
 Two fixes were considered and not tried. A reserved file covers one epoch, but a replacement takes two or more. Overwriting `assignment` in place can tear the only
 record of the epoch when it grows. Either would also make a primary of a copy that cannot write.
 
-An automatic replacement now needs a survivor whose [test write](bug-c21-survivor-disk.md) has just succeeded. A disk that fills in the second after that test, or before an operator's
+An automatic replacement now needs a survivor whose [test write](bug-c26-survivor-disk.md) has just succeeded. A disk that fills in the second after that test, or before an operator's
 `replace-node`, still stops exact answers until it has space. Test: `CopyFailoverTest.copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement`.

@@ -207,7 +207,7 @@ final class SecurityTest {
       return Set.of("monitoring", "analyst");
     }
     if (process.equals(SITE_PROCESS)) {
-      return path.matches("/v1/sites/site-000/(batches(/.*)?|log)")
+      return path.matches("/v1/sites/site-000/(batches(/.*)?|log|receipts/lookup)")
           ? Set.of("ingestion-site-000")
           : Set.of();
     }

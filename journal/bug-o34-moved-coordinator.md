@@ -1,4 +1,4 @@
-# O25: a moved coordinator stayed unready until its peers restarted
+# O34: a moved coordinator stayed unready until its peers restarted
 
 **Found by** one observation in this round, and reproduced with 0.3.0.
 

@@ -1,4 +1,4 @@
-# C21: a past disk error prevented the replacement of a dead copy
+# C26: a past disk error prevented the replacement of a dead copy
 
 **Found by** a lead in the list of known bugs, and reproduced in the simulation.
 
