@@ -69,6 +69,13 @@ class QueryTerminationTest {
         24, seed -> new Scenario(seed, SimulatedTuning.createSmallBulkTuning()).runFaults());
   }
 
+  /** A tier outgrows the limit beside a lagging site, or only the second tier is exact. */
+  @ParameterizedTest
+  @ValueSource(longs = {497, 756, 910, 966})
+  void repeatStaysExactBesideALaggingSite(long seed) {
+    new Scenario(seed, SimulatedTuning.createSmallBulkTuning()).runFaults();
+  }
+
   private enum Fault {
     SLOW,
     PAUSED,
@@ -249,6 +256,7 @@ class QueryTerminationTest {
         return true;
       }
       String description = stream.error + " for " + query;
+      LOGGER.info("Received {}", stream.error.getMessage());
       Set<String> sites = query.scope().sites();
       Site awaited =
           faultySite != null && (sites.isEmpty() || sites.contains(faultySite.id()))

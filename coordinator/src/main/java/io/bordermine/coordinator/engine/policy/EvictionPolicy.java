@@ -27,6 +27,9 @@ final class EvictionPolicy {
   /** Up to the large plan size divided by this, a tier's size hardly affects its queries. */
   private static final int NEGLIGIBLE_SIZE_DIVISOR = 4;
 
+  /** Small raises keep an oversized tier warm for most of the thresholds that still fit. */
+  private static final double RAISED_SUPPORT_RATIO = 1.25;
+
   /** A tier that is at most this many times larger serves a query at a similar cost. */
   private static final double SIMILAR_SIZE_RATIO = 2.5;
 
@@ -89,9 +92,9 @@ final class EvictionPolicy {
       String reason = null;
       if (hasOutgrownLimit(tier)
           && tier.isServing()
-          && tier.absentSequenceSum() > 0
+          && (tier.absentSequenceSum() > 0 || tier.wasUsedWithin(MIN_IDLE_TIME))
           && tier.support() < Floor.MAX_SUPPORT) {
-        // The vector of an unreachable site cannot be counted again, and serves higher thresholds.
+        // It still serves higher thresholds, for which a lagging site could not count again.
         actions.add(
             new TierAction.RaiseSupport(
                 tier.id(), Math.min(Floor.MAX_SUPPORT, selectFittingSupport(tier))));
@@ -132,10 +135,10 @@ final class EvictionPolicy {
                 new Demand(tier.space(), new Threshold.MinCount(tier.failure().minCount()))));
   }
 
-  /** If this support fails too, it is doubled again. */
+  /** If this support fails too, it is raised again. */
   private static double selectFittingSupport(TierView tier) {
     StepPlanner.TooLarge failure = requireNonNull(tier.failure());
-    return 2 * Math.max(tier.support(), Floor.toSupport(failure.minCount(), failure.basketCount()));
+    return RAISED_SUPPORT_RATIO * Math.max(tier.support(), Floor.toSupport(failure.minCount(), failure.basketCount()));
   }
 
   private boolean isUnused(TierView tier) {

@@ -335,6 +335,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   /** Tries a larger tier only if the smaller one is current, but must grow or is not exact. */
   private void pursueFinalAnswer(List<Tier> serving) {
+    if (serving.size() > 1 && isInteractive() && isPastSlowSiteDelay()) {
+      // A slow site then becomes overdue in both tiers at about the same time.
+      sources.tiers().requestRefresh(serving.get(1));
+    }
     for (Tier tier : serving) {
       requestRefresh(tier);
       Lag lag = findAcceptableLag(tier).orElse(null);
