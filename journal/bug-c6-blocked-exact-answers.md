@@ -26,6 +26,10 @@ tier gives intervals until it returns. While analysts are active, default tiers 
 last longer for a scoped tier without a covering tier of all sites, and for a tier beside a watched one while no analyst is active. Closing
 it would take a refresh of every tier before each publication, so that the deepest tier would delay all answers.
 
+The same happens when `/v1/counts`, whose reply is small, names the latest sequence of a slow site. Holding the count request at the tier's
+cut would break its freshness, and an exact answer below the published cut would break monotonic cuts. The right answer wins: the query
+waits. `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` shows it, and is expected to fail.
+
 Cost: after an idle period the first approximate answer is older. Each change of a watched set costs a refresh. An oversized tier keeps
 its memory until it is rebuilt or evicted.
 

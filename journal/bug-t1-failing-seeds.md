@@ -21,3 +21,16 @@ that elect a follower failed with 8100000 (6 cases) and 8100002 (3), as describe
 The test was wrong. It queried 10 ms after the Raft model had a leader, but the engine leads only once the first entry of the term is
 committed, which takes a round trip and two syncs. Until then `UNAVAILABLE` is the documented reply. The test now waits for that, fails
 after 50 ms, and sends its query at once. Its assertions are unchanged, and `electedFollowerAnswersAfterItsFirstCommit` keeps both seeds.
+
+## `ClusterSimulationTest`, seed 57 of the outages
+
+This seed began to fail when other fixes changed the random schedule. A converged answer did not list an itemset that the reachable site
+made frequent by itself. Its `unlistedUpperBound` was sound.
+
+An absent site's uncounted expiries scale all estimates down. `Approximation.createConverged` retains what was frequent before them, but
+looked only at the itemsets that had intervals before the scaling. It now looks at all.
+
+Test: `OutdatedCountsTest.convergedAnswerKeepsAnItemsetDespiteTheUncountedExpiryOfAnAbsentSite`.
+
+Of seeds 0 to 499, seed 398 also failed. A site's nodes restart together with the coordinator, and the only other site is off. The leader
+waits for that site. That matches the cost of [W14](bug-w14-former-host-evidence.md) after a reboot, which the scenario does not allow for.

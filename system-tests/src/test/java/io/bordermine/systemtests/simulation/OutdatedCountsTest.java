@@ -1,7 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
@@ -91,6 +93,14 @@ class OutdatedCountsTest extends SimulatedClusterTest {
 
   private void applyToSecondSite(Consumer<SimulatedNode> action) {
     cluster.sites.get(1).nodes().forEach(copy -> action.accept(copy.machine));
+  }
+
+  /** A count request needs no tier, and its replies pass a site's dropped counts. */
+  private void publishLatestCut() {
+    var request =
+        new QueryEngine.CountRequest(List.of(List.of("tea")), AllowLag.NONE, TIMEOUT, ALL, null);
+    cluster.simulation.waitFor(
+        client.sendLookup(cluster.getLeader().getEngine(), request), TIMEOUT);
   }
 
   private void expireAfterDateQuery() {
@@ -254,6 +264,35 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     runQuery("10%", ALL).getExactAnswer();
     applyToSecondSite(SimulatedNode::pause);
     assertEquals(Map.of("tea", 1260L, "rye", 840L), runQuery("10%", scope).getCounts());
+  }
+
+  @Test
+  void convergedAnswerKeepsAnItemsetDespiteTheUncountedExpiryOfAnAbsentSite() {
+    startSites(2);
+    client.insertBatch(0, "100x tea / 900x rye");
+    String batchId = client.insertBatch(1, "300x rye");
+    runQuery(95, ALL).getExactAnswer();
+    new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
+    client.expireBatch(1, batchId);
+    publishLatestCut();
+    applyToSecondSite(SimulatedNode::crash);
+    runSeconds(12);
+    new FrequentSetChecker(cluster, client)
+        .checkConvergence(
+            client.runUntilConverged(new Threshold.MinCount(95), ALL, TIMEOUT),
+            cluster.sites.subList(0, 1));
+  }
+
+  @Test
+  void cutOfAnotherAnswerDoesNotBlockTheExactAnswer() {
+    startSites(3);
+    insertAtEverySite("1000x tea jam");
+    runQuery("10%", ALL).getExactAnswer();
+    new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
+    client.insertBatch(1, "tea jam");
+    publishLatestCut();
+    AnswerStream stream = runQuery("10%", ALL);
+    expectFailure("C6", () -> assertNull(stream.error));
   }
 
   @Test

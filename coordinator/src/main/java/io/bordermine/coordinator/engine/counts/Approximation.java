@@ -69,7 +69,8 @@ public final class Approximation {
   public static Approximation createConverged(
       TierSnapshot snapshot, CutChanges widening, long minCount) {
     BitSet counted = new BitSet();
-    for (int index = snapshot.getCounts().getFirstBoundedIndex();
+    // Scaling the estimates also gives an interval to each itemset with an exact count.
+    for (int index = 1;
         widening.expired() > 0 && index < snapshot.getLayout().settled().size();
         index++) {
       counted.set(index, snapshot.getLowerBound(index) >= minCount);

@@ -138,7 +138,8 @@ final class EvictionPolicy {
   /** If this support fails too, it is raised again. */
   private static double selectFittingSupport(TierView tier) {
     StepPlanner.TooLarge failure = requireNonNull(tier.failure());
-    return RAISED_SUPPORT_RATIO * Math.max(tier.support(), Floor.toSupport(failure.minCount(), failure.basketCount()));
+    return RAISED_SUPPORT_RATIO
+        * Math.max(tier.support(), Floor.toSupport(failure.minCount(), failure.basketCount()));
   }
 
   private boolean isUnused(TierView tier) {
