@@ -14,6 +14,7 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.KnownBugs;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.List;
@@ -251,6 +252,19 @@ class MonotonicCutTest extends SimulatedClusterTest {
   private void restartNorth() {
     stopSite(0);
     startSite(0);
+  }
+
+  @Test
+  void restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted() {
+    startAndPublish();
+    stopSite(SOUTH_INDEX);
+    getCoordinator().crash();
+    cluster.sites.getFirst().nodes().forEach(copy -> copy.machine.losePower());
+    startSite(0);
+    restartCoordinator();
+    runSeconds(20);
+    Optional<String> problem = cluster.getLeader().getEngine().findProblem();
+    KnownBugs.expectFailure("O38", () -> assertEquals(Optional.empty(), problem));
   }
 
   @Test

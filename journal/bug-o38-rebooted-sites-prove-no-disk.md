@@ -1,0 +1,14 @@
+# O38: a restarted coordinator waits for an absent site if the other sites have rebooted
+
+**Found by** seed 398 of `ClusterSimulationTest.queriesCountsAndWatchesConvergeDuringOutages`, one of 500. **Open.** It came with the fix of [W14](bug-w14-former-host-evidence.md).
+
+**How it showed.** One of two sites was off. The other's machines had just rebooted when the coordinator's process restarted. Every query then waited for the absent site.
+The manual of 0.3.0 promised no wait once both copies of half the sites report.
+
+**Cause.** A rebooted node echoes no leadership id, because its disk may be old. Too few echoes remain to prove the coordinator's disk.
+
+**Why it stays.** Echoing the id from the disk is the code of 0.3.0, and lets a cut go backwards: `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` reboots
+such a copy. In both runs the coordinator sees a valid witness and rebooted copies with its last id, so it cannot wait in one and answer in the other. A fence that needs both copies
+would separate them, and would stop queries beside one dead copy instead. `confirm-cut` ends the wait.
+
+**Test.** `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted`, expected to fail. The seed still fails, and is outside CI's range.
