@@ -505,6 +505,7 @@ paths:
       parameters:
         - {name: force, in: query, schema: {type: boolean, default: false}}
         - {name: ignore, in: query, schema: {type: array, items: {type: string}}}
+        - {name: ignorePrefix, in: query, schema: {type: array, items: {type: string}}}
       responses:
         "200":
           description: The operation is durable on both copies
@@ -1071,7 +1072,7 @@ components:
             required: [date, kind, indexes]
             properties:
               date: {type: string, format: date}
-              kind: {enum: [equal, outdated, changed, unnormalized]}
+              kind: {enum: [ambiguous, equal, outdated, changed, unnormalized]}
               indexes: {type: array, items: {type: integer}}
     ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
     Endpoints:

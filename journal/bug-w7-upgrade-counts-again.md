@@ -23,7 +23,7 @@ Each is a refusal that names the step: expire the source or replace the dates. `
 | Send the stored spelling | The next load must find it again, also after the old batch has expired |
 | Apply these rules to batches of this release | Equal receipts on two dates are different receipts by the documented identity |
 
-**What remains.** A file from which an earlier release read other dates or ids (beyond normalization), and which has *also* changed since, shares no hash with the stored batches. It is refused only in the case of the fourth row.
+**What remains.** A file from which an earlier release read other dates or ids (beyond normalization), and which has *also* changed since, shares no hash with the stored batches. It is refused only in the case of the fourth row, which [W37](bug-w37-partition-after-upgrade.md) and [O25](bug-o25-nightly-file-after-upgrade.md) have since corrected.
 
 **Cost.** Every load lists all batches of `ingest`, not only those of its dates. Dated receipts are looked up while their date has batches of an earlier release.
 

@@ -133,6 +133,18 @@ def test_undated_receipt_keeps_its_earlier_date(client: Client) -> None:
     assert client.count_itemsets([["fig"]], allow_lag="none").basket_count == 2
 
 
+def test_undated_receipt_with_a_reused_id_is_refused(client: Client) -> None:
+    insert_frame = partial(
+        client.insert_receipts, site="site-000", basket_column="receipt", item_column="item"
+    )
+    frame = pd.DataFrame({"receipt": ["R1"], "item": "kiwi"})
+    insert_frame(frame, batch_id="undated")
+    insert_frame(frame.assign(item="lime", date="2026-06-03"), batch_id="dated")
+    with pytest.raises(InvalidInputError, match="on several dates"):
+        insert_frame(frame.assign(item="lime"), batch_id="correction")
+    assert [reply.duplicate for reply in insert_frame(frame, batch_id="undated")] == [True]
+
+
 def test_receipt_with_unnormalized_stored_id_is_refused(client: Client) -> None:
     receipt_id, date = "A\u00a01", datetime.date(2026, 6, 2)
     bodies: Bodies = {("site-000", date): encode_batches([(receipt_id, ["fig"])])}

@@ -18,6 +18,8 @@ def assign_dates(
     """Return the date of the batch, and the receipts of each date. A loaded one keeps its date."""
     path = f"/v1/sites/{site}"
     own_date = date or _find_batch_date(nodes, path, batch_id)
+    # The site compares a repeated batch id with its first content.
+    is_new_batch = own_date is None
     stored_dates: dict[str, datetime.date] = {}
     for body in encode_batches(receipts):
         reply = nodes.fetch_json(
@@ -37,6 +39,11 @@ def assign_dates(
                 raise create_input_error(
                     f"{site} has the receipt {ids[0]!r} of {stored_date} under an id with invisible"
                     " differences, as release 0.2.0 stored it; expire that batch first"
+                )
+            if match["kind"] == "ambiguous" and is_new_batch:
+                raise create_input_error(
+                    f"{site} has the receipt id {ids[0]!r} on several dates, on some with other"
+                    " items; add a date column to the frame"
                 )
             if match["kind"] == "changed" and stored_date != own_date:
                 raise create_input_error(

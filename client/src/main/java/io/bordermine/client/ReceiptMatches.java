@@ -23,7 +23,10 @@ public record ReceiptMatches(LocalDate today, List<Match> matches) {
     OUTDATED,
     /** The window has the receipt. */
     @JsonProperty("equal")
-    EQUAL
+    EQUAL,
+    /** Several dates have the id, and the window has it with other items on one of them. */
+    @JsonProperty("ambiguous")
+    AMBIGUOUS
   }
 
   /** The {@code indexes} count the request's baskets, and then its receipts without items. */

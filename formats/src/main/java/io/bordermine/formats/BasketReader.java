@@ -36,6 +36,8 @@ public final class BasketReader {
   private @Nullable List<Object> keyShape;
   private boolean hasPlainCells;
   private boolean hasBaskets;
+  private boolean datedByDirectories;
+  private @Nullable Path chunkFile;
   private volatile @Nullable InputFile openFile;
 
   /** How the paths of one command relate. A directory is one table, unless it is the only path. */
@@ -125,10 +127,14 @@ public final class BasketReader {
     return List.copyOf(report);
   }
 
-  /** Returns the file that was opened last. A table's grouped rows follow its last file. */
-  public @Nullable Path getOpenPath() {
-    InputFile file = openFile;
-    return file == null ? null : file.getPath();
+  /** Returns a value that changes with the file of the current chunk, if it has no basket ids. */
+  public @Nullable Path getChunkFile() {
+    return chunkFile;
+  }
+
+  /** Returns whether a partition directory has given a date to a file without named columns. */
+  public boolean isDatedByDirectories() {
+    return datedByDirectories;
   }
 
   /** Returns the fraction of the current file that has been read, or NaN. Thread-safe. */
@@ -167,7 +173,12 @@ public final class BasketReader {
       for (Path path : listFiles(paths)) {
         InputFile.readFile(path, settings, file -> readFile(file, datesUsed, grouper, output));
       }
-      emitReceipts(grouper, datesUsed, new ChunkBuilder(output, emptyReceiptConsumer));
+      Consumer<BasketChunk> groupedOutput =
+          chunk -> {
+            chunkFile = grouper.getEmittedFile();
+            output.accept(chunk);
+          };
+      emitReceipts(grouper, datesUsed, new ChunkBuilder(groupedOutput, emptyReceiptConsumer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -227,6 +238,7 @@ public final class BasketReader {
       InputFile file, boolean datesUsed, ReceiptGrouper grouper, Consumer<BasketChunk> consumer)
       throws IOException {
     openFile = file;
+    chunkFile = file.getPath();
     FileLayout layout = detectLayout(file);
     SuspectedTitle title = layout.suspectedTitle();
     if (title == null) {
@@ -346,6 +358,7 @@ public final class BasketReader {
                 datesUsed,
                 grouper,
                 new ChunkBuilder(consumer));
+        datedByDirectories |= table.getLayout().dateColumn() >= 0;
       }
       if (datesUsed && table.isGrouped()) {
         for (int basket = 0; basket < chunk.baskets().getBasketCount(); basket++) {
@@ -387,7 +400,7 @@ public final class BasketReader {
           "the basket, site, date and quantity columns differ from those of the table's earlier files");
     }
     keyShape = shape;
-    grouper.selectPart(TablePart.createPart(file, layout, oneTable));
+    grouper.selectPart(TablePart.createPart(file, layout, oneTable), file);
     return table;
   }
 

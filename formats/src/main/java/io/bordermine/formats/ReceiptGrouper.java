@@ -11,14 +11,17 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +61,11 @@ final class ReceiptGrouper implements Closeable {
 
   private final Map<TablePart, Integer> partIndexes = new HashMap<>();
   private int partIndex;
+
+  /** The files by the number of their first basket without an id. */
+  private final NavigableMap<Long, Path> filesByBasketNumber = new TreeMap<>();
+
+  private @Nullable Path emittedFile;
 
   private final QuantityParser quantityParser = new QuantityParser();
   private final List<String> unusedColumnNames = new ArrayList<>();
@@ -117,8 +125,14 @@ final class ReceiptGrouper implements Closeable {
     return addedItemCount <= emittedBasketCount ? emittedBasketCount : 0;
   }
 
-  /** Selects the part of the table that has the following rows. */
-  void selectPart(TablePart part) {
+  /** Returns the file of the chunk that is being emitted, if its baskets have no ids. */
+  @Nullable Path getEmittedFile() {
+    return emittedFile;
+  }
+
+  /** Selects the part of the table and the file that have the following rows. */
+  void selectPart(TablePart part, Path file) {
+    filesByBasketNumber.put(unnamedBasketCount + 1, file);
     partIndex =
         partIndexes.computeIfAbsent(
             part,
@@ -252,6 +266,14 @@ final class ReceiptGrouper implements Closeable {
         && !overlapCheck.addReceipt(
             key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items)) {
       return;
+    }
+    if (!hasIds && datesUsed && filesByBasketNumber.size() > 1) {
+      Path file =
+          Objects.requireNonNull(filesByBasketNumber.floorEntry(Long.parseLong(key.id))).getValue();
+      if (!file.equals(emittedFile)) {
+        output.flush();
+        emittedFile = file;
+      }
     }
     output.selectPartition(
         key.site.isEmpty() ? null : key.site,

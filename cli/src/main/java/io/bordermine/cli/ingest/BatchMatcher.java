@@ -1,13 +1,16 @@
 package io.bordermine.cli.ingest;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds stored batches in an input by one of their hashes, which are sums over baskets. */
 record BatchMatcher(SpooledInput input, int hashColumn) {
-  /** The baskets that were found, and whether every batch was. */
-  record Match(BitSet baskets, boolean complete) {}
+  /** The batches that were found, and their baskets. */
+  record Match(BitSet baskets, List<StoredBatch> batches) {}
 
   /**
    * Returns whether {@code batches} hold exactly the baskets of {@code partition}, in any order.
@@ -19,41 +22,50 @@ record BatchMatcher(SpooledInput input, int hashColumn) {
   }
 
   /**
-   * Finds each batch as consecutive baskets that start after another match or at a multiple of
-   * {@code stride}. Basket indexes count from the start of {@code partition}.
+   * Finds each batch as consecutive baskets that start after another match, with a file or at a
+   * multiple of {@code stride}. Basket indexes count from the start of {@code partition}.
    */
   Match findBatches(List<StoredBatch> batches, Partition partition, int stride) {
     BitSet baskets = new BitSet();
     if (equalsPartition(batches, partition)) {
       baskets.set(0, partition.size());
-      return new Match(baskets, true);
+      return new Match(baskets, batches);
     }
-    Long2IntOpenHashMap countsByHash = new Long2IntOpenHashMap();
-    batches.forEach(batch -> countsByHash.addTo(batch.getHash(hashColumn), 1));
+    Long2ObjectMap<List<StoredBatch>> remaining = new Long2ObjectOpenHashMap<>();
+    batches.forEach(batch ->
+        remaining.computeIfAbsent(batch.getHash(hashColumn), _ -> new ArrayList<>()).add(batch));
     int[] sizes = batches.stream().mapToInt(StoredBatch::size).distinct().sorted().toArray();
-    int remainingCount = batches.size();
-    for (int offset = 0; offset < partition.size() && remainingCount > 0; ) {
-      int size =
-          removeLongestMatch(countsByHash, sizes, partition.start() + offset, partition.end());
-      baskets.set(offset, offset + size);
-      remainingCount -= size == 0 ? 0 : 1;
-      offset += size == 0 ? stride - offset % stride : size;
+    List<StoredBatch> found = new ArrayList<>();
+    for (int offset = 0, fileEndOffset = 0;
+        offset < partition.size() && found.size() < batches.size(); ) {
+      int start = partition.start() + offset;
+      StoredBatch batch = removeLongestMatch(remaining, sizes, start, partition.end());
+      if (batch != null) {
+        found.add(batch);
+        baskets.set(offset, offset + batch.size());
+        offset += batch.size();
+      } else {
+        if (fileEndOffset <= offset) {
+          fileEndOffset = input.findFileEnd(start, partition.end()) - partition.start();
+        }
+        offset += Math.min(stride - offset % stride, fileEndOffset - offset);
+      }
     }
-    return new Match(baskets, remainingCount == 0);
+    return new Match(baskets, found);
   }
 
-  /** Returns the size of the batch that starts at {@code start}, or 0. */
-  private int removeLongestMatch(
-      Long2IntOpenHashMap countsByHash, int[] sizes, long start, long end) {
+  /** Returns the batch that starts at {@code start}, if any. */
+  private @Nullable StoredBatch removeLongestMatch(
+      Long2ObjectMap<List<StoredBatch>> remaining, int[] sizes, long start, long end) {
     for (int index = sizes.length - 1; index >= 0; index--) {
       if (sizes[index] <= end - start) {
-        long hash = input.sumColumn(hashColumn, start, start + sizes[index]);
-        if (countsByHash.get(hash) > 0) {
-          countsByHash.addTo(hash, -1);
-          return sizes[index];
+        List<StoredBatch> equal =
+            remaining.get(input.sumColumn(hashColumn, start, start + sizes[index]));
+        if (equal != null && !equal.isEmpty()) {
+          return equal.removeLast();
         }
       }
     }
-    return 0;
+    return null;
   }
 }

@@ -20,13 +20,18 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -41,6 +46,7 @@ final class CommandIngester {
   /** A site that is slower is compared by itself, while the others are loaded. */
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration REPLAN_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_PLAN_COUNT = 100;
   private static final Duration BACKOFF_STEP = Duration.ofMillis(100);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
@@ -51,11 +57,17 @@ final class CommandIngester {
   private final Settings settings;
   private final List<String> sites;
 
-  /** Those with ids come first, because a site refuses receipts after baskets without ids. */
+  /**
+   * Those with ids come first, because a site refuses receipts after baskets without ids. Then
+   * dated ones do, because only an undated input is compared with every date.
+   */
   private final List<FileIngester> inputs;
 
   /** The sites that have refused the current plan. */
   private final Set<String> outdatedSites = ConcurrentHashMap.newKeySet();
+
+  /** The sites that have missed a comparison. A later one asks them only if it loads them. */
+  private final Set<String> lateSites = new HashSet<>();
 
   CommandIngester(
       BordermineClient client,
@@ -69,40 +81,74 @@ final class CommandIngester {
     this.inputs =
         inputs.stream()
             .filter(input -> !input.getPartitions().isEmpty())
-            .sorted(Comparator.comparing(input -> !input.hasIds()))
+            .sorted(
+                Comparator.comparing(FileIngester::hasIds)
+                    .thenComparing(FileIngester::isDated)
+                    .reversed())
             .toList();
     sites = client.getSites();
   }
 
   void ingestInputs() {
+    Queue<BordermineException> failures = new ConcurrentLinkedQueue<>();
+    Map<String, CompletableFuture<?>> uploads = new HashMap<>();
+    Map<String, Integer> planCounts = new HashMap<>();
     Set<String> targetSites = findTargetSites();
-    BordermineException failure = null;
-    for (int planCount = 1; !targetSites.isEmpty(); planCount++) {
-      if (planCount > MAX_PLAN_COUNT) {
-        throw new BordermineException(
-            ErrorCode.PRECONDITION_FAILED,
-            "other loads have changed the sites %s during each of %d comparisons; repeat the command"
-                .formatted(targetSites, MAX_PLAN_COUNT));
-      }
+    while (!targetSites.isEmpty() || !uploads.isEmpty()) {
       try {
-        sendPlan(targetSites);
+        if (!targetSites.isEmpty()) {
+          delayPlan(targetSites, planCounts);
+          uploads.putAll(startPlan(targetSites, failures));
+        }
       } catch (BordermineException e) {
-        failure = failure == null ? e : failure;
+        failures.add(e);
       }
-      if (outdatedSites.isEmpty() || !settings.spread()) {
-        targetSites.retainAll(outdatedSites);
-      }
-      if (!outdatedSites.isEmpty()) {
-        outdatedSites.clear();
-        LockSupport.parkNanos(
-            ThreadLocalRandom.current()
-                .nextLong(Math.min(planCount * BACKOFF_STEP.toNanos(), MAX_BACKOFF.toNanos())));
-      }
+      targetSites = awaitOutdatedSites(uploads);
     }
-    if (failure != null) {
-      throw failure;
+    if (!failures.isEmpty()) {
+      throw SiteRequests.summarizeFailures(failures);
     }
     countOmittedBaskets();
+  }
+
+  /** Backs off before a repeated plan, or throws if a site has refused too many. */
+  private static void delayPlan(Set<String> targetSites, Map<String, Integer> planCounts) {
+    int planCount = 0;
+    for (String site : targetSites) {
+      planCount = Math.max(planCount, planCounts.merge(site, 1, Integer::sum));
+    }
+    if (planCount > MAX_PLAN_COUNT) {
+      throw new BordermineException(
+          ErrorCode.PRECONDITION_FAILED,
+          "other loads have changed the sites %s during each of %d comparisons; repeat the command"
+              .formatted(targetSites, MAX_PLAN_COUNT));
+    }
+    if (planCount > 1) {
+      LockSupport.parkNanos(
+          ThreadLocalRandom.current()
+              .nextLong(Math.min((planCount - 1) * BACKOFF_STEP.toNanos(), MAX_BACKOFF.toNanos())));
+    }
+  }
+
+  /** Removes the {@code uploads} that have ended, and returns the sites to plan again. */
+  private Set<String> awaitOutdatedSites(Map<String, CompletableFuture<?>> uploads) {
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(uploads.values().toArray(CompletableFuture<?>[]::new));
+    // A spread plan depends on every site. Otherwise, one that is down must not delay the others.
+    (settings.spread()
+            ? all
+            : all.completeOnTimeout(null, REPLAN_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
+        .join();
+    List<String> endedSites =
+        uploads.entrySet().stream()
+            .filter(upload -> upload.getValue().isDone())
+            .map(Map.Entry::getKey)
+            .toList();
+    endedSites.forEach(site -> requireNonNull(uploads.remove(site)).join());
+    Set<String> targetSites = new TreeSet<>(outdatedSites);
+    targetSites.removeAll(uploads.keySet());
+    outdatedSites.removeAll(targetSites);
+    return settings.spread() && !targetSites.isEmpty() ? findTargetSites() : targetSites;
   }
 
   /** Makes all inputs together the content of their dates, under {@code source}. */
@@ -135,15 +181,22 @@ final class CommandIngester {
     return targetSites;
   }
 
-  private void sendPlan(Set<String> targetSites) {
+  /** Returns the upload of each site, which adds its errors to {@code failures}. */
+  private Map<String, CompletableFuture<?>> startPlan(
+      Set<String> targetSites, Queue<BordermineException> failures) {
     long deadlineNanos = System.nanoTime() + COMPARISON_TIMEOUT.toNanos();
     // With --spread, each basket may be at any site.
     Set<String> requiredSites =
         settings.spread() || targetSites.size() == 1 ? targetSites : Set.of();
     boolean hasIds = inputs.stream().allMatch(FileIngester::hasIds);
+    List<String> listedSites =
+        (hasIds ? targetSites : sites)
+            .stream()
+                .filter(site -> targetSites.contains(site) || !lateSites.contains(site))
+                .toList();
     Map<String, List<StoredBatch>> listings =
-        collectReplies(
-            hasIds ? targetSites : sites, requiredSites, deadlineNanos, this::listBatches);
+        collectReplies(listedSites, requiredSites, deadlineNanos, this::listBatches);
+    listedSites.stream().filter(site -> !listings.containsKey(site)).forEach(lateSites::add);
     // Without ids, and after --spread, the other sites reveal an earlier run with other options.
     if (hasIds && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
       List<String> otherSites = sites.stream().filter(site -> !targetSites.contains(site)).toList();
@@ -164,15 +217,16 @@ final class CommandIngester {
     if (settings.spread() && sites.size() > 1) {
       fenceOtherLoads(plan, listings);
       if (!outdatedSites.isEmpty()) {
-        return;
+        return Map.of();
       }
     }
-    requests.runPhases(
+    return requests.startPhases(
         targetSites,
         site ->
             lookups.containsKey(site)
                 ? createRequests(site, requireNonNull(listings.get(site)), resolutions, plan)
-                : planLateSite(site));
+                : planLateSite(site),
+        failures);
   }
 
   private List<List<Consumer<BordermineClient>>> planLateSite(String site) {
@@ -230,25 +284,51 @@ final class CommandIngester {
   private Map<FileIngester, Resolution> resolveInputs(List<StoredBatch> stored) {
     List<StoredBatch> batches = new ArrayList<>(stored);
     batches.removeIf(batch -> batch.entry().staged() || batch.size() == 0);
-    Set<String> commandSources =
-        inputs.stream().map(FileIngester::getSource).collect(Collectors.toCollection(HashSet::new));
+    Set<StoredBatch> unmatched = new LinkedHashSet<>(batches);
+    Map<StoredBatch, FileIngester> owners = findOwners(batches);
     Map<Target, ContentSum> commandSums = new HashMap<>();
     inputs.forEach(input -> input.addContentSums(commandSums));
     Map<FileIngester, Resolution> resolutions = new LinkedHashMap<>();
-    List<StoredBatch> planned = new ArrayList<>();
+    List<StoredBatch> withPlanned = new ArrayList<>(batches);
     for (FileIngester input : inputs) {
-      if (!input.hasIds()) {
-        batches.addAll(planned);
-        planned.clear();
+      Resolution resolution;
+      if (input.isSeparateTable()) {
+        // Separate tables may be equal, so each batch stands for at most one of them.
+        resolution =
+            input.resolveInput(
+                batches.stream()
+                    .filter(batch -> owners.getOrDefault(batch, input) == input)
+                    .toList(),
+                commandSums);
+        resolution.ownedBatches().forEach(batch -> owners.put(batch, input));
+      } else {
+        resolution = input.resolveInput(input.hasIds() ? batches : withPlanned, commandSums);
       }
-      Resolution resolution = input.resolveInput(batches, commandSources, commandSums);
       resolutions.put(input, resolution);
-      commandSources.add(resolution.source());
+      unmatched.removeAll(resolution.matchedBatches());
       if (input != inputs.getLast() && !inputs.getLast().hasIds()) {
-        planned.addAll(input.describeNewBatches(resolution));
+        withPlanned.addAll(input.describeNewBatches(resolution));
       }
     }
+    if (!settings.isDeclaredDistinct()) {
+      List<StoredBatch> unmatchedBatches = List.copyOf(unmatched);
+      resolutions.forEach(
+          (input, resolution) -> input.checkUnmatchedBatches(unmatchedBatches, resolution));
+    }
     return resolutions;
+  }
+
+  /** Assigns the batches to the inputs that have their source and their baskets. */
+  private Map<StoredBatch, FileIngester> findOwners(List<StoredBatch> batches) {
+    Map<StoredBatch, FileIngester> owners = new HashMap<>();
+    if (inputs.stream().anyMatch(FileIngester::isSeparateTable)) {
+      for (FileIngester input : inputs) {
+        input
+            .findOwnBatches(batches.stream().filter(batch -> !owners.containsKey(batch)).toList())
+            .forEach(batch -> owners.put(batch, input));
+      }
+    }
+    return owners;
   }
 
   private static List<StoredReceipts.Reply> findReceipts(
@@ -292,12 +372,21 @@ final class CommandIngester {
         site -> {
           String batchId = batchIds.createId(input.getSource());
           InsertCondition condition = batchIds.createCondition(requireNonNull(listings.get(site)));
+          RequestBody body = RequestBody.ofText(new byte[0]);
           return List.of(
               recordOutdatedPlan(
                   site,
-                  siteClient ->
-                      siteClient.insertBatchIf(
-                          condition, site, batchId, date, RequestBody.ofText(new byte[0]))));
+                  siteClient -> {
+                    try {
+                      siteClient.insertBatchIf(condition, site, batchId, date, body);
+                    } catch (BordermineException e) {
+                      if (e.getCode() != ErrorCode.OUTSIDE_WINDOW) {
+                        throw e;
+                      }
+                      // The input's other dates may be in the window, as the day of arrival is.
+                      siteClient.insertBatchIf(condition, site, batchId, null, body);
+                    }
+                  }));
         });
   }
 

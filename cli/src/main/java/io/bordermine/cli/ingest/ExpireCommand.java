@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -76,7 +77,7 @@ public final class ExpireCommand implements Runnable {
             List.of(site),
             target ->
                 batchIds.stream()
-                    .map(batchId -> createRequest(target, List.of(batchId), batchIds))
+                    .map(batchId -> createRequest(target, List.of(batchId), List.of(), batchIds))
                     .toList());
       } else {
         throw Validation.createError("pass either --source NAME, or --site SITE and batch ids");
@@ -111,6 +112,7 @@ public final class ExpireCommand implements Runnable {
               listings.containsKey(target)
                   ? listings.get(target)
                   : listSources.apply(client, target);
+          List<String> prefixes = findIdPrefixes(storedSources);
           return batches.stream()
               .collect(
                   Collectors.groupingBy(
@@ -122,6 +124,7 @@ public final class ExpireCommand implements Runnable {
                   createRequest(
                       target,
                       getIds(dated.reversed().stream()),
+                      prefixes,
                       getIds(dated.stream().filter(batch -> !batch.isWhole()))))
               .toList();
         });
@@ -134,6 +137,16 @@ public final class ExpireCommand implements Runnable {
                 .formatted(name, storedSources.stream().limit(20).toList()));
       }
     }
+  }
+
+  /** Returns the id prefixes of the expired sources that no batch of another source has. */
+  private List<String> findIdPrefixes(Set<String> storedSources) {
+    return sources.stream()
+        .filter(name ->
+            storedSources.stream()
+                .noneMatch(other -> other.startsWith(name + ".") && !sources.contains(other)))
+        .flatMap(name -> StoredBatch.getIdPrefixes(name).stream())
+        .toList();
   }
 
   private static List<String> getIds(Stream<StoredBatch> batches) {
@@ -159,19 +172,29 @@ public final class ExpireCommand implements Runnable {
         .anyMatch(batch -> batch.source().equals(name));
   }
 
-  /** Expires {@code ids} in order, although batches of {@code ignoredIds} share their receipts. */
+  /**
+   * Expires {@code ids} in order, although batches of {@code ignoredIds} share their receipts. One
+   * of {@code prefixes} stands for all of them that start with it.
+   */
   private Consumer<BordermineClient> createRequest(
-      String target, List<String> ids, List<String> ignoredIds) {
-    List<String> ignored = new ArrayList<>();
+      String target, List<String> ids, List<String> prefixes, List<String> ignoredIds) {
+    Set<String> ignored = new TreeSet<>();
+    Set<String> ignoredPrefixes = new TreeSet<>();
     int characterCount = 0;
     for (String id : ignoredIds) {
-      characterCount += ApiRequest.encodeComponent(id).length();
+      Optional<String> prefix = prefixes.stream().filter(id::startsWith).findFirst();
+      String value = prefix.orElse(id);
+      if ((prefix.isPresent() ? ignoredPrefixes : ignored).add(value)) {
+        characterCount += ApiRequest.encodeComponent(value).length();
+      }
       if (characterCount > MAX_IGNORED_ID_CHARACTERS) {
         break;
       }
-      ignored.add(id);
     }
-    Map<String, ?> parameters = force ? Map.of("force", true) : Map.of("ignore", ignored);
+    Map<String, ?> parameters =
+        force
+            ? Map.of("force", true)
+            : Map.of("ignore", List.copyOf(ignored), "ignorePrefix", List.copyOf(ignoredPrefixes));
     return client ->
         ids.forEach(batchId -> countReply(client.expireBatch(target, batchId, parameters)));
   }

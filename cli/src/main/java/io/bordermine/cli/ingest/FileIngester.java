@@ -55,8 +55,12 @@ final class FileIngester {
   /** The baskets of this run's acknowledged requests. Guarded by itself. */
   private final BitSet acknowledged = new BitSet();
 
+  /** The baskets that another input of the command loads. */
+  private final BitSet delegated = new BitSet();
+
+  private final boolean separateTable;
   private BitSet repeatedReceipts = new BitSet();
-  private String source;
+  private volatile String source;
 
   /** The options of {@code ingest} that have these names. */
   record Settings(
@@ -78,6 +82,7 @@ final class FileIngester {
       Settings settings,
       Path file,
       SpooledInput input,
+      int tableCount,
       Set<String> stores,
       Set<String> clusterSites) {
     this.client = client;
@@ -87,10 +92,15 @@ final class FileIngester {
     uploader = new BatchUploader(settings);
     source = settings.source != null ? settings.source : deriveSource(file, input);
     sites = client.getSites();
-    partitions =
-        input.partitions().isEmpty()
-            ? List.of()
-            : new InputRouter(input, settings, clusterSites).routeInput(stores);
+    separateTable =
+        input.hasDroppedIds() || (!input.hasIds() && settings.source != null && tableCount > 1);
+    if (!input.partitions().isEmpty()) {
+      partitions = new InputRouter(input, settings, clusterSites).routeInput(stores);
+    } else if (settings.replaceDates && settings.site != null && settings.date != null) {
+      partitions = List.of(new Partition(settings.site, settings.date, 0, 0));
+    } else {
+      partitions = List.of();
+    }
     if (!settings.spread) {
       partitions.forEach(partition ->
           partitionsBySite
@@ -131,7 +141,13 @@ final class FileIngester {
                     table.file,
                     () ->
                         new FileIngester(
-                            client, settings, table.file, table.input, stores, clusterSites)))
+                            client,
+                            settings,
+                            table.file,
+                            table.input,
+                            tables.size(),
+                            stores,
+                            clusterSites)))
             .toList();
     var overlap = new InputOverlap(inputs);
     if (separateTables && overlap.hasRepeatedId()) {
@@ -147,6 +163,10 @@ final class FileIngester {
     if (overlap.hasConflict()) {
       throw Validation.createError(
           "two files have one basket id with other items for the same site and date; pass --one-table or --separate-tables");
+    }
+    if (overlap.hasUndatedConflict()) {
+      throw Validation.createError(
+          "a file without dates has a basket id that a dated file has with other items; load it by itself, and pass --date");
     }
     return inputs;
   }
@@ -192,6 +212,16 @@ final class FileIngester {
     repeatedReceipts = baskets;
   }
 
+  /** Leaves the baskets from {@code start} to before {@code end} to another input. */
+  void delegateBaskets(int start, int end) {
+    delegated.set(start, end);
+  }
+
+  /** Returns whether it has no ids, and counts even if another table of the command equals it. */
+  boolean isSeparateTable() {
+    return separateTable;
+  }
+
   List<Partition> getPartitions() {
     return partitions;
   }
@@ -211,7 +241,7 @@ final class FileIngester {
     return input.hasIds() ? !isDated() : !settings.isDeclaredDistinct();
   }
 
-  private boolean isDated() {
+  boolean isDated() {
     return partitions.stream().allMatch(partition -> partition.date() != null);
   }
 
@@ -264,39 +294,51 @@ final class FileIngester {
 
   /** Adds the baskets without ids to the sums of their targets. */
   void addContentSums(Map<Target, ContentSum> sums) {
-    if (!input.hasIds()) {
+    if (!input.hasIds() && delegated.isEmpty()) {
       partitions.forEach(partition ->
           sums.merge(partition.getTarget(), ContentSum.of(input, partition), ContentSum::add));
     }
   }
 
-  /**
-   * Calls {@link SourceResolver#resolveInput} with the batches that may hold baskets of this input.
-   */
-  Resolution resolveInput(
-      List<StoredBatch> stored, Set<String> commandSources, Map<Target, ContentSum> commandSums) {
+  /** See {@link SourceResolver#findOwnBatches}. */
+  List<StoredBatch> findOwnBatches(List<StoredBatch> stored) {
+    return createResolver().findOwnBatches(stored);
+  }
+
+  /** See {@link SourceResolver#resolveInput}. */
+  Resolution resolveInput(List<StoredBatch> stored, Map<Target, ContentSum> commandSums) {
+    return nameFileInErrors(
+        file, () -> createResolver().resolveInput(selectBatches(stored), delegated, commandSums));
+  }
+
+  /** See {@link SourceResolver#checkUnmatchedBatches}. */
+  void checkUnmatchedBatches(List<StoredBatch> unmatched, Resolution resolution) {
+    nameFileInErrors(
+        file,
+        () -> {
+          createResolver()
+              .checkUnmatchedBatches(selectBatches(unmatched), resolution.getSkippedBaskets());
+          return resolution;
+        });
+  }
+
+  private SourceResolver createResolver() {
+    return new SourceResolver(input, partitions, settings, source, sites.size());
+  }
+
+  /** Returns the batches that may hold baskets of this input. */
+  private List<StoredBatch> selectBatches(List<StoredBatch> stored) {
     Set<@Nullable LocalDate> dates = new HashSet<>();
     partitions.forEach(partition -> dates.add(partition.date()));
     // Without ids, the same baskets under another --date are a mistake.
     boolean comparesAllDates = !isDated() || (!input.hasIds() && settings.date != null);
     boolean comparesOtherClients = needsBatchesOfOtherClients();
-    List<StoredBatch> compared =
-        stored.stream()
-            .filter(batch -> batch.hasSource() || comparesOtherClients)
-            // An earlier release may have read no date, or another one, from this input.
-            .filter(batch ->
-                comparesAllDates || batch.earlierRelease() || dates.contains(batch.entry().date()))
-            // Separate tables may be equal.
-            .filter(batch ->
-                !input.hasDroppedIds()
-                    || batch.source().equals(source)
-                    || !commandSources.contains(batch.source()))
-            .toList();
-    return nameFileInErrors(
-        file,
-        () ->
-            new SourceResolver(input, partitions, settings, source, sites.size())
-                .resolveInput(compared, commandSources, commandSums));
+    return stored.stream()
+        .filter(batch -> batch.hasSource() || comparesOtherClients)
+        // An earlier release may have read no date, or another one, from this input.
+        .filter(batch ->
+            comparesAllDates || batch.earlierRelease() || dates.contains(batch.entry().date()))
+        .toList();
   }
 
   /** Returns the batches that the sites will list once the input is loaded. */

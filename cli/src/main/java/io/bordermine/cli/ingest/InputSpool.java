@@ -70,8 +70,8 @@ final class InputSpool implements Closeable {
       throws IOException {
     try (InputSpool spool = new InputSpool(qualifiesIds)) {
       reader.readChunks(
-          chunk -> spool.addChunk(chunk, reader.getOpenPath()), spool::addEmptyReceipt);
-      return spool.finishInput(arena);
+          chunk -> spool.addChunk(chunk, reader.getChunkFile()), spool::addEmptyReceipt);
+      return spool.finishInput(arena, reader.isDatedByDirectories());
     }
   }
 
@@ -111,7 +111,7 @@ final class InputSpool implements Closeable {
     return qualifiesIds && site != null ? site + '\u001F' + id : id;
   }
 
-  private SpooledInput finishInput(Arena arena) throws IOException {
+  private SpooledInput finishInput(Arena arena, boolean datedByDirectories) throws IOException {
     return new SpooledInput(
         lines.mapContent(arena),
         rows.mapContent(arena),
@@ -119,6 +119,7 @@ final class InputSpool implements Closeable {
         hasIds,
         hasIds || needsJson,
         fileStarts,
+        datedByDirectories,
         false);
   }
 

@@ -39,7 +39,6 @@ final class SiteRequests implements AutoCloseable {
   private final int parallelism;
   private final Semaphore permits;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Queue<BordermineException> failures = new ConcurrentLinkedQueue<>();
 
   SiteRequests(BordermineClient client, int parallelism) {
     this.client = client;
@@ -74,38 +73,47 @@ final class SiteRequests implements AutoCloseable {
    */
   void runRequests(
       Collection<String> sites, Function<String, List<Consumer<BordermineClient>>> planner) {
-    runPhases(sites, site -> List.of(planner.apply(site)));
+    Queue<BordermineException> failures = new ConcurrentLinkedQueue<>();
+    CompletableFuture.allOf(
+            startPhases(sites, site -> List.of(planner.apply(site)), failures)
+                .values()
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+    if (!failures.isEmpty()) {
+      throw summarizeFailures(failures);
+    }
   }
 
   /**
-   * Like {@link #runRequests}, but each list of a site's requests starts when the previous one has
-   * ended.
+   * Like {@link #runRequests}, but returns the task of each site, which adds its errors to {@code
+   * failures}. Each list of a site's requests starts when the previous one has ended.
    */
-  void runPhases(
-      Collection<String> sites, Function<String, List<List<Consumer<BordermineClient>>>> planner) {
+  Map<String, CompletableFuture<?>> startPhases(
+      Collection<String> sites,
+      Function<String, List<List<Consumer<BordermineClient>>>> planner,
+      Queue<BordermineException> failures) {
     int workersPerSite = Math.ceilDiv(parallelism, Math.max(1, sites.size()));
-    startTasks(
-            sites,
-            site -> {
-              List<Queue<Consumer<BordermineClient>>> phases = new ArrayList<>();
-              recordFailure(
-                  site,
-                  phases,
-                  () ->
-                      planner
-                          .apply(site)
-                          .forEach(phase -> phases.add(new ConcurrentLinkedQueue<>(phase))));
-              for (Queue<Consumer<BordermineClient>> phase : phases) {
-                startTasks(
-                        Collections.nCopies(workersPerSite, site),
-                        _ -> drainRequests(site, phase, phases))
-                    .join();
-              }
-            })
-        .join();
-    if (!failures.isEmpty()) {
-      throw summarizeFailures();
-    }
+    Consumer<String> task =
+        site -> {
+          List<Queue<Consumer<BordermineClient>>> phases = new ArrayList<>();
+          recordFailure(
+              site,
+              phases,
+              failures,
+              () ->
+                  planner
+                      .apply(site)
+                      .forEach(phase -> phases.add(new ConcurrentLinkedQueue<>(phase))));
+          for (Queue<Consumer<BordermineClient>> phase : phases) {
+            startTasks(
+                    Collections.nCopies(workersPerSite, site),
+                    _ -> drainRequests(site, phase, phases, failures))
+                .join();
+          }
+        };
+    Map<String, CompletableFuture<?>> tasks = new TreeMap<>();
+    sites.forEach(site -> tasks.put(site, startTasks(List.of(site), task)));
+    return tasks;
   }
 
   @Override
@@ -114,10 +122,13 @@ final class SiteRequests implements AutoCloseable {
   }
 
   private void drainRequests(
-      String site, Queue<Consumer<BordermineClient>> requests, List<? extends Queue<?>> phases) {
+      String site,
+      Queue<Consumer<BordermineClient>> requests,
+      List<? extends Queue<?>> phases,
+      Queue<BordermineException> failures) {
     Stream.generate(requests::poll)
         .takeWhile(Objects::nonNull)
-        .forEach(request -> recordFailure(site, phases, () -> sendRequest(request)));
+        .forEach(request -> recordFailure(site, phases, failures, () -> sendRequest(request)));
   }
 
   private void sendRequest(Consumer<BordermineClient> request) {
@@ -136,7 +147,10 @@ final class SiteRequests implements AutoCloseable {
   }
 
   private void recordFailure(
-      String site, List<? extends Queue<?>> remainingRequests, Runnable task) {
+      String site,
+      List<? extends Queue<?>> remainingRequests,
+      Queue<BordermineException> failures,
+      Runnable task) {
     try {
       task.run();
     } catch (BordermineException e) {
@@ -147,7 +161,8 @@ final class SiteRequests implements AutoCloseable {
     }
   }
 
-  private BordermineException summarizeFailures() {
+  /** Joins {@code failures}, which is not empty, under the code of the first. */
+  static BordermineException summarizeFailures(Queue<BordermineException> failures) {
     List<String> messages =
         failures.stream()
             .map(failure -> String.valueOf(failure.getMessage()))
@@ -159,9 +174,7 @@ final class SiteRequests implements AutoCloseable {
     if (messages.size() > MAX_REPORTED_FAILURES) {
       message += "\n  and %d more".formatted(messages.size() - MAX_REPORTED_FAILURES);
     }
-    var summary = new BordermineException(failures.element().getCode(), message);
-    failures.clear();
-    return summary;
+    return new BordermineException(failures.element().getCode(), message);
   }
 
   private CompletableFuture<?> startTasks(Collection<String> sites, Consumer<String> task) {

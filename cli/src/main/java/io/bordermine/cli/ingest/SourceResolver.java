@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceResolver {
   /** Fewer equal baskets than this in two inputs can be a coincidence. */
-  private static final int MIN_IDENTIFYING_BASKETS = 100;
+  static final int MIN_IDENTIFYING_BASKETS = 100;
 
   /** Of more sources or batches than this, only consecutive ones are combined. */
   private static final int MAX_COMBINED_SUMS = 16;
@@ -41,6 +41,7 @@ final class SourceResolver {
   private final BitSet presentWithoutIds = new BitSet();
   private final BitSet outdated = new BitSet();
   private final Set<StoredBatch> matchedBatches = new HashSet<>();
+  private final Set<StoredBatch> ownedBatches = new HashSet<>();
 
   /** The partitions that are wholly present or outdated, whatever other batches hold. */
   private final Set<Target> settledTargets = new HashSet<>();
@@ -53,8 +54,16 @@ final class SourceResolver {
    *
    * @param presentWithoutIds those of {@code present} that batches without ids hold
    * @param outdated the other baskets that an unexpired replacement of their date has removed
+   * @param matchedBatches the batches whose baskets the command's inputs are known to contain
+   * @param ownedBatches those that hold baskets of this input alone, each basket once
    */
-  record Resolution(String source, BitSet present, BitSet presentWithoutIds, BitSet outdated) {
+  record Resolution(
+      String source,
+      BitSet present,
+      BitSet presentWithoutIds,
+      BitSet outdated,
+      Set<StoredBatch> matchedBatches,
+      Set<StoredBatch> ownedBatches) {
     BitSet getSkippedBaskets() {
       BitSet skipped = (BitSet) present.clone();
       skipped.or(outdated);
@@ -78,14 +87,28 @@ final class SourceResolver {
     continuedSource = source;
   }
 
+  /** Returns the batches of the input's own source whose baskets it still has. */
+  List<StoredBatch> findOwnBatches(List<StoredBatch> stored) {
+    return groupBatches(
+            stored.stream().filter(batch -> batch.source().equals(ownSource)).toList(),
+            batch -> List.of(batch.entry().outdated(), batch.isWhole()))
+        .stream()
+        .flatMap(batches -> groupByPartition(batches).entrySet().stream())
+        .flatMap(group ->
+            contentMatcher.findBatches(group.getValue(), group.getKey(), 1).batches().stream())
+        .toList();
+  }
+
   /**
-   * Throws if loading the input might count a basket of {@code stored} again.
+   * Throws if the input conflicts with a source of {@code stored}. The caller must also call {@link
+   * #checkUnmatchedBatches}.
    *
-   * @param commandSources the sources of the inputs that the user has named together with this one
-   * @param commandSums the baskets without ids of all those inputs
+   * @param delegated the baskets that another input of the command loads
+   * @param commandSums the baskets without ids of all inputs of the command
    */
   Resolution resolveInput(
-      List<StoredBatch> stored, Set<String> commandSources, Map<Target, ContentSum> commandSums) {
+      List<StoredBatch> stored, BitSet delegated, Map<Target, ContentSum> commandSums) {
+    present.or(delegated);
     List<StoredBatch> compared =
         stored.stream()
             .filter(batch ->
@@ -110,16 +133,18 @@ final class SourceResolver {
         groupBatches(current, batch -> List.of(batch.source(), batch.hasIds()));
     sources.forEach(batches -> compareContent(batches.getFirst().source(), batches));
     outdated.andNot(present);
-    var resolution = new Resolution(continuedSource, present, presentWithoutIds, outdated);
+    // The site compares these with the input's receipts, whichever of them it still has.
+    compared.stream()
+        .filter(batch -> input.hasIds() && batch.hasIds() && findPartition(batch) != null)
+        .filter(batch -> batch.source().equals(ownSource) || batch.source().equals(continuedSource))
+        .forEach(matchedBatches::add);
+    var resolution =
+        new Resolution(
+            continuedSource, present, presentWithoutIds, outdated, matchedBatches, ownedBatches);
     BitSet skipped = resolution.getSkippedBaskets();
     if (skipped.cardinality() < wholeInput.size()) {
-      sources.forEach(this::checkEqualSource);
+      sources.forEach(batches -> checkEqualSource(batches, skipped));
       checkEarlierDates(current);
-    }
-    if (!settings.isDeclaredDistinct()) {
-      checkUnmatchedBatches(
-          stored.stream().filter(batch -> !commandSources.contains(batch.source())).toList(),
-          skipped);
     }
     return resolution;
   }
@@ -135,7 +160,9 @@ final class SourceResolver {
     if (source.equals(ownSource)) {
       groupByPartition(batches.stream().filter(StoredBatch::isWhole).toList())
           .forEach((partition, group) -> {
-            if (matcher.equalsPartition(group, partition)) {
+            // An undated correction may be meant for another date that has its ids.
+            if (matcher.equalsPartition(group, partition)
+                && (partition.date() != null || !settings.replace())) {
               present.set(partition.start(), partition.end());
             }
           });
@@ -178,18 +205,26 @@ final class SourceResolver {
    * has stored under the day of their arrival.
    */
   private void checkEarlierDates(List<StoredBatch> batches) {
-    if (!settings.additional()
-        && settings.date() == null
-        && batches.stream()
-            .anyMatch(batch ->
-                batch.source().equals(ownSource)
-                    && (input.hasIds()
-                        ? batch.isUndatedLegacy()
-                        : batch.earlierRelease() && !batch.datedLegacy())
-                    && findPartition(batch) == null
-                    && input.partitions().getFirst().date() != null)) {
-      throw createEarlierReleaseError(
-          "may have loaded baskets of this input without their dates", ownSource);
+    if (settings.additional()
+        || settings.date() != null
+        || input.partitions().getFirst().date() == null) {
+      return;
+    }
+    Set<@Nullable String> sites = new HashSet<>();
+    partitions.keySet().forEach(target -> sites.add(target.site()));
+    for (StoredBatch batch : batches) {
+      boolean own = batch.source().equals(ownSource);
+      boolean mayLackDates =
+          input.datedByDirectories()
+              ? batch.earlierRelease()
+                  && !batch.datedLegacy()
+                  && !batch.hasIds()
+                  && (own || settings.spread() || sites.contains(batch.site()))
+              : own && batch.isUndatedLegacy();
+      if (mayLackDates && findPartition(batch) == null) {
+        throw createEarlierReleaseError(
+            "may have loaded baskets of this input without their dates", batch.source());
+      }
     }
   }
 
@@ -197,9 +232,26 @@ final class SourceResolver {
   private void compareReplacedContent(List<StoredBatch> batches) {
     groupByPartition(batches)
         .forEach((partition, group) -> {
-          if (!settings.replace() && contentMatcher.equalsPartition(group, partition)) {
+          if (settings.replace() || settledTargets.contains(partition.getTarget())) {
+            return;
+          }
+          // A source can have several removed versions, and a replacement several files.
+          List<StoredBatch> equal =
+              contentMatcher.equalsPartition(group, partition)
+                  ? group
+                  : findSubset(
+                          group.stream().map(List::of).map(ContentSum::of).toList(),
+                          ContentSum.of(input, partition))
+                      .stream()
+                      .mapToObj(group::get)
+                      .toList();
+          if (equal.size() == group.size()
+              || (!equal.isEmpty()
+                  && (equal.getFirst().source().equals(ownSource)
+                      || partition.size() >= MIN_IDENTIFYING_BASKETS))) {
             outdated.set(partition.start(), partition.end());
             settledTargets.add(partition.getTarget());
+            ownedBatches.addAll(equal);
           }
         });
   }
@@ -225,8 +277,12 @@ final class SourceResolver {
       for (ContentSum sum : Stream.of(ownSum, commandSum).distinct().toList()) {
         BitSet subset = findSubset(sums, sum);
         if (sum.basketCount() >= MIN_IDENTIFYING_BASKETS && !subset.isEmpty()) {
-          markPartition(
-              partition, subset.stream().mapToObj(units::get).flatMap(List::stream).toList());
+          List<StoredBatch> found =
+              subset.stream().mapToObj(units::get).flatMap(List::stream).toList();
+          markPartition(partition, found);
+          if (sum.equals(ownSum)) {
+            ownedBatches.addAll(found);
+          }
           return;
         }
       }
@@ -270,6 +326,7 @@ final class SourceResolver {
     present.set(partition.start(), partition.end());
     presentWithoutIds.set(partition.start(), partition.end());
     settledTargets.add(partition.getTarget());
+    matchedBatches.addAll(batches);
     if (batches.stream().noneMatch(batch -> batch.source().equals(ownSource))) {
       continuedSource = batches.getFirst().source();
     }
@@ -293,10 +350,13 @@ final class SourceResolver {
       // One file of a directory, or of a replacement, has only some of that source's batches.
       boolean covered =
           !source.equals(ownSource) && match.baskets().cardinality() == partition.size();
-      if (whole && (match.complete() || covered)) {
+      if (whole && (match.batches().size() == group.size() || covered)) {
+        if (!present.get(partition.start(), partition.end()).intersects(match.baskets())) {
+          ownedBatches.addAll(match.batches());
+        }
         markBaskets(present, partition, match);
         markBaskets(presentWithoutIds, partition, match);
-        matchedBatches.addAll(group);
+        matchedBatches.addAll(match.batches());
         continuedSource = source;
       } else if (related && !settledTargets.contains(partition.getTarget())) {
         throw createConflictError("the input differs from", source);
@@ -305,10 +365,10 @@ final class SourceResolver {
   }
 
   /**
-   * Refuses an input that equals a source, or some of its batches, but was too small to be
-   * recognized.
+   * Refuses an input that equals a source or some of its batches, or has a file that equals the
+   * source, but was too small to be recognized.
    */
-  private void checkEqualSource(List<StoredBatch> batches) {
+  private void checkEqualSource(List<StoredBatch> batches, BitSet skipped) {
     List<StoredBatch> sameTargets =
         batches.stream().filter(batch -> findPartition(batch) != null).toList();
     if (contentMatcher.equalsPartition(batches, wholeInput)
@@ -318,6 +378,18 @@ final class SourceResolver {
                 .cardinality()
             == wholeInput.size()) {
       throw createConflictError("the input has the same baskets as", batches.getFirst().source());
+    }
+    if (!input.hasIds()
+        && sameTargets.size() == batches.size()
+        && batches.stream().noneMatch(matchedBatches::contains)
+        && groupByPartition(batches).entrySet().stream()
+            .allMatch(group ->
+                input.splitByFile(group.getKey()).stream()
+                    .anyMatch(file ->
+                        contentMatcher.equalsPartition(group.getValue(), file)
+                            && file.countBaskets(skipped) == 0))) {
+      throw createConflictError(
+          "a file or date of the input has the same baskets as", batches.getFirst().source());
     }
   }
 
@@ -399,14 +471,15 @@ final class SourceResolver {
   /**
    * Unless both have ids, nothing tells new baskets from an edited copy of a batch of their site
    * and date. An input without a date may repeat a batch of any date.
+   *
+   * @param batches those that no input of the command has matched
    */
-  private void checkUnmatchedBatches(List<StoredBatch> batches, BitSet skipped) {
+  void checkUnmatchedBatches(List<StoredBatch> batches, BitSet skipped) {
     for (StoredBatch batch : batches) {
       Partition partition = findPartition(batch);
       if (partition != null
           && !(input.hasIds() && batch.hasIds())
           && batch.entry().basketCount() > 0
-          && !matchedBatches.contains(batch)
           && skipped.nextClearBit(partition.start()) < partition.end()) {
         throw Validation.createError(
             """
@@ -470,8 +543,8 @@ final class SourceResolver {
     return Validation.createError(
         """
         an earlier release %1$s, as the source %2$s.
-          To load them as they are read now, first run: bordermine expire --source %2$s [--date DATE]
-          If none of the input's baskets has been loaded, pass --additional\
+          If none of the input's baskets has been loaded, pass --additional
+          If you still have all files of that source, run this and load them again: bordermine expire --source %2$s [--date DATE]\
         """
             .formatted(relation, source));
   }

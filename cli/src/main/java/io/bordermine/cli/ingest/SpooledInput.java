@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
  * @param rows for each index up to the basket count, each column's sum over the earlier baskets
  * @param partitions by the values of the input's own site and date columns
  * @param fileStarts without ids, the first basket of each file
+ * @param datedByDirectories whether it has dates that the releases before 0.4.0 ignored
  * @param hasDroppedIds whether {@code lines} have ids that must not be sent
  */
 record SpooledInput(
@@ -31,6 +32,7 @@ record SpooledInput(
     boolean hasIds,
     boolean needsJson,
     BitSet fileStarts,
+    boolean datedByDirectories,
     boolean hasDroppedIds) {
   // The columns of a row.
   static final int LINE_BYTES = 0;
@@ -64,7 +66,25 @@ record SpooledInput(
         partitions.stream()
             .map(old -> new Partition(old.site(), old.date(), old.start(), old.end()))
             .toList();
-    return new SpooledInput(lines, rows, withoutIds, false, needsJson, fileStarts, hasIds);
+    return new SpooledInput(
+        lines, rows, withoutIds, false, needsJson, fileStarts, datedByDirectories, hasIds);
+  }
+
+  /** Returns the index of the first file that starts after {@code basket}, or {@code end}. */
+  int findFileEnd(int basket, int end) {
+    int next = fileStarts.nextSetBit(basket + 1);
+    return next < 0 ? end : Math.min(next, end);
+  }
+
+  /** Returns the baskets that each file has in {@code partition}. */
+  List<Partition> splitByFile(Partition partition) {
+    List<Partition> files = new ArrayList<>();
+    for (int start = partition.start(); start < partition.end(); start = files.getLast().end()) {
+      files.add(
+          new Partition(
+              partition.site(), partition.date(), start, findFileEnd(start, partition.end())));
+    }
+    return files;
   }
 
   int getBasketCount() {

@@ -69,10 +69,13 @@ final class StoredReceipts {
                 match.kind());
         for (int index : match.indexes()) {
           if (index < basketCount) {
-            basketLocations.merge(reply.request.baskets().getInt(index), location, PREFERENCE);
+            basketLocations.merge(
+                reply.request.baskets().getInt(index), location, StoredReceipts::mergeLocations);
           } else {
             emptyLocations.merge(
-                reply.request.emptyIds().get(index - basketCount), location, PREFERENCE);
+                reply.request.emptyIds().get(index - basketCount),
+                location,
+                StoredReceipts::mergeLocations);
           }
         }
       }
@@ -102,6 +105,17 @@ final class StoredReceipts {
     return batches;
   }
 
+  /** Combines the matches that two sites have for a receipt that is spread. */
+  private static Location mergeLocations(Location first, Location second) {
+    Location preferred = PREFERENCE.apply(first, second);
+    List<Kind> kinds = List.of(first.kind, second.kind);
+    return kinds.contains(Kind.CHANGED)
+            && !kinds.contains(Kind.UNNORMALIZED)
+            && !first.date.equals(second.date)
+        ? new Location(preferred.site, preferred.date, preferred.today, Kind.AMBIGUOUS)
+        : preferred;
+  }
+
   private static BatchPlanner.Batch getBatch(
       Map<Target, BatchPlanner.Batch> batches, Location location) {
     return batches.computeIfAbsent(
@@ -120,6 +134,11 @@ final class StoredReceipts {
             If they are other receipts, pass --additional\
           """
               .formatted(location.site, location.date));
+    }
+    if (location.kind == Kind.AMBIGUOUS) {
+      throw Validation.createError(
+          "the input has no date, and site %s has some of its basket ids on several dates, also with other items; pass --date with the date of its receipts"
+              .formatted(location.site));
     }
     if (location.kind == Kind.CHANGED && partition.date() == null && !location.today) {
       throw Validation.createError(

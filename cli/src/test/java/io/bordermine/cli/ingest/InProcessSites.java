@@ -59,6 +59,11 @@ final class InProcessSites implements AutoCloseable {
   }
 
   InProcessSites(Path directory, String... sites) throws IOException, InterruptedException {
+    this(directory, 0, sites);
+  }
+
+  InProcessSites(Path directory, int windowDays, String... sites)
+      throws IOException, InterruptedException {
     Map<String, List<URI>> urls = new HashMap<>();
     for (String site : sites) {
       SiteAssignment assignment =
@@ -73,7 +78,7 @@ final class InProcessSites implements AutoCloseable {
         var service =
             new IngestionService(
                 runtime,
-                new SiteSettings(host.endpoint, assignment, 0),
+                new SiteSettings(host.endpoint, assignment, windowDays),
                 new CompositeMeterRegistry());
         host.routes.addSite(service);
         host.services.put(site, service);

@@ -43,6 +43,7 @@ final class IngestCommandTest {
   @TempDir Path directory;
   private InProcessSites sites;
   private Path clusterFile;
+  private int retrySeconds = 1;
 
   @BeforeEach
   void startSites() throws Exception {
@@ -380,6 +381,246 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 200));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"5,5\n", "5,6\n", "5,7\n"})
+  void undatedReceiptWhoseIdHasOtherItemsOnOneOfSeveralDatesIsRefused(String row)
+      throws IOException {
+    writeFile("earlier.csv", "receipt,item\n5,5\n");
+    writeFile("today.csv", "receipt,item\n5,6\n");
+    writeFile("correction.csv", "receipt,item\n" + row);
+    runIngest("today.csv --site=a");
+    runIngest("earlier.csv --site=a --date=2024-03-01");
+    assertRefused("pass --date", () -> runIngest("correction.csv --site=a --replace"));
+    assertRefused("pass --date", () -> runIngest("correction.csv --site=a"));
+    assertBaskets("5\n6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7})
+  void separateTablesShareANamedSource(int firstId) throws IOException {
+    writeFile("tills/1.csv", HEADER + formatReceipts(0, 2));
+    writeFile("tills/2.csv", HEADER + formatReceipts(firstId, firstId + 2));
+    for (int round = 0; round < 2; round++) {
+      runIngest("tills/ --separate-tables --source=tills");
+      assertBaskets(formatBaskets(0, 2) + formatBaskets(firstId, firstId + 2));
+    }
+    runExpire("--source=tills");
+    assertBaskets("");
+  }
+
+  @Test
+  void separateFilesOfANamedSourceCanGrowButNotChange() throws IOException {
+    String command = "tills/ --separate-tables --source=tills " + DATED;
+    writeFile("tills/1.dat", formatBaskets(0, 2));
+    writeFile("tills/2.dat", formatBaskets(0, 2));
+    runIngest(command);
+    writeFile("tills/1.dat", formatBaskets(0, 3));
+    runIngest(command);
+    writeFile("tills/2.dat", formatBaskets(1, 3));
+    assertRefused("differs", () -> runIngest(command));
+    assertBaskets(formatBaskets(0, 2) + formatBaskets(0, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day/", "day/1.dat day/2.dat --replace-dates"})
+  void editedFileBesideAnUnchangedFileOfItsSourceIsRefused(String firstLoad) throws IOException {
+    writeFile("day/1.dat", formatBaskets(0, 200));
+    writeFile("day/2.dat", formatBaskets(200, 500));
+    writeFile("3.dat", formatBaskets(500, 505));
+    runIngest(firstLoad + " " + DATED);
+    writeFile("day/2.dat", formatBaskets(200, 500).replace("350\n", "9\n"));
+    assertRefused("may repeat", () -> runIngest("day/1.dat day/2.dat " + DATED));
+    writeFile("day/2.dat", formatBaskets(200, 500));
+    runIngest("3.dat day/1.dat day/2.dat " + DATED);
+    assertBaskets(formatBaskets(0, 505));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void separateTablesAreRecognizedAfterTheyHaveReplacedADate(int firstId) throws IOException {
+    writeFile("1.csv", HEADER + formatReceipts(0, 200));
+    writeFile("2.csv", HEADER + formatReceipts(firstId, 200));
+    runIngest("1.csv 2.csv --separate-tables --replace-dates");
+    runIngest("1.csv 2.csv --separate-tables");
+    assertBaskets(formatBaskets(0, 200) + formatBaskets(firstId, 200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void rotatedSeparateTablesCountOnce(int firstId) throws IOException {
+    List<String> tables = List.of(formatReceipts(0, 200), formatReceipts(firstId, 200));
+    for (int till = 0; till < 2; till++) {
+      writeFile("tills/%d.csv".formatted(till), HEADER + tables.get(till));
+    }
+    runIngest("tills/ --separate-tables");
+    for (int till = 0; till < 2; till++) {
+      writeFile("tills/%d-old.csv".formatted(till), HEADER + tables.get(till));
+      writeFile("tills/%d.csv".formatted(till), HEADER + "a,2024-03-02,1,900\n");
+    }
+    runIngest("tills/ --separate-tables");
+    assertBaskets(formatBaskets(0, 200) + formatBaskets(firstId, 200) + "900\n900");
+  }
+
+  @Test
+  void partitionOfADirectoryThatAnEarlierReleaseLoadedIsRefused() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(180, 400));
+    assertRefused(
+        "without their dates",
+        () -> runIngest("days/date=2024-03-02/ --site=a --input-format=fimi"));
+    writeFile("days/date=2024-03-03/x.dat", formatBaskets(400, 405));
+    runIngest("days/date=2024-03-03/ --site=a --input-format=fimi --additional");
+    assertBaskets(formatBaskets(0, 405));
+  }
+
+  @Test
+  void nightlyFileWithADateColumnIsAcceptedAfterUpgrade() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 5).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.minusDays(1), body);
+    writeFile("export.jsonl", formatDatedBaskets(5, 9));
+    runIngest("export.jsonl --site=a --source=old");
+    assertBaskets(formatBaskets(0, 9));
+  }
+
+  @Test
+  void undatedCopyBesideItsDatedFileCountsOnce() throws IOException {
+    writeFile("dated.csv", HEADER + formatReceipts(0, 5));
+    writeFile("undated.csv", formatUndatedReceipts(3, 7).replace("4,4", "4,9"));
+    assertRefused("pass --date", () -> runIngest("undated.csv dated.csv --site=a"));
+    writeFile("undated.csv", formatUndatedReceipts(3, 7));
+    for (int round = 0; round < 2; round++) {
+      runIngest("undated.csv dated.csv --site=a");
+      assertBaskets(formatBaskets(0, 7));
+    }
+  }
+
+  @Test
+  void undatedCopyWithoutIdsBeforeItsDatedFileCountsOnce() throws IOException {
+    writeFile("undated.jsonl", formatBaskets(0, 150).replaceAll("\\d+", "[\"$0\"]"));
+    writeFile("dated.jsonl", formatDatedBaskets(0, 150));
+    runIngest("undated.jsonl dated.jsonl --site=a");
+    assertBaskets(formatBaskets(0, 150));
+  }
+
+  @Test
+  void fileThatWasRemovedTwiceIsSkipped() throws IOException {
+    writeFile("day.dat", formatBaskets(0, 20));
+    writeFile("final.dat", formatBaskets(20, 35));
+    runIngest("day.dat " + DATED);
+    runIngest("day.dat --replace-dates " + DATED);
+    runIngest("final.dat --replace-dates " + DATED);
+    assertContains("20 skipped", runIngest("day.dat --additional " + DATED));
+    assertBaskets(formatBaskets(20, 35));
+  }
+
+  @Test
+  void additionalRecognizesAFileOfADirectoryWithADateColumn() throws IOException {
+    writeFile("day/1.jsonl", formatDatedBaskets(0, 150));
+    writeFile("day/2.jsonl", formatDatedBaskets(150, 320));
+    runIngest("day/ --site=a");
+    runIngest("day/2.jsonl --site=a --additional");
+    assertBaskets(formatBaskets(0, 320));
+  }
+
+  @Test
+  void loadedFileIsFoundAtAnyPositionOfADirectory() throws IOException {
+    writeFile("day/1.dat", formatBaskets(0, 70));
+    writeFile("day/2.dat", formatBaskets(70, 220));
+    runIngest("day/2.dat " + DATED);
+    assertContains("70 baskets inserted, 150 already present", runIngest("day/ " + DATED));
+    assertBaskets(formatBaskets(0, 220));
+  }
+
+  @Test
+  void additionalRefusesADirectoryWithASmallLoadedFile() throws IOException {
+    writeFile("day/1.dat", formatBaskets(0, 60));
+    writeFile("day/2.dat", formatBaskets(60, 130));
+    runIngest("day/2.dat " + DATED);
+    assertRefused("same baskets", () -> runIngest("day/ --additional " + DATED));
+    runIngest("day/1.dat day/2.dat " + DATED);
+    assertBaskets(formatBaskets(0, 130));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"long.dat", "short.dat", "long.dat short.dat", "short.dat long.dat"})
+  void fileThatIsAPrefixOfAnotherCountsOnce(String firstLoad) throws IOException {
+    writeFile("long.dat", formatBaskets(0, 300));
+    writeFile("short.dat", formatBaskets(0, 200));
+    runIngest(firstLoad + " " + DATED);
+    for (int round = 0; round < 2; round++) {
+      runIngest("long.dat short.dat " + DATED);
+      assertBaskets(formatBaskets(0, 300));
+    }
+  }
+
+  @Test
+  void emptyFileClearsTheSiteAndDateOfItsOptions() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 5));
+    writeFile("empty.dat", "");
+    runIngest("x.dat " + DATED);
+    runIngest("x.dat empty.dat --replace-dates " + DATED);
+    assertBaskets(formatBaskets(0, 5));
+    assertContains("5 removed", runIngest("empty.dat --replace-dates " + DATED));
+    assertBaskets("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--replace-dates", "--replace"})
+  void sourceWithManyLoadsExpiresWithItsCorrection(String option) throws IOException {
+    String source = " --source=" + "export".repeat(10);
+    for (int count = 1; count <= 30; count++) {
+      writeFile("x.csv", HEADER + formatReceipts(0, count));
+      runIngest("x.csv" + source);
+    }
+    writeFile("x.csv", HEADER + formatReceipts(0, 30).replace(",0,0", ",0,900"));
+    runIngest("x.csv " + option + source);
+    runExpire("--date=2024-03-01" + source);
+    assertBaskets("");
+  }
+
+  @Test
+  void expiryDoesNotIgnoreASourceWhoseNameExtendsItsOwn() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 5));
+    runIngest("x.csv --source=night");
+    runIngest("x.csv --source=night.late");
+    assertRefused("night.late", () -> runExpire("--source=night"));
+    assertBaskets(formatBaskets(0, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/sites/c/", "/v1/sites/c/batches/"})
+  void outdatedSiteIsPlannedAgainWhileAnotherIsDown(String unavailablePath) throws IOException {
+    writeFile("other.dat", formatBaskets(0, 5));
+    writeFile(
+        "x.jsonl",
+        formatDatedBaskets(5, 10).replace("{", "{\"site\":\"a\",")
+            + formatDatedBaskets(10, 15).replace("{", "{\"site\":\"c\","));
+    retrySeconds = 60;
+    try (var proxy =
+        new InterceptingProxy(sites.getUrl(), 1, () -> runIngest("other.dat " + DATED))) {
+      proxy.setUnavailablePaths(path ->
+          path.startsWith(unavailablePath)
+              && sites.getClient().listBatches("a", Map.of()).size() < 2);
+      runCommand(
+          new IngestCommand(),
+          "x.jsonl --additional",
+          writeClusterFile("proxy.json", proxy.getUrl(), "a", "b", "c"));
+    }
+    assertBaskets(formatBaskets(0, 15));
+  }
+
+  @Test
+  void spreadLoadInsertsItsOtherDatesIfTheLastIsOutsideTheWindow() throws Exception {
+    sites.close();
+    sites = new InProcessSites(directory.resolve("window"), 36_000, "a", "b", "c");
+    writeClusterFile("cluster.json", sites.getUrl(), "a", "b", "c");
+    writeFile(
+        "x.jsonl", formatDatedBaskets(0, 9) + formatDatedBaskets(9, 10).replace("2024", "2099"));
+    assertRefused("date 2099-03-01 is outside", () -> runIngest("x.jsonl --spread"));
+    assertBaskets(formatBaskets(0, 9));
+  }
+
   /** Runs {@code first}, and all of {@code second} just before its write {@code writeNumber}. */
   private String runOvertaken(String first, int writeNumber, String second) throws IOException {
     try (var proxy = new InterceptingProxy(sites.getUrl(), writeNumber, () -> runIngest(second))) {
@@ -408,7 +649,7 @@ final class IngestCommandTest {
                 Arrays.stream(arguments.split(" ", -1))
                     .map(word ->
                         word.matches("[^-].*[./].*") ? directory.resolve(word).toString() : word),
-                Stream.of("--cluster=" + cluster, "--retry-seconds=1"))
+                Stream.of("--cluster=" + cluster, "--retry-seconds=" + retrySeconds))
             .toArray(String[]::new);
     PrintStream original = System.out;
     var output = new ByteArrayOutputStream();
@@ -465,6 +706,12 @@ final class IngestCommandTest {
   private static String formatReceipts(int from, int to) {
     return IntStream.range(from, to)
         .mapToObj("a,2024-03-01,%1$d,%1$d\n"::formatted)
+        .collect(Collectors.joining());
+  }
+
+  private static String formatDatedBaskets(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj("{\"date\":\"2024-03-01\",\"items\":[\"%d\"]}\n"::formatted)
         .collect(Collectors.joining());
   }
 

@@ -3,6 +3,7 @@ package io.bordermine.cli.ingest;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** Forwards HTTP requests, and runs a task just before one of the PUT requests. */
 final class InterceptingProxy implements AutoCloseable {
@@ -27,6 +29,7 @@ final class InterceptingProxy implements AutoCloseable {
   private final Runnable task;
   private final List<String> methods = new CopyOnWriteArrayList<>();
   private volatile boolean taskCompleted;
+  private volatile Predicate<String> unavailablePaths = _ -> false;
 
   /** The first PUT request has the {@code writeNumber} 1. */
   InterceptingProxy(URI target, int writeNumber, Runnable task) throws IOException {
@@ -47,6 +50,11 @@ final class InterceptingProxy implements AutoCloseable {
     return methods;
   }
 
+  /** Replies with 503 to the requests whose path matches {@code predicate}. */
+  void setUnavailablePaths(Predicate<String> predicate) {
+    unavailablePaths = predicate;
+  }
+
   boolean hasRunTask() {
     return taskCompleted;
   }
@@ -54,6 +62,10 @@ final class InterceptingProxy implements AutoCloseable {
   private void forwardRequest(HttpExchange exchange) throws IOException {
     methods.add(exchange.getRequestMethod());
     try (exchange) {
+      if (unavailablePaths.test(exchange.getRequestURI().getPath())) {
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAVAILABLE, -1);
+        return;
+      }
       HttpRequest.Builder request =
           HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
               .method(

@@ -198,12 +198,14 @@ public final class SiteRoutes {
   }
 
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
-    var parameters = new QueryParameters(exchange.getQueryParameters(), "force", "ignore");
+    var parameters =
+        new QueryParameters(exchange.getQueryParameters(), "force", "ignore", "ignorePrefix");
     var expiry =
         new WriteRequest.Expiry(
             checkBatchId(exchange.getPathParameter("batchId")),
             parameters.parseFlag("force"),
-            Set.copyOf(parameters.getValues("ignore")));
+            Set.copyOf(parameters.getValues("ignore")),
+            Set.copyOf(parameters.getValues("ignorePrefix")));
     return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
   }
 

@@ -33,6 +33,12 @@ public final class ReceiptLookup {
   private final @Nullable Match[] matches;
   private final Comparator<Match> preference;
 
+  /** The receipts whose id is in the window with other items. */
+  private final BitSet changed = new BitSet();
+
+  /** The receipts whose id has matches on several dates. */
+  private final BitSet reused = new BitSet();
+
   /** How a stored receipt relates to a requested one, in ascending order of preference. */
   public enum Kind {
     /** The ids are equal only after the stored one is normalized. */
@@ -42,7 +48,9 @@ public final class ReceiptLookup {
     /** A batch has the receipt, but a correction has taken it out of the window. */
     OUTDATED,
     /** The window has the receipt. */
-    EQUAL
+    EQUAL,
+    /** Several dates have the id, and the window has it with other items on one of them. */
+    AMBIGUOUS
   }
 
   /** A stored receipt. */
@@ -89,6 +97,9 @@ public final class ReceiptLookup {
       int first = firstIndexes.get(idHashes[receipt]);
       Match match = first < 0 ? null : matches[first];
       if (match != null) {
+        if (changed.get(first) && reused.get(first)) {
+          match = new Match(match.date, Kind.AMBIGUOUS);
+        }
         indexesByMatch.computeIfAbsent(match, _ -> new IntArrayList()).add(receipt);
       }
     }
@@ -129,6 +140,15 @@ public final class ReceiptLookup {
   private void offerMatch(int receipt, Match match) {
     if (receipt >= 0) {
       Match previous = matches[receipt];
+      if (match.kind == Kind.CHANGED) {
+        changed.set(receipt);
+      }
+      if (previous != null
+          && previous.kind != Kind.UNNORMALIZED
+          && match.kind != Kind.UNNORMALIZED
+          && !previous.date.equals(match.date)) {
+        reused.set(receipt);
+      }
       matches[receipt] =
           previous == null || preference.compare(match, previous) > 0 ? match : previous;
     }

@@ -172,7 +172,7 @@ final class WriteGroup {
               insert,
               other ->
                   expiredBatchIds.contains(other.batchId())
-                      || request.ignoredBatchIds().contains(other.batchId()));
+                      || request.ignoresBatch(other.batchId()));
     }
     expiredBatchIds.add(insert.batchId());
     var header = insert.createExpiry(tail, stamp, copy.getIndex().countRemainingBaskets(insert));

@@ -23,9 +23,20 @@ public sealed interface WriteRequest {
    *
    * @param force whether it may remove receipts that other unexpired batches have also brought
    * @param ignoredBatchIds those of them that the client is expiring too
+   * @param ignoredPrefixes the starts of the ids of further such batches
    */
-  record Expiry(String batchId, boolean force, Set<String> ignoredBatchIds)
-      implements WriteRequest {}
+  record Expiry(
+      String batchId, boolean force, Set<String> ignoredBatchIds, Set<String> ignoredPrefixes)
+      implements WriteRequest {
+    public Expiry(String batchId, boolean force, Set<String> ignoredBatchIds) {
+      this(batchId, force, ignoredBatchIds, Set.of());
+    }
+
+    boolean ignoresBatch(String otherId) {
+      return ignoredBatchIds.contains(otherId)
+          || ignoredPrefixes.stream().anyMatch(otherId::startsWith);
+    }
+  }
 
   /** The move of an unexpired batch from {@code insertSequence} to the end of the log. */
   record Relocation(long insertSequence) implements WriteRequest {
