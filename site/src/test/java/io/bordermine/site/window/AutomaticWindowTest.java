@@ -2,6 +2,7 @@ package io.bordermine.site.window;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.simulation.SimulatedDisk;
@@ -385,6 +386,20 @@ class AutomaticWindowTest {
     site.replica.machine.setClockSkew(Duration.ZERO);
     setClocks(0, 0);
     assertDatedToday("undated");
+  }
+
+  /** Expected to fail: every disk and memory equals that after a shutdown of 20 days. */
+  @Test
+  void jumpDuringARebootOfEveryMachineExpiresNothing() {
+    site.waitFor(insertBatch("oldest", -90));
+    setClocks(0, 0);
+    restartSiteAfterHours(480);
+    setClocks(480, 480);
+    assertEquals(
+        List.of("oldest"),
+        getExpiredIds(),
+        "L13 no longer shows: update the README's known issues");
+    abort("known bug L13: a batch of the window has expired");
   }
 
   private void restartSiteAfterHours(int hours) {
