@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
@@ -364,6 +365,20 @@ final class IngestCommandTest {
         HEADER + IntStream.range(0, 100).mapToObj(row::formatted).collect(Collectors.joining()));
     assertRefused("expire --source old", () -> runIngest("x.csv"));
     assertBaskets(formatBaskets(0, 100));
+  }
+
+  /** Expected to fail: the file shares neither an id nor a hash with the stored batch. */
+  @Test
+  void editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused() throws IOException {
+    insertReceipts(
+        EARLIER_ID,
+        IntStream.range(0, 100)
+            .mapToObj(id -> new Receipt("till-" + id, List.of("" + id)))
+            .toList());
+    writeFile("x.csv", HEADER + formatReceipts(1, 100));
+    runIngest("x.csv");
+    assertBaskets(formatBaskets(0, 100) + formatBaskets(1, 100));
+    abort("known bug W7: 99 receipts count twice");
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
@@ -202,6 +203,20 @@ class LogStoreTest {
         Arrays.copyOf(Files.readAllBytes(lastSegment), (int) Files.size(lastSegment) - 1));
     assertEquals(
         1, LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off")).tail().sequence());
+  }
+
+  /** Expected to fail: the rest equals a valid earlier backup. */
+  @Test
+  void backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused(@TempDir Path directory)
+      throws IOException {
+    Path backup = createBackup(directory);
+    Files.delete(backup.resolve(SegmentFiles.formatName(0)));
+    Files.delete(backup.resolve(SegmentFiles.formatName(2)));
+    assertEquals(
+        1,
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored")).tail().sequence(),
+        "L7 no longer shows: update the README");
+    abort("known bug L7: a backup of sequence 2 was restored to sequence 1");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
@@ -20,6 +21,7 @@ import io.bordermine.site.log.RecordHeader;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -188,6 +190,30 @@ class RecoveryTest {
     site.runSeconds(10);
     assertEquals(3, site.insertBatch("next").sequence());
     assertThrows(IOException.class, () -> primary.getLog().readBatch(2));
+  }
+
+  /** Expected to fail: both disks equal those after a torn write. */
+  @Test
+  void lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence() {
+    insertBatches(1);
+    site.runSeconds(5);
+    List<Node> nodes = List.of(primary, replica);
+    List<SimulatedDisk.Snapshot> synced =
+        nodes.stream().map(node -> node.disk.takeSnapshot()).toList();
+    site.insertBatch("last");
+    int lastOffset = (int) primary.getLog().getDiskBytes() - 1;
+    nodes.forEach(node -> node.machine.losePower());
+    for (int index = 0; index < nodes.size(); index++) {
+      SimulatedDisk disk = nodes.get(index).disk;
+      Map<String, byte[]> files = new HashMap<>(disk.takeSnapshot().files());
+      files.put("committed", requireNonNull(synced.get(index).files().get("committed")));
+      disk.restoreSnapshot(new SimulatedDisk.Snapshot(files));
+      disk.corruptFile(FIRST_SEGMENT, lastOffset);
+      nodes.get(index).start();
+    }
+    site.runSeconds(10);
+    assertEquals(2, site.insertBatch("next").sequence(), "L15 no longer shows: update the README");
+    abort("known bug L15: sequence 2 was acknowledged twice");
   }
 
   @Test
