@@ -1,0 +1,156 @@
+# Index of bugs
+
+The letter gives the rank: L lost data, W wrong answer, S security, C crash or hang, O another promise, T tests. Each file has the cause, the
+fix and all tests. What is not fixed is in the README's [known issues](../README.md#known-issues).
+
+| Id | Bug | State | Test |
+|---|---|---|---|
+| L1 | [`--replace-dates` with several files kept only the last](bug-l1-replace-dates-files.md) | Fixed | `IngestCommandTest.replaceDatesKeepsAllFilesInOneSequence` |
+| L2 | [`expire --source` removed two nights](bug-l2-expire-source.md) | Fixed | `IngestCommandTest.expiryRefusesTwoLoadsOfWhichOneHasEveryDate` |
+| L3 | [Removed baskets were "already present"](bug-l3-replaced-baskets.md) | Fixed | `IngestCommandTest.replacedBasketsAreSkippedOnlyWhileTheReplacementIsUnexpired` |
+| L4 | [Separate tables shared receipt ids](bug-l4-separate-tables.md) | Fixed | `IngestCommandTest.separateTablesKeepReceiptsWithOneId` |
+| L5 | [Listings and refusals rested on uncommitted operations](bug-l5-uncommitted-listings.md) | Fixed | `SiteRoutesTest.listingsShowNoUncommittedOperation` |
+| L6 | [A repair destroyed the only intact payload](bug-l6-repair-overwrites-payload.md) | Fixed | `RecoveryTest.recordWithoutPayloadNeverSupersedesAnIntactOne` |
+| L7 | [A site's backup was restored short, or taken from an outdated log](bug-l7-short-backups.md) | Partly fixed | `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`; expected to fail: `LogStoreTest.backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused` |
+| L8 | [A corrupt payload skipped the check for shared receipts](bug-l8-unchecked-shared-receipts.md) | Fixed | `ReceiptIdentityTest.corruptPayloadDelaysTheCheckForSharedReceipts` |
+| L9 | [Another number of coordinators hid the documents](bug-l9-coordinator-count.md) | Fixed | `StoreLayoutTest` |
+| L10 | [A changed request was taken for a repeat](bug-l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
+| L11 | [Expiring a replacement of a date emptied that date](bug-l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
+| L13, O18 | [Wrong clocks misdated and expired batches](bug-l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
+| L14 | [Lost coordinator disks undid changes in silence](bug-l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt` |
+| L15 | [A corrupt last record was dropped as torn](bug-l15-corrupt-last-record.md) | Partly fixed | `RecoveryTest.lastRecordThatIsCorruptOnBothCopiesKeepsItsSequence`; expected to fail: `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
+| L16 | [A passing disk fault discarded the Raft logs](bug-l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
+| L17 | [Ids and directories followed the order of the host list](bug-l17-host-order.md) | Fixed | `ClusterInitTest` |
+| L18 | [The console deletes a site group, or loses an edit or a save](bug-l18-console-lost-work.md) | Fixed | `concurrent-edits.test.js` |
+| L19 | [A failed replacement or a restore lost a saved result](bug-l19-failed-replace.md) | Fixed | `SingleDiskErrorTest` |
+| L20 | [No directory below raft/ was synced](bug-l20-raft-directory-syncs.md) | Fixed | `RaftDirectorySyncTest` |
+| L21 | [Declaring a copy lost discarded the records of a stopped spare](bug-l21-lost-copy-beside-silent-spare.md) | Fixed | `NodeMoveTest.copyIsNotDeclaredLostUntilTheSpareHasReportedOrIsRemoved` |
+| L22 | [An undated correction was dropped](bug-l22-undated-correction.md) | Fixed | `IngestCommandTest.undatedReceiptWhoseIdHasOtherItemsOnOneOfSeveralDatesIsRefused` |
+| L23 | [Separate tables with `--source` lost baskets](bug-l23-separate-tables-with-source.md) | Fixed | `IngestCommandTest.separateTablesShareANamedSource` |
+| L24 | [Renamed hosts exchanged their process ids](bug-l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
+| L25 | [Hosts that returned to the list got other ids](bug-l25-returning-hosts.md) | Fixed | `ClusterInitTest.returningHostsGetTheirFormerProcesses` |
+| L26 | [`restore-site` trusted the last report of a stopped spare](bug-l26-outdated-spare-report.md) | Fixed | `SpareRecoveryTest` |
+| L27, O32 | [A restarted copy ignored the other copy's clock reading](bug-l27-reboot-during-clock-jump.md) | Fixed | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown` |
+| L28 | [A write that only a follower had heard of was lost without a stop](bug-l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
+| W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
+| W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
+| W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
+| W4 | [Undated receipts counted again on a later day](bug-w4-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsAreRecognizedOnALaterDay` |
+| W5 | [`--additional` did not recognize repeats](bug-w5-additional-repeats.md) | Fixed | `IngestCommandTest.additionalRecognizesTheFilesOfADirectory` |
+| W6 | [Baskets without ids in a batch with ids counted again](bug-w6-mixed-batch.md) | Fixed | `ReceiptIdentityTest.batchWithSomeIdsAlsoNeedsAdditional` |
+| W7 | [A file of an earlier release counted again](bug-w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.idsThatAnEarlierReleaseHasNotNormalizedAreRefused`; expected to fail: `IngestCommandTest.editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused` |
+| W8 | [A moved cluster directory started empty](bug-w8-moved-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
+| W9 | [Partition directories gave no date to files without columns](bug-w9-partitions-of-basket-files.md) | Fixed | `InputOptionsTest.partitionsAddColumnsToFileWithoutColumns` |
+| W10 | [Eleven files were misread with exit status 0](bug-w10-stricter-grammar.md) | Fixed | `InputOptionsTest` |
+| W11 | [A frame and a file with the same rows gave different baskets](bug-w11-python-frames.md) | Fixed | `test_reading.py` |
+| W12 | [A README in a directory counted as baskets](bug-w12-mixed-directory.md) | Fixed | `InputOptionsTest.rejectsDirectoryWithFileOfAnotherFormat` |
+| W13 | [A restart undid a retirement](bug-w13-retirement-undone.md) | Fixed | `MembershipCommandsTest` |
+| W14 | [A former host's disk was taken for the current one](bug-w14-former-host-evidence.md) | Fixed; cloned machines not reproduced | `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` |
+| W15 | [An unpaired surrogate counted as a question mark](bug-w15-unpaired-surrogates.md) | Fixed | `UnpairedSurrogateTest` |
+| W16 | [A search missed a word that ends in a sigma](bug-w16-search-sigma.md) | Fixed | `ItemsetFilterTest.searchIgnoresEveryDifferenceOfCase` |
+| W17 | [The metadata of substitutes had a wrong row count](bug-w17-substitutes-row-count.md) | Fixed | `ResultLabelsTest.substitutesOfAnAbsentItemAreDescribedWithoutRows` |
+| W18 | [A title was read as a basket](bug-w18-titles.md) | Fixed | `BasketReaderTest` |
+| W19 | [Merged receipts, an accented item, UTF-16 and tiny compressed files](bug-w19-keys-spellings-encodings.md) | Fixed | `InputOptionsTest` |
+| W20 | [Two concurrent loads counted twice](bug-w20-concurrent-loads.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
+| W21 | [Intervals were printed as exact](bug-w21-exact-intervals.md) | Fixed | `ResultLabelsTest.rulesOfAnExactResultWaitForASlowSite` |
+| W22 | [`status` showed a cut that was not durable](bug-w22-status-cut.md) | Fixed | `MonotonicCutTest.statusShowsNoCutThatTheDiskHasRefused` |
+| W23 | [The Java client read a comparison with intervals as empty](bug-w23-java-interval-comparison.md) | Fixed | `ResultParserTest` |
+| W24 | [A saved view followed later catalogs](bug-w24-saved-view-catalog.md) | Fixed | `ResultLabelsTest.savedViewKeepsItsRowsAfterACatalogChange` |
+| W25 | [Wrong or misleading answers in the console](bug-w25-console-answers.md) | Fixed | `consistency.test.js` |
+| W26 | [`count` printed a support that excluded the truth](bug-w26-count-support.md) | Fixed | `CountCommandTest` |
+| W27 | [`watch` hid that a set was inexact](bug-w27-watch-exactness.md) | Fixed | `BordermineClientTest.watchReportsEachChangeOfExactness` |
+| W28 | [Commands misread arguments](bug-w28-misread-arguments.md) | Fixed | `CommandArgumentsTest` |
+| W29 | [Python dropped the fields that say what an answer lacks](bug-w29-python-omitted-fields.md) | Fixed | `test_retries.py` |
+| W30 | [Python turned wrong options into other queries](bug-w30-python-options.md) | Fixed | `test_errors.py` |
+| W31 | [The former host of a moved primary acted as a second primary](bug-w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
+| W32 | [A machine that was replaced under its host name gave a stale exact answer](bug-w32-replaced-machine.md) | Fixed | `NodeMoveTest` |
+| W33 | [An upgrade undid the `restore-site` of an earlier release](bug-w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
+| W34 | [Corrupt generation files committed an unacknowledged record](bug-w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
+| W35 | [An edited file beside an unchanged one counted twice](bug-w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
+| W36 | [Separate tables counted again](bug-w36-separate-tables-count-again.md) | Fixed | `IngestCommandTest.separateTablesAreRecognizedAfterTheyHaveReplacedADate` |
+| W37 | [A partition that an earlier release had loaded counted again](bug-w37-partition-after-upgrade.md) | Fixed | `IngestCommandTest.partitionOfADirectoryThatAnEarlierReleaseLoadedIsRefused` |
+| W38 | [The removal of direction marks split an item across the upgrade](bug-w38-formatting-across-upgrade.md) | Fixed | `InputOptionsTest` |
+| W39 | [An undated copy beside its dated file counted twice](bug-w39-undated-beside-dated.md) | Fixed | `IngestCommandTest.undatedCopyBesideItsDatedFileCountsOnce` |
+| W40 | [A file that was removed twice was inserted again](bug-w40-twice-replaced-file.md) | Fixed | `IngestCommandTest.fileThatWasRemovedTwiceIsSkipped` |
+| W41 | [`--additional` still repeated unchanged files](bug-w41-additional-repeats-files.md) | Fixed | `IngestCommandTest.additionalRecognizesAFileOfADirectoryWithADateColumn` |
+| W42 | [A printed NumPy array with a missing value was misread](bug-w42-numpy-missing-values.md) | Fixed | `InputOptionsTest` |
+| W43, W45 | [A clock that was wrong at the start misdated batches after its correction](bug-w43-corrected-clocks.md) | Fixed | `AutomaticWindowTest.clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow` |
+| W44 | [An old coordinator disk answered from a site's abandoned history](bug-w44-old-coordinator-disk-after-restore.md) | Fixed | `LostHistoryTest.oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore` |
+| S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
+| S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
+| S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
+| S4, S6 | [Differences of exact answers](bug-s4-s6-differences.md) | Open; unavoidable | `DifferencingTest.knownBugTwoScopesRevealNoSmallCount`; expected to fail: `DifferencingTest` |
+| S5 | [Saved scopes, and the rotation of the audit log](bug-s5-saved-scopes-and-audit.md) | Fixed | `ScopeDisclosureTest.hidesASavedResultWhoseScopeAnAnalystMayNotUse` |
+| S7 | [A revoked site accepted its revoked token](bug-s7-revoked-site-token.md) | Fixed | `MutualTlsTest.revokedPeerReceivesTheListAndDeliversNoMessage` |
+| S8 | [The former host of a spare kept copying baskets](bug-s8-former-spare-host.md) | Fixed | `NodeMoveTest.formerHostOfASpareCopiesNothing` |
+| S9 | [Back opens a signed-in console after Sign out](bug-s9-console-sign-out.md) | Fixed | `sign-out.test.js` |
+| S10 | [An upper bound revealed a masked count](bug-s10-upper-bound.md) | Partly fixed | `ResultLabelsTest.boundsOfAnAbsentSiteRevealNoSmallCount`; expected to fail: `DifferencingTest` |
+| S11 | [`revoke --keep-newest` revoked the certificate in use](bug-s11-keep-newest-after-return.md) | Fixed | `ClusterInitTest.processThatReturnsToAHostHasTheNewestCertificate` |
+| S12 | [A restored deployment directory undid a revocation](bug-s12-restored-authority.md) | Fixed | `MutualTlsTest.listOfARestoredAuthorityUndoesNoRevocation` |
+| C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
+| C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
+| C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
+| C3 | [One listing of saved results ended each leader in turn](bug-c3-saved-result-listing.md) | Fixed | `RequestMemoryTest.listingHoldsOneDescriptionAtATime` |
+| C4 | [Catalog downloads, page filters and waiting queries exhausted the leader's heap](bug-c4-request-memory.md) | Fixed | `RequestMemoryTest` |
+| C5 | [A slow site with a backlog blocked warm queries](bug-c5-slow-site-with-backlog.md) | Fixed | `OutdatedCountsTest.slowSiteWithABulkLoadIsHeldAndNamed` |
+| C6 | [With a site paused or off, a promised exact answer never came](bug-c6-blocked-exact-answers.md) | Partly fixed | `IncrementalWorkTest.watchAndFirstAnswerFollowSummariesWithoutARefresh`; expected to fail: `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` |
+| C7 | [An unreadable sector was never repaired, and an empty batch blocked queries](bug-c7-site-unreadable-sector.md) | Fixed | `RecoveryTest.unreadableSectorIsRepaired` |
+| C7 | [An unreadable sector stopped a coordinator](bug-c7-unreadable-coordinator-files.md) | Fixed | `SingleDiskErrorTest` |
+| C8 | [Revisions of expired batches exhausted a site's heap](bug-c8-expired-revisions.md) | Fixed | `LogStoreTest.revisionsOfAnExpiredBatchLeaveTheHeap` |
+| C9 | [A long `exclude` list blocked other clients](bug-c9-long-exclude-list.md) | Fixed | `ItemsetFilterTest.longExcludeListTakesLinearTime` |
+| C9 | [Stalled uploads excluded all other writers](bug-c9-stalled-uploads.md) | Fixed | `BatchReaderTest.stalledUploadLosesItsMemoryToAnotherBatch` |
+| C10 | [One paused process stalled `ingest` at healthy sites](bug-c10-paused-primary.md) | Fixed | `BordermineClientTest.largeWriteFailsOverFromPausedNode` |
+| C11 | [Growth without a shown bound](bug-c11-growth.md) | Open in one part; the others not reproduced | `LateSitesTest`; expected to fail: `LogBaseTest.correctedBatchKeepsNoLaterRecords` |
+| C12 | [A burst of handshakes never ended, and large results filled the reserve](bug-c12-handshakes-and-reserve.md) | Fixed; timeouts at scale not examined | `MutualTlsTest.refusesHandshakesBeyondTheQueueAndCompletesTheOthers` |
+| C13 | [Lowering the threshold step by step ended a site](bug-c13-lowered-thresholds.md) | Fixed | `TierMemoryTest.loweredThresholdsStayWithinTheCapacityOfASite` |
+| C14 | [A leader with a full or stalled disk stayed](bug-c14-leader-disk.md) | Fixed | `LeaderDiskTest` |
+| C15 | [A former host hid a death, and a lost spare stopped a site](bug-c15-former-host-and-lost-spare.md) | Fixed | `NodeMoveTest` |
+| C16 | [Three console tabs hang while a site is down](bug-c16-console-connections.md) | Fixed | `absent-sites.test.js` |
+| C17 | [A query of some sites looped after a bulk load](bug-c17-fork-after-bulk-load.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAfterABulkLoadThatItsParentLacks` |
+| C18 | [A slow site with a long history blocked a cold query](bug-c18-slow-site-with-long-history.md) | Fixed | `OutdatedCountsTest.buildWaitsForASlowSiteWithALongHistory` |
+| C19 | [A query of some sites looped at the size limit](bug-c19-fork-at-the-size-limit.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAlthoughTheCountsOfItsParentExceedTheLimit` |
+| C20 | [A slow link between the nodes of a site stopped its writes](bug-c20-slow-link.md) | Fixed | `SlowLinkTest` |
+| C23 | [A deleted shared-memory directory blocked all queries](bug-c23-deleted-shared-memory.md) | Fixed | `SharedMemoryTest` |
+| C24 | [A cluster of 0.2.0 never became ready after an upgrade without a reboot](bug-c24-upgrade-without-reboot.md) | Fixed | `CutCertaintyTest.runningSitesFenceAWitnessedLogWithoutLeadershipIds` |
+| C26 | [A past disk error prevented the replacement of a dead copy](bug-c26-survivor-disk.md) | Fixed | `CopyFailoverTest.deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered` |
+| O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
+| O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
+| O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
+| O4 | [A bad row in a later file inserted the earlier ones](bug-o4-later-bad-row.md) | Fixed | `IngestCommandTest.badRowOrRefusalInALaterFileInsertsNothing` |
+| O5 | [Python raised built-in exceptions, and `InvalidInputError` after an insert](bug-o5-python-errors.md) | Fixed | `test_errors.py` |
+| O6 | [A failed write truncated a linked output, and statuses were wrong](bug-o6-output-and-exit-status.md) | Fixed | `OutputOptionsTest` |
+| O7 | [An answer with `include` could not be saved](bug-o7-include-answer-save.md) | Fixed | `ResultLabelsTest.answerWhoseSubsetsAreRefusedCanBeSaved` |
+| O8 | [An uncertain site delayed queries of other sites](bug-o8-uncertain-site-outside-scope.md) | Fixed | `MonotonicCutTest.uncertainSiteDelaysOnlyTheScopesThatHaveIt` |
+| O9 | [`unlistedUpperBound` rose in a top-k stream](bug-o9-top-k-bound.md) | Fixed | `ConvergedAnswerTest.unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced` |
+| O10 | [A follower called a live result expired](bug-o10-follower-expired.md) | Fixed | `ResultLifetimeTest.followerWithoutALeaderDoesNotReportAResultAsExpired` |
+| O11 | [Two restarted coordinators wait for the third](bug-o11-two-restarted-coordinators.md) | Open | `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird`; expected to fail: `CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` |
+| O12 | [Short clean files are refused](bug-o12-clean-files-refused.md) | Open | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`; expected to fail: `BasketReaderTest.knownBugShortFileWithRareFirstBasketIsRead` |
+| O13 | [A `%u` escape, quoted numbers, and a catalog cached under a reused version](bug-o13-lenient-input.md) | Fixed | `ClusterInitTest.namesInvalidSetting` |
+| O13 | [A long batch id got 400](bug-o13-long-batch-id.md) | Fixed | `SiteRoutesTest` |
+| O13, O20 | [A new view, a comparison without baskets, and Excel text](bug-o13-o20-views-comparisons-excel.md) | Fixed | `ResultLabelsTest.savingAgainChangesOnlyTheView` |
+| O13 | [The changelog's "reload with `--replace`" was refused for some files](bug-o13-reload-with-replace.md) | Fixed | None: documents only |
+| O14 | [Contradictions between the documents](bug-o14-contradictions.md) | Fixed | None: documents only |
+| O15 | [A concurrent or interrupted `add-site` blocked exact answers](bug-o15-incomplete-add-site.md) | Fixed | `MembershipCommandsTest.concurrentAndRepeatedCommandsKeepTheFileAndTheProcessesComplete` |
+| O16 | [`replace-node` did not work as documented](bug-o16-replace-node.md) | Fixed | `NodeMoveTest` |
+| O17 | [Long queries lost their bounds and their retries](bug-o17-long-queries.md) | Fixed | `ResultLifetimeTest.lastAnswerOfAWaitingQueryDoesNotExpire` |
+| O17 | [Python did not retry the second failure of a long request](bug-o17-python-retries.md) | Fixed | `test_retries.py` |
+| O18 | [A clock outside the certificates' validity stopped writes without a reason](bug-o18-clock-outside-certificate.md) | Fixed | `MutualTlsTest.processWhoseClockContradictsItsCertificateIsRefusedAndNamed` |
+| O19 | [Nine smaller faults of the console](bug-o19-console-small-cases.md) | Fixed | `consistency.test.js` |
+| O20 | [A killed backup left raw data, and a site without writes had no backup](bug-o20-backup-leftovers.md) | Fixed | `LogStoreTest.backupDeletesWhatAKilledOneHasLeft` |
+| O20 | [Millions of distinct items ended both copies of a site](bug-o20-distinct-items.md) | Fixed | `SiteRoutesTest.newItemsAreRefusedWhileTheWindowHasTooMany` |
+| O21 | [`rules` refused required items](bug-o21-rules-required-items.md) | Fixed | `CommandArgumentsTest.rulesTakeSeveralRequiredItems` |
+| O22 | [Rules expire when their batches are reclaimed](bug-o22-reclaimed-subsets.md) | Open | expected to fail: `ScopeResolutionTest.subsetsAreCountedAfterTheirBatchesAreReclaimed` |
+| O23 | [A copy with an empty disk was ready](bug-o23-empty-copy-ready.md) | Fixed | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyWithoutItsAssignment` |
+| O24 | [The second failure of an aggregator cut off its sites](bug-o24-shared-aggregator.md) | Fixed | `SiteAvailabilityTest.aggregatorsFailInTurnWithoutCuttingOffASite` |
+| O25 | [A nightly dated file was refused after the upgrade](bug-o25-nightly-file-after-upgrade.md) | Fixed | `IngestCommandTest.nightlyFileWithADateColumnIsAcceptedAfterUpgrade` |
+| O26 | [A site that was down delayed the others in loads without ids](bug-o26-down-site-delays-loads.md) | Fixed | `IngestCommandTest.outdatedSiteIsPlannedAgainWhileAnotherIsDown` |
+| O27 | [`expire --source` was refused because of its own batches](bug-o27-expire-own-replacement.md) | Fixed | `IngestCommandTest.sourceWithManyLoadsExpiresWithItsCorrection` |
+| O28 | [Clean input that 0.3.0 read was refused](bug-o28-clean-input-newly-refused.md) | Fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles` |
+| O29 | [A repeated `replace-node` removed the spare of a busy site](bug-o29-repeated-replacement.md) | Fixed | `NodeMoveTest.repeatedReplacementUnderLoadKeepsTheFormerCopy` |
+| O30 | [The second lost spare of a site could not be removed](bug-o30-second-lost-spare.md) | Fixed | `NodeMoveTest.spareThatIsAddedAgainCanBeRemovedAgain` |
+| O31 | [A site that an earlier release had retired could not return](bug-o31-reused-ports.md) | Fixed | `NodeMoveTest.retiredSiteReturnsWithOtherPorts` |
+| O33 | [`restore-site` succeeded, and the site stayed stopped](bug-o33-restore-epoch.md) | Fixed | `SpareRecoveryTest.oneRestoreSufficesAfterAllDisksLostTheEpoch` |
+| O34 | [A moved coordinator stayed unready until its peers restarted](bug-o34-moved-coordinator.md) | Fixed | `RecoveryGateTest.movedCoordinatorNamesThePeersThatPollItsFormerAddress` |
+| O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](bug-o38-rebooted-sites-prove-no-disk.md) | Open | expected to fail: `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
+| T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
+| T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |
