@@ -390,6 +390,15 @@ final class BasketReaderTest {
   }
 
   @Test
+  void itemThatResemblesAQuantityIsReadWithAStatedFormat() throws IOException {
+    Path file = writeFile("a.dat", "age=30\na b\na\nb\n");
+    assertRejected("'age=30'", () -> readBaskets(file, InputSettings.DEFAULT));
+    assertEquals(
+        "[[age=30], [a, b], [a], [b]]",
+        readBaskets(file, createSettings(InputFormat.FIMI, null)).toString());
+  }
+
+  @Test
   void itemsNamedLikeColumnsAreNoHeader() throws IOException {
     Path file = writeFile("a.csv", "item1,item2\nitem3\nitem4,item3\n");
     assertEquals(3, readBaskets(file, InputSettings.DEFAULT).size());

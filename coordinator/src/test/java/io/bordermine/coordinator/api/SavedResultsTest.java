@@ -75,6 +75,7 @@ final class SavedResultsTest {
     assertFalse(parseReply(api.sendGet(PATH)).path("editable").asBoolean());
     assertEquals(403, sendPut(createResult(), ", 'replace': true").statusCode());
     assertEquals(403, sendPut(resultId, ", 'replace': true, 'view': {'search': 'i'}").statusCode());
+    assertEquals(403, sendPut(resultId, ", 'view': {'search': 'i'}").statusCode());
     assertEquals(403, api.sendRequest("DELETE", PATH, "").statusCode());
 
     api.role = Token.Role.ADMINISTRATOR;
@@ -98,6 +99,10 @@ final class SavedResultsTest {
     JsonNode changed = parseReply(sendPut(savedId, ", 'view': {'kind': 'closed'}"));
     ApiFixture.assertJson("{'kind': 'closed'}", changed.path("view"));
     assertEquals(savedId, changed.path("resultId").asString());
+    JsonNode replaced = parseReply(sendPut(savedId, ", 'replace': true, 'view': " + view));
+    ApiFixture.assertJson(view, replaced.path("view"));
+    assertEquals(savedId, replaced.path("resultId").asString());
+    parseReply(sendPut(savedId, ", 'view': {'kind': 'closed'}"));
     assertEquals(10, ApiFixture.parseLines(api.sendGet("/v1/results/" + savedId)).size());
   }
 
