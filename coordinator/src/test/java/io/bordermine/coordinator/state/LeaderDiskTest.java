@@ -6,11 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.apache.ratis.server.raftlog.segmented.LogWorkerStall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader whose disk does not work leaves the group to its followers. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,6 +42,31 @@ class LeaderDiskTest {
       Thread.sleep(3000);
       assertEquals(2, group.members.stream().filter(Member::isReady).count());
       group.members.forEach(member -> member.faults.noFreeSpace = false);
+      group.waitUntilReady();
+    }
+  }
+
+  /** The audit log fails in the same way, so no request appends an entry. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mkfifo", "mkdir"})
+  void idleLeaderWhoseWritesBlockOrFailLeavesAndReturns(String command) throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      Path blocker = directory.resolve("blocker");
+      assertEquals(0, new ProcessBuilder(command, blocker.toString()).start().waitFor());
+      Path probe = leader.dataDirectory.resolve("write-probe.tmp");
+      Path link = Files.createSymbolicLink(directory.resolve("link"), blocker);
+      Files.move(link, probe, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        assertReplaced(group, leader);
+      } finally {
+        Files.delete(probe);
+        if (!Files.isDirectory(blocker)) {
+          // A reader that comes and goes ends the wait of the FIFO's writers with an error.
+          new RandomAccessFile(blocker.toFile(), "rw").close();
+        }
+      }
       group.waitUntilReady();
     }
   }

@@ -56,7 +56,7 @@ public final class RaftNode implements Closeable {
   private static final int MAX_CHECKS_WITHOUT_VOTE_REQUEST = 3;
 
   /** At one check a second, this exceeds the syncs of a slow disk. */
-  private static final int MAX_CHECKS_WITHOUT_SYNC = 10;
+  static final int MAX_CHECKS_WITHOUT_SYNC = 10;
 
   /** The leader refuses entries while it transfers leadership. */
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
@@ -181,7 +181,7 @@ public final class RaftNode implements Closeable {
    * Returns whether this leader should leave the group to its two followers. Ratis keeps a leader
    * whose disk is stalled, or full beyond its preallocated segment. Must be called once a second.
    */
-  boolean checkLeaderDisk(boolean diskFull) {
+  boolean checkLeaderDisk(boolean unwritable) {
     long flushIndex = division.getRaftLog().getFlushIndex();
     boolean stalled =
         checkedFlushIndex.getAndSet(flushIndex) == flushIndex
@@ -190,7 +190,7 @@ public final class RaftNode implements Closeable {
     return division.getInfo().isLeader()
         && settings.getPeerIds().stream()
             .allMatch(peerId -> gate.findStatus(peerId).filter(PeerStatus::getCaughtUp).isPresent())
-        && (checkCount > MAX_CHECKS_WITHOUT_SYNC || diskFull);
+        && (checkCount > MAX_CHECKS_WITHOUT_SYNC || unwritable);
   }
 
   boolean hasLostMajority() {

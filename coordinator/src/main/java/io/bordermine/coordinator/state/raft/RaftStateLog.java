@@ -17,6 +17,7 @@ import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,17 +49,20 @@ public final class RaftStateLog implements StateLog {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final long MIN_FREE_BYTES = 16 << 20;
   private static final int WRITE_PROBE_BYTES = 4 << 20;
+  private static final int LEADER_PROBE_BYTES = 4 << 10;
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("raft-", 0).daemon().factory();
 
   private final NodeRuntime runtime;
   private final RaftSettings settings;
   private final @Nullable Disk memory;
-  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(3, THREADS);
+  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4, THREADS);
   private final List<Cancellable> resources = new ArrayList<>();
   private volatile Optional<RaftNode> node = Optional.empty();
   private Optional<RaftNode> stoppedNode = Optional.empty();
   private volatile boolean logDamaged;
+  private volatile boolean diskFull;
+  private final AtomicInteger checksWithoutProbe = new AtomicInteger();
 
   /** The peers that answered their last poll while {@link #logDamaged}. */
   private final Map<String, PeerStatus> peerStatuses = new ConcurrentHashMap<>();
@@ -91,6 +96,28 @@ public final class RaftStateLog implements StateLog {
     }
     Tasks.repeatTask(
         scheduler, "run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
+    Tasks.repeatTask(scheduler, "write to the disk", MAINTENANCE_INTERVAL, this::probeDisk);
+  }
+
+  /**
+   * Runs on a thread of its own, because each call may block. The Raft log shows no fault while
+   * requests fail earlier, at the audit log.
+   */
+  private void probeDisk() throws IOException {
+    diskFull = isDiskFull();
+    if (node.flatMap(RaftNode::findLeadership).isPresent()) {
+      try (var probe = new FileOutputStream(getProbeFile().toFile())) {
+        probe.write(new byte[LEADER_PROBE_BYTES]);
+        probe.getFD().sync();
+        // The next probe must allocate its block again, or it would pass at a quota.
+        probe.getChannel().truncate(0);
+      }
+    }
+    checksWithoutProbe.set(0);
+  }
+
+  private Path getProbeFile() {
+    return settings.directory().resolveSibling("write-probe.tmp");
   }
 
   private void pollPeer(String peerId, PeerChannel channel) throws IOException {
@@ -110,7 +137,9 @@ public final class RaftStateLog implements StateLog {
 
   private void ensureNodeRunning() throws IOException {
     node.ifPresent(RaftNode::checkElection);
-    if (node.filter(current -> current.checkLeaderDisk(isDiskFull())).isPresent()) {
+    boolean unwritable =
+        checksWithoutProbe.incrementAndGet() > RaftNode.MAX_CHECKS_WITHOUT_SYNC || diskFull;
+    if (node.filter(current -> current.checkLeaderDisk(unwritable)).isPresent()) {
       LOGGER.warn("Leaving the group, because the disk of {} is full or stalled", settings.id());
       stopNode("the disk of " + settings.directory() + " is full or stalled");
     }
@@ -184,8 +213,7 @@ public final class RaftStateLog implements StateLog {
       return false;
     }
     try {
-      Files.delete(
-          Files.write(directory.resolveSibling("write-probe.tmp"), new byte[WRITE_PROBE_BYTES]));
+      Files.delete(Files.write(getProbeFile(), new byte[WRITE_PROBE_BYTES]));
       return true;
     } catch (IOException e) {
       failure = "the disk of " + directory + " is not writable: " + e.getMessage();
