@@ -12,6 +12,7 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.DocumentStore.Document;
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
 import io.bordermine.coordinator.state.documents.ValueFiles;
+import io.bordermine.core.BordermineException;
 import io.bordermine.runtime.transport.LinkLimit;
 import io.bordermine.simulation.SimulatedDisk;
 import java.io.ByteArrayInputStream;
@@ -201,15 +202,40 @@ class DocumentStoreTest {
       Document saved = StoreFixtures.saveResult(leader.getStore(), "result", attachment).join();
       waitUntil(
           () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 1));
-      try (var files = Files.newDirectoryStream(leader.dataDirectory, "attachment-*")) {
-        Path file = files.iterator().next();
-        byte[] content = Files.readAllBytes(file);
-        content[content.length / 2] ^= 1;
-        Files.write(file, content);
-      }
+      corruptAttachment(leader);
       try (InputStream input = leader.getStore().getDocuments().openAttachment(saved).join()) {
         assertArrayEquals(attachment, input.readAllBytes());
       }
+    }
+  }
+
+  @Test
+  void attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      byte[] attachment = createBytes(ValueFiles.CHUNK_BYTES / 2);
+      Document saved = StoreFixtures.saveResult(leader.getStore(), "result", attachment).join();
+      waitUntil(
+          () -> group.members.stream().allMatch(member -> member.countFiles("attachment-") == 1));
+      // Lets the followers learn of each other's file.
+      Thread.sleep(1000);
+      for (Member member : group.members) {
+        corruptAttachment(member);
+      }
+      try (InputStream input = leader.getStore().getDocuments().openAttachment(saved).join()) {
+        assertThrows(BordermineException.class, input::readAllBytes);
+      }
+      group.waitUntilReady();
+    }
+  }
+
+  private static void corruptAttachment(Member member) throws IOException {
+    try (var files = Files.newDirectoryStream(member.dataDirectory, "attachment-*")) {
+      Path file = files.iterator().next();
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
     }
   }
 

@@ -41,11 +41,13 @@ final class ValueServer implements PeerChannel.RequestHandler, AutoCloseable {
       return PeerReply.newBuilder().setValueChunks(readChunks(request.getValueChunk()));
     }
     ValueChangesRequest cursor = request.getValueChanges();
-    long knownChangeCount = cursor.getProcessId() == processId ? cursor.getKnownChangeCount() : 0;
+    // The changes do not include the discard of a damaged value, so the peer must list them again.
+    long listingId = processId + files.getDiscardCount();
+    long knownChangeCount = cursor.getProcessId() == listingId ? cursor.getKnownChangeCount() : 0;
 
     files.awaitChange(knownChangeCount, MAX_WAIT);
     return PeerReply.newBuilder()
-        .setValueChanges(files.listChanges(knownChangeCount).setProcessId(processId));
+        .setValueChanges(files.listChanges(knownChangeCount).setProcessId(listingId));
   }
 
   private synchronized ValueChunks.Builder readChunks(ValueChunkRequest request)
