@@ -63,7 +63,12 @@ public final class StrictJson {
   }
 
   public static void writeFile(Path file, Object value) throws IOException {
-    FileDisk.replaceFile(file, MAPPER.writeValueAsString(value) + "\n");
+    FileDisk.replaceFile(file, formatValue(value));
+  }
+
+  /** Returns the content that {@link #writeFile} writes. */
+  public static String formatValue(Object value) {
+    return MAPPER.writeValueAsString(value) + "\n";
   }
 
   private static @Nullable String describeProblem(JacksonException failure) {

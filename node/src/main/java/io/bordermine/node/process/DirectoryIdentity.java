@@ -1,6 +1,7 @@
 package io.bordermine.node.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.StrictJson;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
 
@@ -33,14 +35,24 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
     var expected = new DirectoryIdentity(FORMAT_VERSION, clusterId, owners);
     Path file = directory.resolve(FILE_NAME);
     Path checksumFile = directory.resolve("identity.crc");
-    if (Files.exists(file)
-        && Files.exists(checksumFile)
-        && !Files.readString(checksumFile, ISO_8859_1).equals(computeChecksum(file))) {
+    String expectedChecksum = computeChecksum(StrictJson.formatValue(expected).getBytes(UTF_8));
+    Optional<String> actualChecksum = readIfPossible(file).map(DirectoryIdentity::computeChecksum);
+    Optional<String> storedChecksum =
+        readIfPossible(checksumFile).map(bytes -> new String(bytes, ISO_8859_1));
+    if (Files.exists(file) && actualChecksum.isEmpty()) {
+      Validation.checkArgument(
+          storedChecksum.equals(Optional.of(expectedChecksum)),
+          ("%s is unreadable, and %s does not show that the directory belongs to %s of cluster %s;"
+                  + " if it does, delete both files")
+              .formatted(file, checksumFile, owners, clusterId));
+    } else if (Files.exists(file)
+        && storedChecksum.isPresent()
+        && !storedChecksum.equals(actualChecksum)) {
       LoggerFactory.getLogger(DirectoryIdentity.class)
           .warn("{} does not match its checksum; writing it again", file);
     } else if (Files.exists(file)) {
       DirectoryIdentity stored = StrictJson.readFile(file, DirectoryIdentity.class);
-      if (stored.equals(expected)) {
+      if (stored.equals(expected) && (storedChecksum.isPresent() || !Files.exists(checksumFile))) {
         return;
       }
       Validation.checkArgument(
@@ -49,12 +61,22 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
               .formatted(directory, stored.owners, stored.clusterId, owners, clusterId));
     }
     StrictJson.writeFile(file, expected);
-    FileDisk.replaceFile(checksumFile, computeChecksum(file));
+    FileDisk.replaceFile(checksumFile, expectedChecksum);
   }
 
-  private static String computeChecksum(Path file) throws IOException {
+  private static Optional<byte[]> readIfPossible(Path file) {
+    try {
+      return Files.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DirectoryIdentity.class)
+          .warn("Cannot read {}: {}", file, e.toString());
+      return Optional.empty();
+    }
+  }
+
+  private static String computeChecksum(byte[] content) {
     var checksum = new CRC32C();
-    checksum.update(Files.readAllBytes(file));
+    checksum.update(content);
     return Long.toHexString(checksum.getValue());
   }
 }
