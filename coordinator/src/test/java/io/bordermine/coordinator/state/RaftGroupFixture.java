@@ -18,6 +18,7 @@ import io.bordermine.runtime.transport.LinkLimit;
 import io.bordermine.runtime.transport.TcpNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -237,7 +238,14 @@ final class RaftGroupFixture implements AutoCloseable {
   private static void copyTree(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
+        try {
+          Files.copy(path, target.resolve(source.relativize(path)));
+        } catch (NoSuchFileException e) {
+          // A running member deletes `empty-start` shortly after it is ready.
+          if (!path.endsWith("empty-start")) {
+            throw e;
+          }
+        }
       }
     }
   }
