@@ -33,9 +33,10 @@ final class NodeSelection {
   @Option(names = "--site", paramLabel = "SITE", description = "Needed if it hosts several sites.")
   private @Nullable String site;
 
+  /** Fails in a copied local directory, whose paths and ports are those of the original. */
   boolean isCoordinator() {
     boolean coordinator =
-        ClusterConfiguration.readFile(connection.getClusterPath()).getProcess(processId).role()
+        ClusterConfiguration.readForStart(connection.getClusterPath()).getProcess(processId).role()
             == Role.COORDINATOR;
     Validation.checkArgument(
         !coordinator || site == null,

@@ -1,6 +1,8 @@
 package io.bordermine.node.process;
 
 import io.bordermine.coordinator.api.MembershipApi;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
@@ -56,9 +58,22 @@ final class RetirementMarkers implements MembershipApi.RetirementRecord {
   @Override
   public void setRetired(String site, boolean retired) throws IOException {
     if (retired && singleCoordinator) {
-      FileDisk.replaceFile(getFile(site), "");
+      writeMarker(site);
     } else if (Files.deleteIfExists(getFile(site))) {
       FileDisk.syncPath(directory);
+    }
+  }
+
+  private void writeMarker(String site) {
+    try {
+      FileDisk.replaceFile(getFile(site), "");
+    } catch (IOException e) {
+      throw new BordermineException(
+          ErrorCode.INTERNAL,
+          ("site %s is retired, but a restart would add it again, because the coordinator cannot"
+                  + " write %s: %s. Remove the site from the coordinator's cluster.json, or make"
+                  + " that directory writable and repeat the command")
+              .formatted(site, getFile(site), e));
     }
   }
 

@@ -140,6 +140,11 @@ class MembershipCommandsTest {
         Path formerData = Files.createDirectories(original.resolve("data/site-000-primary"));
         Commands.runBordermine("cluster", "start", "--data-dir", moved)
             .assertFailure(2, "exists too");
+        for (String command : List.of("backup", "restore")) {
+          Commands.runBordermine(
+                  command, "--cluster", moved, "--id=site-000-primary", directory.resolve("backup"))
+              .assertFailure(2, "exists too");
+        }
         Files.delete(formerData);
         Commands.runBordermine("cluster", "start", "--data-dir", moved).assertSuccess();
         assertEquals(1, runQuery(movedCluster).basketCount());
@@ -153,7 +158,13 @@ class MembershipCommandsTest {
     try (var cluster = ClusterFixture.startCluster(directory, "--sites=2", "--site-processes=2");
         BordermineClient client = cluster.createClient()) {
       insertBasket(cluster, "site-001", "first");
-      client.callCoordinator(new ApiRequest("DELETE", "/v1/membership/sites/site-001", null));
+      var retirement = new ApiRequest("DELETE", "/v1/membership/sites/site-001", null);
+      Path blocker = Files.createDirectory(directory.resolve("run/site-001.retired"));
+      var failure =
+          assertThrows(BordermineException.class, () -> client.callCoordinator(retirement));
+      assertTrue(failure.toString().contains("a restart would add it again"), failure::toString);
+      Files.delete(blocker);
+      client.callCoordinator(retirement);
       cluster.killProcess("coordinator-0");
       Path oldDisk = cluster.snapshotDisk("coordinator-0");
       cluster.startProcesses("coordinator-0");
