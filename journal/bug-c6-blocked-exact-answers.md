@@ -19,6 +19,9 @@ queries of other clients.
 the summaries. Its successor, `watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`, still asserts that the watch's change needs no
 refresh. It also asserts the number of refreshes that follow, and the counted cut of the first answer.
 
+`WatchTest.changeFromDriftSummariesHasTheExactCount` asserted that no refresh had happened when the change arrived, which now races with the refresh that follows it. It
+asserts that for an earlier batch instead, and the test above asserts the order.
+
 ## What remains
 
 Cuts never go backwards. So if another answer has named a later sequence of a site than a tier has counted, and the site then fails, that

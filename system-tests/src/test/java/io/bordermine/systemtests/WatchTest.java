@@ -1,5 +1,6 @@
 package io.bordermine.systemtests;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -38,13 +39,15 @@ final class WatchTest {
                 Iterator<JsonNode> events = readEvents(body);
                 assertEquals(1, events.next().get("added").size());
                 String refreshes = readRefreshMetric(cluster);
-                insertBaskets(client, 60, 1);
-                JsonNode line = events.next();
+                insertBaskets(client, 30, 0);
+                // A change of the set is followed by a refresh, so this batch shows the summaries.
+                assertDoesNotThrow(() -> Thread.sleep(3000));
                 assertEquals(refreshes, readRefreshMetric(cluster));
-                return line;
+                insertBaskets(client, 60, 1);
+                return events.next();
               });
       assertEquals("[{\"items\":[\"tea\"],\"count\":1000}]", change.get("added").toString());
-      assertEquals(11_060, change.get("basketCount").asInt());
+      assertEquals(11_090, change.get("basketCount").asInt());
       assertFalse(change.has("converged"));
     }
   }
