@@ -30,3 +30,6 @@ record of the epoch when it grows. Either would also make a primary of a copy th
 
 An automatic replacement now needs a survivor whose [test write](bug-c26-survivor-disk.md) has just succeeded. A disk that fills in the second after that test, or before an operator's
 `replace-node`, still stops exact answers until it has space. Test: `CopyFailoverTest.copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement`.
+
+The manual case reproduces in `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers`, which is expected to fail, with a dead and with a running primary. Answers and writes
+resume once the survivor has space. Requiring the test write for `replace-node` is no small fix: none runs while the peer is healthy, so the leader would have to request one. It was not tried.

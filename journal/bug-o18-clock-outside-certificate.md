@@ -19,3 +19,6 @@
 Aggregators do not relay the hint, so behind them only the node's `/health/ready` names the clock. Nothing names a clock that is within the own certificate's validity and outside a peer's.
 
 **Cost.** Such a process reveals its id in plaintext, and anyone who reaches the node port can cause the warning. **Test.** `MutualTlsTest.processWhoseClockContradictsItsCertificateIsRefusedAndNamed`.
+
+`CertificateClockTest` is expected to fail for what remains. It runs real processes, because the simulation has no TLS. A Java agent sets the primary's clock: at 36 hours behind a write succeeds,
+and at ten years behind `status` warns and the write fails. Shifting the certificate's dates instead was rejected, because no correct fix could make that test pass.

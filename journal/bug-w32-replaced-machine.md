@@ -33,3 +33,4 @@ replica, a request can also reach the old one between two heartbeats.
 **Cost.** Up to 30 bytes in each heartbeat. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
 
 **Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`.
+The case that is not covered reproduces in `replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy`, which is expected to fail: the old process answers although its only batch has expired.

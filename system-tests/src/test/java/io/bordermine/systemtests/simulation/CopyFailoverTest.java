@@ -1,13 +1,18 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +111,31 @@ class CopyFailoverTest extends SpareSiteTest {
     second.machine.getDisk().setFull(false);
     waitForEpoch(2, 5);
     assertSecondBatchCounts();
+  }
+
+  /** The command may be refused, or wait for space. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manualReplacementWithAFullSurvivorKeepsExactAnswers(boolean primaryDies) {
+    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
+    if (primaryDies) {
+      first.machine.crash();
+    }
+    runSeconds(30);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    var _ =
+        cluster.getLeader().getMembership().replaceNode(site.id(), first.machine.getHost(), null);
+    runSeconds(30);
+    AnswerStream query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(), Threshold.parseSupport("0.1"), AllowLag.NONE, TIMEOUT);
+    simulation.waitUntil(query::hasEnded, TIMEOUT.multipliedBy(2));
+
+    second.machine.getDisk().setFull(false);
+    runSeconds(30);
+    assertSecondBatchCounts();
+    expectFailure(
+        "C14", () -> assertEquals(Map.of("tea", 1L), assertDoesNotThrow(query::getCounts)));
   }
 
   @Test

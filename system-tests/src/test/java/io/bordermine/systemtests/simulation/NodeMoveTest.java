@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -276,6 +277,30 @@ class NodeMoveTest {
     test.getMachine(PRIMARY).resume();
     test.runForSeconds(15);
     assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  /** To the leader, the old process looks like a survivor whose peer is down. */
+  @Test
+  void replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy() throws IOException {
+    var test = new Fixture(FLAT, false);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    List<SimulatedNode> copies = List.of(machine, test.getMachine(REPLICA));
+    copies.forEach(copy -> test.simulation.getNetwork().cutLink(copy.getHost(), "coordinator-0"));
+    SiteNode successor = test.startNode(PRIMARY, machine);
+    assertTrue(successor.getIngestion().getLog().isReplicating());
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    copies.forEach(SimulatedNode::pause);
+    test.getMachine(PRIMARY).resume();
+    test.runForSeconds(15);
+    expectFailure(
+        "W32",
+        () ->
+            assertThrows(
+                BordermineException.class,
+                () -> test.client.queryCounts("0.1"),
+                "an exact answer counts the expired batch"));
   }
 
   private static void assertRefused(String expectedMessagePart, Runnable command) {
