@@ -12,6 +12,9 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -81,30 +84,59 @@ class BulkGrowthTest extends SimulatedClusterTest {
   /** A tier takes one step at a time, so a query that needs a step waits for the current one. */
   @Test
   void backgroundGrowthPollsAWideMarginInShortSteps() {
+    insertAtEverySite(drawBaskets(new Random(1), 200, 0.62, 2000));
+    int largestStep = Collections.max(measureSteps());
+
+    // A step has at most 8,000 polls for the margin, and 20,000 predicted supersets.
+    assertTrue(largestStep >= 1000 && largestStep <= 28_000, largestStep + " itemsets in one step");
+  }
+
+  /** The margin has about 45,000 pairs and no triple, so no step has predicted supersets. */
+  @Test
+  void marginStepsStopDoublingAtTheirLimit() {
+    // A step takes all candidates with equal bounds, so it needs many sites with different baskets.
+    startCluster(12);
+    insertAtEverySite("3000x rye");
+    client.queryCounts("0.2");
+    runSeconds(20);
     var random = new Random(1);
-    String baskets =
-        Stream.generate(() ->
-                IntStream.range(0, 200)
-                    .filter(_ -> random.nextDouble() < 0.62)
-                    .mapToObj(item -> "item-" + item)
-                    .collect(Collectors.joining(" ", "9x ", "")))
-            .limit(2000)
-            .collect(Collectors.joining(" / "));
-    insertAtEverySite(baskets);
-    // A rebuild may start meanwhile. Its steps delay no query, so only the first tier counts.
-    long largestStep = 0;
+    for (SimulatedCluster.Site site : cluster.sites) {
+      String baskets = drawBaskets(random, 300, 0.62, random.nextInt(250, 350));
+      var _ =
+          client.sendWrite(
+              site, client.createBatch(site, RecordingClient.parseBaskets(baskets)), true);
+    }
+    List<Integer> steps = measureSteps();
+
+    assertTrue(steps.stream().mapToInt(Integer::intValue).sum() >= 44_000, steps::toString);
+    // Equal bounds add to the limit of 8,000 polls. The next doubling would poll at least 16,000.
+    assertTrue(Collections.max(steps) < 16_000, steps::toString);
+  }
+
+  private static String drawBaskets(
+      Random random, int itemCount, double itemProbability, int distinctBasketCount) {
+    return Stream.generate(() ->
+            IntStream.range(0, itemCount)
+                .filter(_ -> random.nextDouble() < itemProbability)
+                .mapToObj(item -> "item-" + item)
+                .collect(Collectors.joining(" ", "9x ", "")))
+        .limit(distinctBasketCount)
+        .collect(Collectors.joining(" / "));
+  }
+
+  /** A rebuild may start meanwhile. Its steps delay no query, so only the first tier counts. */
+  private List<Integer> measureSteps() {
+    List<Integer> steps = new ArrayList<>();
     int size = getFirstTierSize();
     for (int tick = 0; tick < 2000; tick++) {
       int previousSize = size;
       cluster.simulation.runFor(Duration.ofMillis(1));
       size = getFirstTierSize();
-      if (cluster.sumCounter("bordermine.tier.evictions") == 0) {
-        largestStep = Math.max(largestStep, size - previousSize);
+      if (size > previousSize && cluster.sumCounter("bordermine.tier.evictions") == 0) {
+        steps.add(size - previousSize);
       }
     }
-
-    // A step has at most 8,000 polls for the margin, and 20,000 predicted supersets.
-    assertTrue(largestStep >= 1000 && largestStep <= 28_000, largestStep + " itemsets in one step");
+    return steps;
   }
 
   private int getFirstTierSize() {

@@ -1,14 +1,20 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.DownstreamMessage;
 import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Sites that miss the deadline of a step, and then arrive one by one. */
 class LateSitesTest extends SimulatedClusterTest {
   private static final String COMPUTATIONS = "bordermine.absent.bound.computations";
+  private static final String POLLS = "bordermine.polled.itemsets";
   private static final int LATE_SITE_COUNT = 33;
 
   /** Each computation holds several arrays as long as the plan. */
@@ -36,5 +42,42 @@ class LateSitesTest extends SimulatedClusterTest {
 
     long count = cluster.sumCounter(COMPUTATIONS) - initialCount;
     assertTrue(count >= 1 && count <= LATE_SITE_COUNT / 4, count + " computations");
+  }
+
+  /** The late sites send heartbeats, so they stay reachable. */
+  @Test
+  void eachLateSiteExtendsTheTimeoutOfAStep() {
+    startCluster(2 * LATE_SITE_COUNT + 1);
+    insertAtEverySite("20x " + createBundle(16) + " / 10x rye");
+    client.queryCounts("20%");
+    runSeconds(5);
+    Set<String> lateHosts =
+        cluster.sites.subList(0, LATE_SITE_COUNT).stream()
+            .flatMap(site -> site.nodes().stream())
+            .map(node -> node.machine.getHost())
+            .collect(Collectors.toSet());
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE)
+                && lateHosts.contains(message.target())
+                && assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
+                    .getRequest()
+                    .hasAdvance());
+    client.insertBatch(LATE_SITE_COUNT, "600x oil");
+    long startNanos = waitForIncrease(POLLS);
+    long waitMillis = Duration.ofNanos(waitForIncrease(COMPUTATIONS) - startNanos).toMillis();
+
+    // The step's timeout is 3 s, and each late site adds 400 ns for each of 65,536 itemsets.
+    assertTrue(waitMillis >= 3865 && waitMillis < 4500, "bounds after " + waitMillis + " ms");
+  }
+
+  /** Returns the simulated time of the next increase of {@code counter}. */
+  private long waitForIncrease(String counter) {
+    long initialCount = cluster.sumCounter(counter);
+    cluster.simulation.waitUntil(
+        () -> cluster.sumCounter(counter) > initialCount, SimulatedCluster.TIMEOUT);
+    return cluster.simulation.getNanoTime();
   }
 }

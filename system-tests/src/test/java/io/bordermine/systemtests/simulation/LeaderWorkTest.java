@@ -33,6 +33,7 @@ class LeaderWorkTest extends SimulatedClusterTest {
     runSeconds(2);
 
     checkVisitsOfACommit();
+    checkRefreshesOfABurstBehindASlowLeader();
     checkRefreshesOfABurst();
     checkDecodingOfAbsentSites();
   }
@@ -59,6 +60,29 @@ class LeaderWorkTest extends SimulatedClusterTest {
     assertEquals(refreshCount + COMMIT_COUNT, cluster.sumCounter(REFRESHES));
     long visitsPerCommit = (visitCount - idleVisitCount) / COMMIT_COUNT;
     assertTrue(visitsPerCommit <= 100, visitsPerCommit + " site visits a commit");
+  }
+
+  /**
+   * The leader's messages leave every 100 ms, while the site commits at full speed. The count ends
+   * with an exact answer, so it includes any refreshes that had queued.
+   */
+  private void checkRefreshesOfABurstBehindASlowLeader() {
+    String leaderHost = cluster.getLeader().machine.getHost();
+    long refreshCount =
+        countIncrease(
+            REFRESHES,
+            () -> {
+              for (int index = 0; index < COMMIT_COUNT; index++) {
+                if (index % 20 == 0) {
+                  cluster.simulation.getNetwork().delayMessages(leaderHost, Duration.ofMillis(100));
+                }
+                var _ = sendBatch(cluster.sites.getLast(), "tea jam");
+                cluster.simulation.runFor(Duration.ofMillis(5));
+              }
+              runSeconds(2);
+              client.queryCounts("20%");
+            });
+    assertTrue(refreshCount <= 10, refreshCount + " refreshes");
   }
 
   /** Commits that outpace a site's round trip share a reply, so no queue of replies can form. */

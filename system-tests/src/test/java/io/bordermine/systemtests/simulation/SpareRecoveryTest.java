@@ -65,15 +65,19 @@ class SpareRecoveryTest extends SpareSiteTest {
   }
 
   @Test
+  void spareThatReturnsLateCompletesCopiesThatAlreadyServe() {
+    loseWritesThatOnlyTheStoppedSpareKnows();
+    assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+    cluster.startIfStopped(spare.machine);
+    runSeconds(10);
+    assertEquals(Map.of("tea", 1L, "jam", 4L), client.queryCounts("0.1"));
+    client.insertBatch(0, "rye");
+    assertEquals(Map.of("tea", 1L, "jam", 4L, "rye", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
   void divergentSpareStopsTheSiteUntilTheLossIsAccepted() {
-    // The copies diverge only if the coordinator and their shared memory do not know the writes.
-    simulation.getNetwork().setDropFilter(message -> message.service().equals(Uplink.SERVICE));
-    takeSnapshotsAndInsertBatches();
-    spare.machine.crash();
-    site.getCopies().forEach(copy -> copy.machine.losePower());
-    simulation.getNetwork().setDropFilter(_ -> false);
-    restartCopiesWithOldDisks();
-    runSeconds(30);
+    loseWritesThatOnlyTheStoppedSpareKnows();
     client.insertBatch(0, "rye");
     cluster.startIfStopped(spare.machine);
     runSeconds(10);
@@ -179,6 +183,17 @@ class SpareRecoveryTest extends SpareSiteTest {
     runSeconds(10);
     restoreSite();
     assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+  }
+
+  /** The copies serve only if the coordinator and their shared memory do not know the writes. */
+  private void loseWritesThatOnlyTheStoppedSpareKnows() {
+    simulation.getNetwork().setDropFilter(message -> message.service().equals(Uplink.SERVICE));
+    takeSnapshotsAndInsertBatches();
+    spare.machine.crash();
+    site.getCopies().forEach(copy -> copy.machine.losePower());
+    simulation.getNetwork().setDropFilter(_ -> false);
+    restartCopiesWithOldDisks();
+    runSeconds(30);
   }
 
   private void restartCopiesWithOldDisks() {
