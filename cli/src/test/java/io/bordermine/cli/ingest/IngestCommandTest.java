@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -623,6 +624,25 @@ final class IngestCommandTest {
           writeClusterFile("proxy.json", proxy.getUrl(), "a", "b", "c"));
     }
     assertBaskets(formatBaskets(0, 15));
+  }
+
+  /** Expected to fail; see the README's known issues. */
+  @Test
+  void spreadLoadReachesTheOtherSitesWhileOneIsDown() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 30));
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      proxy.setUnavailablePaths(path -> path.startsWith("/v1/sites/c/"));
+      Path cluster = writeClusterFile("proxy.json", proxy.getUrl(), "a", "b", "c");
+      assertEquals(
+          ErrorCode.UNAVAILABLE,
+          assertThrows(
+                  BordermineException.class,
+                  () ->
+                      runCommand(new IngestCommand(), "x.dat --spread --date=2024-03-01", cluster))
+              .getCode());
+    }
+    assertEquals(List.of(), sites.readBaskets(), "O26 no longer shows: update the README");
+    abort("known bug O26: the running sites got no basket");
   }
 
   @Test

@@ -1,4 +1,4 @@
-# `retire-site` with a read-only `credentials/` gave "internal error"
+# O41: `retire-site` with a read-only `credentials/` gave "internal error"
 
 **Found by** the independent test of the operator's tools, as a lead from [W13](bug-w13-retirement-undone.md).
 

@@ -1,4 +1,4 @@
-# `backup` and `restore` in a copied local directory used the original
+# O39: `backup` and `restore` in a copied local directory used the original
 
 **Found by** the independent test of the operator's tools, as a lead from [W8](bug-w8-moved-directory.md).
 

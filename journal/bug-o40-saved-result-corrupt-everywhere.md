@@ -1,4 +1,4 @@
-# A saved result that was corrupt on all three disks kept both followers unready
+# O40: A saved result that was corrupt on all three disks kept both followers unready
 
 **Found by** the independent test of the operator's tools. After a read of the result, both followers reported "copying the files of 1 documents" until a `restore`.
 
