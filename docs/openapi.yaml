@@ -100,6 +100,7 @@ paths:
         - {name: maxConsequentLength, in: query, schema: {type: integer, minimum: 1}}
         - {name: sort, in: query, schema: {enum: [support, confidence, lift, leverage, conviction], default: lift}}
         - {name: exactOnly, in: query, description: Fail with SITE_UNREACHABLE instead of returning intervals, schema: {type: boolean, default: false}}
+        - {name: timeoutMs, in: query, description: The time in which the sites must count the subsets, schema: {type: integer, minimum: 1, default: 300000}}
       responses:
         "200":
           description: Rules in descending order of `sort`

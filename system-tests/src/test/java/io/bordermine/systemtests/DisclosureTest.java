@@ -2,6 +2,7 @@ package io.bordermine.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
@@ -26,6 +27,26 @@ final class DisclosureTest {
       site small 127.0.0.1 127.0.0.1
       """;
   private static final LocalDate DAY = LocalDate.of(2026, 3, 2);
+
+  @Test
+  void savedScopeIsCheckedAtTheCutOfItsAnswer(@TempDir Path directory) throws Exception {
+    try (var _ = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory)) {
+      for (int offset = -1; offset <= 1; offset++) {
+        insertBaskets(administrator, "small", offset, offset == 0 ? 1 : 20);
+      }
+      Map<String, ?> query =
+          Map.of("minCount", 5, "allowLag", "none", "scope", Map.of("toDate", DAY.toString()));
+      String resultId = administrator.runQuery(query, _ -> {}).resultId();
+      assertTrue(
+          administrator.saveResult("before", resultId, false, Map.of()).has("administratorOnly"));
+      insertBaskets(administrator, "small", 0, 20);
+      boolean hidden =
+          administrator.saveResult("after", resultId, false, Map.of()).has("administratorOnly");
+      KnownBugs.expectFailure(
+          "S5", () -> assertTrue(hidden, "analysts see an answer with a one-basket day"));
+    }
+  }
 
   @Test
   void noPermittedScopeSeparatesTheBasketFromTheNextDay(@TempDir Path directory) throws Exception {

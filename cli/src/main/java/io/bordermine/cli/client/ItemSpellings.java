@@ -2,11 +2,14 @@ package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.ItemArguments;
 import io.bordermine.client.ApiRequest;
+import io.bordermine.core.Validation;
 import io.bordermine.formats.CellValues;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -39,7 +42,7 @@ final class ItemSpellings {
       return value;
     }
     return AnswerSummary.getBounds(
-                    fetchCounts(connection, List.of(value.toString())).path("itemsets").path(0))
+                    fetchCounts(connection, List.of(value.toString()), Map.of()).path(0))
                 .getFirst()
                 .asLong()
             > 0
@@ -47,46 +50,90 @@ final class ItemSpellings {
         : normalized;
   }
 
-  /** Applies {@link ItemArguments#checkItem} to the resolved items of {@code fields}. */
-  static void checkItems(ConnectionOptions connection, Map<String, Object> fields) {
-    if (!hasLevel(fields)) {
-      ITEM_FIELDS.forEach(name -> checkValue(connection, fields.getOrDefault(name, List.of())));
-    }
+  /** Refuses a resolved item of {@code request} that is empty, or is a list of items. */
+  static void checkItems(ConnectionOptions connection, Map<String, Object> request) {
+    checkItems(connection, request, request);
   }
 
-  private static void checkValue(ConnectionOptions connection, Object value) {
+  /** Does the same for {@code fields} that apply to the result of {@code request}. */
+  static void checkItems(
+      ConnectionOptions connection, Map<String, Object> fields, Map<String, Object> request) {
+    if (hasLevel(request)) {
+      return;
+    }
+    Map<Object, Object> siteScope = new HashMap<>();
+    if (request.get("scope") instanceof Map<?, ?> scope && !request.containsKey("baseScope")) {
+      siteScope.putAll(scope);
+      siteScope.keySet().retainAll(Set.of("sites", "siteGroup"));
+    }
+    ITEM_FIELDS.forEach(
+        name -> checkValue(connection, fields.getOrDefault(name, List.of()), siteScope));
+  }
+
+  private static void checkValue(ConnectionOptions connection, Object value, Map<?, ?> siteScope) {
     if (value instanceof List<?> values) {
-      values.forEach(element -> checkValue(connection, element));
+      values.forEach(element -> checkValue(connection, element, siteScope));
       return;
     }
     String argument = value.toString();
+    Validation.checkArgument(!argument.isEmpty(), "an item is empty");
     List<String> parts = ItemArguments.splitList(argument);
-    Set<String> knownItems = new HashSet<>();
-    if (!parts.isEmpty()) {
-      JsonNode reply =
-          fetchCounts(
-              connection,
-              Stream.concat(Stream.of(argument), parts.stream()).limit(MAX_COUNTED_ITEMS).toList());
-      for (JsonNode itemset : reply.path("itemsets")) {
-        String item = itemset.path("items").path(0).asString();
-        List<JsonNode> bounds = AnswerSummary.getBounds(itemset);
-        // An absent site may have the argument itself.
-        boolean uncertain = item.equals(argument) && !reply.path("laggingSites").isEmpty();
-        if ((uncertain ? bounds.getLast() : bounds.getFirst()).asLong() > 0) {
-          knownItems.add(item);
-        }
-      }
+    if (parts.isEmpty()) {
+      return;
     }
-    ItemArguments.checkItem(argument, knownItems::contains);
+    List<String> items =
+        Stream.concat(Stream.of(argument), parts.stream()).limit(MAX_COUNTED_ITEMS).toList();
+    JsonNode counts = fetchCounts(connection, items, siteScope);
+    Set<String> knownItems = listPresentItems(counts);
+    if (knownItems.isEmpty() || knownItems.contains(argument)) {
+      return;
+    }
+    if (!siteScope.isEmpty()) {
+      knownItems.addAll(listPresentItems(fetchCounts(connection, items, Map.of())));
+    }
+    if (!ItemArguments.isList(argument, knownItems::contains)
+        || isInCatalog(connection, argument)) {
+      return;
+    }
+    // A masked count, or an absent site in scope, may hide the argument itself.
+    boolean mayBeItem = AnswerSummary.getBounds(counts.path(0)).getLast().asLong() > 0;
+    if (!mayBeItem || !ItemArguments.hasOnlySpaces(argument)) {
+      throw Validation.createError(ItemArguments.describeList(argument));
+    }
+    System.err.printf(
+        "warning: '%s' is read as one item; if you mean %s, pass each as its own argument%n",
+        argument, parts);
   }
 
-  private static JsonNode fetchCounts(ConnectionOptions connection, List<String> items) {
+  private static Set<String> listPresentItems(JsonNode counts) {
+    return counts
+        .valueStream()
+        .filter(itemset -> AnswerSummary.getBounds(itemset).getFirst().asLong() > 0)
+        .map(itemset -> itemset.path("items").path(0).asString())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static boolean isInCatalog(ConnectionOptions connection, String code) {
+    var request = ApiRequest.createGet("/v1/catalog/search", Map.of("code", code, "limit", 0));
+    return connection.callCoordinator(request).path("matchCount").asInt() > 0;
+  }
+
+  private static JsonNode fetchCounts(
+      ConnectionOptions connection, List<String> items, Map<?, ?> scope) {
     Map<String, Object> request =
-        Map.of("itemsets", items.stream().map(List::of).toList(), "allowLag", "unreachable");
-    return connection.callCoordinator(ApiRequest.createPost("/v1/counts", request));
+        Map.of(
+            "itemsets",
+            items.stream().map(List::of).toList(),
+            "scope",
+            scope,
+            "allowLag",
+            "unreachable");
+    return connection
+        .callCoordinator(ApiRequest.createPost("/v1/counts", request))
+        .path("itemsets");
   }
 
-  static boolean hasLevel(Map<String, Object> fields) {
+  private static boolean hasLevel(Map<String, Object> fields) {
     return fields.get("scope") instanceof Map<?, ?> scope && scope.containsKey("level");
   }
 }

@@ -139,9 +139,7 @@ final class ResultExport {
     ItemSpellings.resolveItems(connection, downloadFields);
     if (savedName == null) {
       ItemSpellings.checkItems(connection, fields);
-      if (!ItemSpellings.hasLevel(fields)) {
-        ItemSpellings.checkItems(connection, downloadFields);
-      }
+      ItemSpellings.checkItems(connection, downloadFields, fields);
     }
     fields.put("limit", 0);
     fields.put("heartbeats", true);
@@ -263,6 +261,9 @@ final class ResultExport {
     Map<String, Object> allParameters = new HashMap<>(parameters);
     allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
     allParameters.put("metadata", output.hasMetadata());
+    if (type == RowType.RULES) {
+      allParameters.putAll(timeout.toFields());
+    }
     if (limit != null) {
       allParameters.put("limit", limit);
     } else if (output.isTerminalTable()) {

@@ -27,11 +27,23 @@ public final class ItemArguments {
   /** Fails if {@code argument} is empty, or is no item but a list of items. */
   public static void checkItem(String argument, Predicate<String> isItem) {
     Validation.checkArgument(!argument.isEmpty(), "an item is empty");
-    List<String> parts = splitList(argument);
-    if (!parts.isEmpty() && !isItem.test(argument) && parts.stream().allMatch(isItem)) {
-      throw Validation.createError(
-          "'%s' is not a known item, but each of %s is; pass each as its own argument, and repeat its option"
-              .formatted(argument, parts));
+    if (isList(argument, isItem)) {
+      throw Validation.createError(describeList(argument));
     }
+  }
+
+  public static boolean isList(String argument, Predicate<String> isItem) {
+    List<String> parts = splitList(argument);
+    return !parts.isEmpty() && !isItem.test(argument) && parts.stream().allMatch(isItem);
+  }
+
+  /** Returns whether only spaces separate the parts of {@code argument}, as in a product name. */
+  public static boolean hasOnlySpaces(String argument) {
+    return !SEPARATORS.getFirst().matcher(argument).find();
+  }
+
+  public static String describeList(String argument) {
+    return "'%s' is not a known item, but each of %s is; pass each as its own argument, and repeat its option"
+        .formatted(argument, splitList(argument));
   }
 }

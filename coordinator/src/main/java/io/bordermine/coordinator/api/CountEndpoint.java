@@ -23,9 +23,6 @@ record CountEndpoint(ApiServices services) {
   private static final int MAX_ITEMSET_COUNT = 1000;
   private static final int MAX_ITEMSET_LENGTH = 1000;
 
-  /** The bounds of one itemset at one site, and the reply that they are read from. */
-  private static final long BYTES_PER_SITE_COUNT = 32;
-
   void handleCounts(Context context) throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = services.readAuditedBody(context);
     List<List<String>> itemsets = readItemsets(parameters.getRequiredArray("itemsets"));
@@ -44,13 +41,16 @@ record CountEndpoint(ApiServices services) {
         scope.engineScope().sites().isEmpty()
             ? connection.awaitResult(services.engine().getStatus()).membership().members().size()
             : scope.engineScope().sites().size();
-    connection.getMemory().addBytes(BYTES_PER_SITE_COUNT * siteCount * itemsets.size());
+    // A site that has answered has one array of counts, and a lagging site a second one.
+    long arrayBytes = (long) Long.BYTES * itemsets.size();
+    connection.getMemory().addBytes(arrayBytes * siteCount);
     long startMillis = System.currentTimeMillis();
     var countRequest =
         new QueryEngine.CountRequest(itemsets, allowLag, timeout, scope.engineScope(), null);
     QueryEngine.ItemsetCounts counts =
         permit.hideUncheckedSites(
             connection.awaitResult(services.engine().countItemsets(countRequest)));
+    connection.getMemory().addBytes(arrayBytes * counts.laggingSites().size());
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();
     Map<String, CountInterval> siteBasketBounds = new TreeMap<>();

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Restricts analyst tokens to counts and scopes of at least {@code minDisclosedCount} baskets. */
 final class DisclosurePolicy {
   private static final Duration MAX_CHAIN_SIZE_AGE = Duration.ofSeconds(1);
+
+  private static final Duration SLOW_SITE_TIMEOUT = Duration.ofSeconds(10);
 
   private final QueryEngine engine;
   private final Disclosure restricted;
@@ -73,16 +76,18 @@ final class DisclosurePolicy {
    * result may have lacked the dates of an absent site, so it is repeated.
    */
   UnaryOperator<QueryEngine.ItemsetCounts> checkSubsets(
-      Context context, Result result, QueryEngine.Scope scope) {
+      Context context, Result result, QueryEngine.Scope scope, Duration timeout) {
     if (result.rows().exact() || !scope.baskets().limitsDates()) {
       return UnaryOperator.identity();
     }
     Runnable onIdle = ClientConnection.of(context)::checkConnected;
-    return checkRequest(context, null, scope, QueryParameters.DEFAULT_TIMEOUT, onIdle)
-        ::hideUncheckedSites;
+    return checkRequest(context, null, scope, timeout, onIdle)::hideUncheckedSites;
   }
 
-  /** Returns whether an analyst token may see the counts of {@code scope} at {@code cut}. */
+  /**
+   * Returns whether an analyst token may see the counts of {@code scope} at {@code cut}. It waits
+   * for the dates of a slow site, because the outcome is stored.
+   */
   boolean permitsAnalysts(Context context, QueryEngine.Scope scope, Cut cut) {
     Permit permit =
         new Permit(
@@ -92,15 +97,13 @@ final class DisclosurePolicy {
             scope,
             QueryParameters.DEFAULT_TIMEOUT,
             ClientConnection.of(context)::checkConnected);
-    try {
-      permit.renew();
-    } catch (BordermineException e) {
-      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
-        throw e;
+    long deadlineNanos = System.nanoTime() + SLOW_SITE_TIMEOUT.toNanos();
+    while (!permit.coversCut(cut)) {
+      if (!permit.lacksSlowSite() || System.nanoTime() - deadlineNanos > 0) {
+        return false;
       }
-      return false;
     }
-    return permit.listUncheckedSites(cut, permit.outdatedSites).isEmpty();
+    return true;
   }
 
   /** The outcome of the check of one request. */
@@ -152,6 +155,26 @@ final class DisclosurePolicy {
         renew();
       }
       return checkedIsolation == null ? List.of() : checkedIsolation.listUncheckedSites(counted);
+    }
+
+    /** Repeats the check, and returns whether it permits the counts at {@code cut}. */
+    private boolean coversCut(Cut cut) {
+      try {
+        renew();
+      } catch (BordermineException e) {
+        if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+          throw e;
+        }
+        return false;
+      }
+      return listUncheckedSites(cut, outdatedSites).isEmpty();
+    }
+
+    private boolean lacksSlowSite() {
+      return connection.awaitEngine(engine.getStatus(), onIdle).sites().stream()
+          .anyMatch(site ->
+              site.health() != EngineStatus.SiteHealth.UNREACHABLE
+                  && outdatedSites.contains(site.site()));
     }
 
     List<String> listUncheckedSites(Answer answer) {

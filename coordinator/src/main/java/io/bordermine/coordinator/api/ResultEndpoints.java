@@ -22,6 +22,7 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -40,7 +41,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
 
   /** The parameters of a download that neither select nor order its rows. */
   private static final List<String> OUTPUT_PARAMETERS =
-      List.of("format", "metadata", "names", "exactOnly");
+      List.of("format", "metadata", "names", "exactOnly", "timeoutMs");
 
   /** An id starts with its coordinator's id, so that every other coordinator can redirect. */
   static String createResultId(String coordinatorId) {
@@ -114,11 +115,12 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
           QueryParameters.readRuleQuery(
               parameters, request.catalog(), request.offset(), request.limit());
       boolean exactOnly = parameters.getBoolean("exactOnly");
+      Duration timeout = QueryParameters.readTimeout(parameters);
       parameters.rejectUnknownNames();
       Validation.checkArgument(
           !download.isComparison(), "a comparison has no rules; query one of its scopes");
       ObjectNode description = download.findDescription();
-      var counter = new SubsetCounter(services, context, download.disclosure);
+      var counter = new SubsetCounter(services, context, download.disclosure, timeout);
       RuleTable rules =
           download.session.generateRules(download.getResult(), request, query, counter);
       if (exactOnly && !rules.isExact()) {

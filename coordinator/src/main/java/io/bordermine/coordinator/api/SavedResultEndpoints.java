@@ -145,15 +145,16 @@ final class SavedResultEndpoints {
     reserveName(name);
     try {
       Optional<DocumentStore.Document> existing = findDocument(name);
-      String sourceResultId = resultId;
-      String savedAt = ResultDescription.formatCurrentTime();
+      String documentName = SavedResults.DOCUMENT_PREFIX + name;
       if (existing.isPresent()) {
         ObjectNode description = getDescription(context, existing.get());
         SavedResults.StoredResult stored = SavedResults.decodeDocument(existing.get());
         boolean sameRows =
             stored.sourceResultId().equals(resultId)
                 || SavedResults.getResultId(existing.get()).equals(resultId);
-        if (sameRows && String.valueOf(view).equals(String.valueOf(stored.view()))) {
+        if (sameRows
+            && String.valueOf(view).equals(String.valueOf(stored.view()))
+            && !needsScopeCheck(description, stored.sourceResultId())) {
           writeDescription(context, existing.get());
           return;
         }
@@ -162,17 +163,49 @@ final class SavedResultEndpoints {
             "saved result '%s' exists; choose another name, or replace it".formatted(name));
         checkEditable(context, description);
         if (sameRows) {
-          // The source may have expired, and a repeated request still names it.
-          sourceResultId = stored.sourceResultId();
-          resultId = SavedResults.getResultId(existing.get());
-          savedAt = description.path("savedAt").asString();
+          writeDescription(context, changeView(context, existing.get(), stored, view));
+          return;
         }
       }
-      String documentName = SavedResults.DOCUMENT_PREFIX + name;
+      String savedAt = ResultDescription.formatCurrentTime();
       writeDescription(
-          context, saveResult(context, documentName, resultId, sourceResultId, savedAt, view));
+          context, saveResult(context, documentName, resultId, resultId, savedAt, view));
     } finally {
       releaseName(name);
+    }
+  }
+
+  /**
+   * A site may have been absent from the first check. It uses the current baskets, so it is
+   * repeated only while the source could still be saved under another name.
+   */
+  private boolean needsScopeCheck(JsonNode description, String sourceResultId) {
+    return SavedScopes.isFlagged(description) && isRetained(sourceResultId);
+  }
+
+  private boolean isRetained(String resultId) {
+    try (ResultStore.Lease lease = saved.results().findResult(resultId)) {
+      return lease != null;
+    }
+  }
+
+  /** Uses the source of {@code document} only for rules whose subsets are not stored. */
+  private DocumentStore.Document changeView(
+      Context context,
+      DocumentStore.Document document,
+      SavedResults.StoredResult stored,
+      @Nullable JsonNode view)
+      throws IOException, InterruptedException, ExecutionException {
+    String sourceId = stored.sourceResultId();
+    String savedAt = stored.description().path("savedAt").asString();
+    try {
+      return saveResult(
+          context, document.name(), SavedResults.getResultId(document), sourceId, savedAt, view);
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.RESULT_EXPIRED || !isRetained(sourceId)) {
+        throw e;
+      }
+      return saveResult(context, document.name(), sourceId, sourceId, savedAt, view);
     }
   }
 
@@ -202,7 +235,8 @@ final class SavedResultEndpoints {
               .put("savedAt", savedAt);
       if (SavedResults.isSavedId(resultId)) {
         SavedScopes.checkVisible(description, services.disclosure().getDisclosure(context));
-      } else {
+      }
+      if (!SavedResults.isSavedId(resultId) || needsScopeCheck(description, sourceResultId)) {
         SavedScopes.flagSmallScope(services.disclosure(), context, description);
       }
       if (description.has("item")) {
@@ -223,22 +257,30 @@ final class SavedResultEndpoints {
                   view,
                   viewMatches));
       checkLimits(documentName, content.length);
-      Optional<DocumentStore.Document> source = saved.findDocument(resultId);
-      if (source.isPresent()) {
-        return store.copyDocument(source.get(), documentName, content).get();
+      var counter =
+          new SubsetCounter(
+              services, context, Disclosure.UNRESTRICTED, QueryParameters.DEFAULT_TIMEOUT);
+      ItemsetTable subsets = null;
+      if (result.subsetSource() instanceof Result.SiteSubsets) {
+        // An earlier save of this result has only the subsets that it could count for its view.
+        subsets =
+            findSubsets(session, result, PageRequest.NO_ROWS, counter, false)
+                .or(() -> findViewSubsets(session, result, view, catalog, counter))
+                .orElseGet(() ->
+                    new ItemsetTable(
+                        result.rows().itemNames(), new int[1], new int[0], new long[0], null));
+      } else {
+        if (result.subsetSource() != null && SavedView.hasRules(view)) {
+          var _ = findViewSubsets(session, result, view, catalog, counter);
+        }
+        Optional<DocumentStore.Document> source = saved.findDocument(resultId);
+        if (source.isPresent()) {
+          return store.copyDocument(source.get(), documentName, content).get();
+        }
+        if (SavedResults.isSavedId(resultId)) {
+          throw SavedResults.createExpiredError(resultId);
+        }
       }
-      var counter = new SubsetCounter(services, context, Disclosure.UNRESTRICTED);
-      ItemsetTable subsets =
-          result.subsetSource() == null
-              ? null
-              : findSubsets(session, result, PageRequest.NO_ROWS, counter)
-                  .or(() ->
-                      Optional.ofNullable(view)
-                          .map(fields -> SavedView.readRows(fields, catalog))
-                          .flatMap(rows -> findSubsets(session, result, rows, counter)))
-                  .orElseGet(() ->
-                      new ItemsetTable(
-                          result.rows().itemNames(), new int[1], new int[0], new long[0], null));
       // The store reads the leased rows until it completes, even if the client disconnects.
       return store
           .saveDocument(
@@ -249,13 +291,32 @@ final class SavedResultEndpoints {
     }
   }
 
-  /** Returns nothing if the rules of {@code rows} are refused, which must not prevent a save. */
+  /** Fails if {@code view} is one of rules that are refused, because it could never be read. */
+  private static Optional<ItemsetTable> findViewSubsets(
+      ResultWorkspace.Session session,
+      Result result,
+      @Nullable JsonNode view,
+      ItemCatalog catalog,
+      SubsetCounter counter) {
+    return view == null
+        ? Optional.empty()
+        : findSubsets(
+            session, result, SavedView.readRows(view, catalog), counter, SavedView.hasRules(view));
+  }
+
+  /** Unless {@code required}, returns nothing if the rules of {@code rows} are refused. */
   private static Optional<ItemsetTable> findSubsets(
-      ResultWorkspace.Session session, Result result, PageRequest rows, SubsetCounter counter) {
+      ResultWorkspace.Session session,
+      Result result,
+      PageRequest rows,
+      SubsetCounter counter,
+      boolean required) {
     try {
       return Optional.of(session.selectWithSubsets(result, rows, counter).getSource().getTable());
     } catch (BordermineException e) {
-      if (e.getCode() != ErrorCode.RESULT_TOO_LARGE && e.getCode() != ErrorCode.RESULT_EXPIRED) {
+      if (required
+          || (e.getCode() != ErrorCode.RESULT_TOO_LARGE
+              && e.getCode() != ErrorCode.RESULT_EXPIRED)) {
         throw e;
       }
       return Optional.empty();

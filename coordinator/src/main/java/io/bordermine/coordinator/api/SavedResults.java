@@ -143,7 +143,8 @@ record SavedResults(DocumentStore store, ResultStore results, ResourceLimit load
           cacheId,
           describeDocument(document.get(), decodeDocument(document.get())).toString(),
           connection.getClientId(),
-          ResultArchive.openResult(() -> openArchive(document.get())));
+          ResultArchive.openResult(() -> openArchive(document.get())),
+          connection.getMemory()::addBytes);
     }
   }
 

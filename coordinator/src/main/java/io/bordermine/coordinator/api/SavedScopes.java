@@ -21,8 +21,9 @@ final class SavedScopes {
 
   private SavedScopes() {}
 
-  /** Flags the {@code description} of an administrator's new result, if it needs hiding. */
+  /** Flags the {@code description} of an administrator's result only if it needs hiding. */
   static void flagSmallScope(DisclosurePolicy policy, Context context, ObjectNode description) {
+    description.remove(FLAG_NAME);
     if (!policy.getDisclosure(context).equals(policy.getStrictestDisclosure(context))
         && !Stream.of(description, description.path("base"))
             .allMatch(answer -> permitsAnalysts(policy, context, answer))) {
@@ -50,8 +51,12 @@ final class SavedScopes {
     return policy.permitsAnalysts(context, scope, new Cut(positions));
   }
 
+  static boolean isFlagged(JsonNode description) {
+    return description.has(FLAG_NAME);
+  }
+
   static boolean isHidden(JsonNode description, Disclosure disclosure) {
-    return description.has(FLAG_NAME) && !disclosure.equals(Disclosure.UNRESTRICTED);
+    return isFlagged(description) && !disclosure.equals(Disclosure.UNRESTRICTED);
   }
 
   /** Fails with {@code PERMISSION_DENIED} if the result of {@code description} is hidden. */

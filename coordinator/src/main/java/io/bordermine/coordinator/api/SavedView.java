@@ -41,6 +41,11 @@ final class SavedView {
 
   private SavedView() {}
 
+  static boolean hasRules(@Nullable JsonNode view) {
+    return view != null
+        && new RequestParameters("view", view).getEnum("type", Type.ITEMSETS) == Type.RULES;
+  }
+
   /** Returns a request for the itemsets that a valid {@code view} selects. */
   static PageRequest readRows(JsonNode view, ItemCatalog catalog) {
     return PageRequest.readParameters(

@@ -8,16 +8,19 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.javalin.http.Context;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Counts the subsets that the rules of a restricted result need, at that result's cut. */
-record SubsetCounter(ApiServices services, Context context, Disclosure disclosure) {
+record SubsetCounter(
+    ApiServices services, Context context, Disclosure disclosure, Duration timeout) {
   ItemsetTable.Bounds countItemsets(
       List<List<String>> itemsets, Result.SubsetSource source, Result result) {
     ClientConnection connection = ClientConnection.of(context);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     ItemsetTable.Bounds counts =
         switch (source) {
           case Result.SiteSubsets sites ->
@@ -27,8 +30,9 @@ record SubsetCounter(ApiServices services, Context context, Disclosure disclosur
                       connection::checkConnected,
                       new StageTimer(),
                       QueryEngine.AllowLag.UNREACHABLE,
-                      () -> QueryParameters.DEFAULT_TIMEOUT,
-                      services.disclosure().checkSubsets(context, result, sites.scope()),
+                      () ->
+                          Duration.ofNanos(Math.max(1_000_000, deadlineNanos - System.nanoTime())),
+                      services.disclosure().checkSubsets(context, result, sites.scope(), timeout),
                       services.disclosure().getStrictestDisclosure(context),
                       result.rows().exact())
                   .countItemsets(itemsets, sites.scope(), sites.getCut());

@@ -36,6 +36,7 @@ public record Result(
     @Nullable Result base,
     @Nullable ResultRows viewMatches) {
   private static final long BYTES_PER_CATALOG_ITEM = 400;
+  private static final long BYTES_PER_MATCHED_ITEM = 20;
 
   /** Returns a result that needs neither further subsets nor supersets. */
   public static Result ofRows(
@@ -159,6 +160,7 @@ public record Result(
         ? byteCount
         : byteCount
             + ResultView.estimateByteCount(Arrays.stream(rows.itemNames()))
+            + (view.filter().needsCatalog() ? BYTES_PER_MATCHED_ITEM * rows.itemNames().length : 0)
             + BYTES_PER_CATALOG_ITEM * view.catalog().getItemCount();
   }
 }

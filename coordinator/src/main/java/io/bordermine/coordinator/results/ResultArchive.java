@@ -152,6 +152,14 @@ public final class ResultArchive {
     }
   }
 
+  /** Without a level, only the filter uses the stored catalog, and its matches are far smaller. */
+  private static ItemCatalog createCatalog(Header header, String[] itemNames) {
+    var catalog = new ItemCatalog(header.catalog(), header.mapped());
+    return header.mapped() || !header.filter().needsCatalog()
+        ? catalog
+        : ItemCatalog.EMPTY.withFixedMatches(header.filter().computeMatches(itemNames, catalog));
+  }
+
   private static Result scanResult(DataInputStream input, ArchiveBlocks blocks) throws IOException {
     JsonNode json = JsonMapper.shared().readTree(blocks.scanFrame(input));
     int version = json.path("version").asInt();
@@ -181,8 +189,7 @@ public final class ResultArchive {
         header.unlistedUpperBound(),
         header.searchedLength(),
         header.hasSubsets() ? new Result.StoredSubsets(sections.get(SUBSETS_INDEX)) : null,
-        new ResultView(
-            header.filter(), new ItemCatalog(header.catalog(), header.mapped()), header.topK()),
+        new ResultView(header.filter(), createCatalog(header, itemNames), header.topK()),
         header.hasBase() ? scanResult(input, blocks) : null,
         sections.size() > VIEW_MATCHES_INDEX ? sections.get(VIEW_MATCHES_INDEX) : null);
   }

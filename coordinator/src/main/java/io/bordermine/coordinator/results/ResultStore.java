@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -318,24 +319,30 @@ public final class ResultStore implements AutoCloseable {
 
   /**
    * Keeps a result whose rows are stored elsewhere, unless {@code id} exists. Drops others of that
-   * kind to make room, and fails with {@code OVERLOADED} if they are in use.
+   * kind to make room. If they are in use, only the returned lease has the result.
+   *
+   * @param reserveBytes charges such a result to its request, and may throw
    */
-  public Lease cacheResult(String id, String description, String clientId, Result result) {
+  public Lease cacheResult(
+      String id, String description, String clientId, Result result, LongConsumer reserveBytes) {
     var entry = new Entry(clientId, result, description, List.of(), retention);
     entry.cachedBytes = entry.getOverheadBytes() + result.estimateHeapBytes();
     synchronized (this) {
-      if (!entriesById.containsKey(id)) {
-        // One result above the budget is loaded alone.
-        evictCachedResults(
-            Math.max(0, budget.memoryBytes / CACHE_BUDGET_DIVISOR - entry.cachedBytes));
+      // One result above the budget is loaded alone.
+      if (entriesById.containsKey(id)
+          || evictCachedResults(
+              Math.max(0, budget.memoryBytes / CACHE_BUDGET_DIVISOR - entry.cachedBytes))) {
+        return addEntry(id, entry);
       }
-      return addEntry(id, entry);
     }
+    reserveBytes.accept(entry.cachedBytes);
+    return new Lease(entry);
   }
 
-  private void evictCachedResults(long targetBytes) {
+  /** Returns whether the cache is now within {@code targetBytes}. */
+  private boolean evictCachedResults(long targetBytes) {
     if (cachedBytes <= targetBytes) {
-      return;
+      return true;
     }
     for (String id :
         entriesById.entrySet().stream()
@@ -345,13 +352,10 @@ public final class ResultStore implements AutoCloseable {
             .toList()) {
       releaseEntry(requireNonNull(entriesById.remove(id)));
       if (cachedBytes <= targetBytes) {
-        return;
+        return true;
       }
     }
-    throw new BordermineException(
-        ErrorCode.OVERLOADED,
-        "the saved results that are being read take %d bytes, and leave no room for another"
-            .formatted(cachedBytes));
+    return false;
   }
 
   private void releaseEntry(Entry entry) {

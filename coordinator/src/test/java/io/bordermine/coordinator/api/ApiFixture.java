@@ -56,6 +56,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
 
   /** For each site, the baskets of each epoch day. */
   volatile Map<String, Map<Integer, Long>> countsByDay = Map.of("site-000", Map.of(0, 30L));
+
+  /** Changes each reply of {@link #describeWindows}. */
+  volatile UnaryOperator<Map<String, SiteWindow>> onWindows = UnaryOperator.identity();
+
+  volatile EngineStatus.SiteHealth siteHealth = EngineStatus.SiteHealth.HEALTHY;
 
   /** The role of the following requests to a secured server. */
   volatile Token.Role role = Token.Role.ANALYST;
@@ -299,7 +305,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   @Override
   public CompletableFuture<Map<String, SiteWindow>> describeWindows(
       Scope scope, Map<String, SiteWindow> known, Duration timeout) {
-    return CompletableFuture.completedFuture(createWindows(countsByDay));
+    return CompletableFuture.completedFuture(onWindows.apply(createWindows(countsByDay)));
   }
 
   static Map<String, SiteWindow> createWindows(Map<String, Map<Integer, Long>> countsByDay) {
@@ -323,7 +329,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
     var site =
         new EngineStatus.SiteStatus(
             "site-000",
-            EngineStatus.SiteHealth.HEALTHY,
+            siteHealth,
             new SitePosition(7, 0, reportedBasketCount, 0),
             "",
             true,

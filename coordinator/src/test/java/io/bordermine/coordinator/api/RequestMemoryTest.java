@@ -154,7 +154,7 @@ class RequestMemoryTest {
           "{'itemsets': %s, 'scope': {'sites': %s}}"
               .formatted(Collections.nCopies(1000, "['a']"), formatCodes(0, 600));
       try {
-        for (int count = 1; count <= 2; count++) {
+        for (int count = 1; count <= 6; count++) {
           var _ = executor.submit(() -> api.sendRequest("POST", "/v1/counts", body));
           int expectedCount = count;
           waitUntil(() -> waitingCount.get() == expectedCount);
@@ -180,6 +180,58 @@ class RequestMemoryTest {
       }
       long growthBytes = measureLiveHeapBytes() - initialBytes;
       assertTrue(growthBytes < WORKING_MEMORY_BYTES / 2, "growthBytes is " + growthBytes);
+    }
+  }
+
+  /** The download is larger than the socket buffers, so it keeps its result leased. */
+  private static Socket stallDownload(ApiFixture api, String resultId) throws Exception {
+    Socket socket = api.openSocket("GET", "/v1/results/" + resultId + "?names=true", "");
+    assertEquals('H', socket.getInputStream().read());
+    return socket;
+  }
+
+  @Test
+  void downloadThatFillsTheCacheDoesNotBlockAnotherSavedResult() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      // The item names of each result count as 19 MB of the cache's 34 MB.
+      String resultId = api.createResult(createAnswer(300_000, true)).replace("/v1/results/", "");
+      String first = saveResult(api, "first", resultId, "null");
+      String second = saveResult(api, "second", resultId, "null");
+      try (Socket _ = stallDownload(api, first)) {
+        HttpResponse<String> page = api.sendGet("/v1/results/" + second + "?limit=1");
+        assertEquals("{\"items\":[\"i000000\"],\"count\":300000}\n", page.body());
+      }
+    }
+  }
+
+  @Test
+  void loadedSavedResultKeepsItsMatchesInsteadOfItsCatalog() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      List<String> items =
+          IntStream.range(0, 60_000)
+              .mapToObj(code -> "{'code': 'i%06d', 'category': 'c%d'}".formatted(code, code % 2))
+              .toList();
+      assertEquals(
+          200, api.sendRequest("PUT", "/v1/catalog", "{'items': " + items + "}").statusCode());
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(3, true));
+      String query = "{'minCount': 1, 'excludeCategory': 'c0'}";
+      String resultId =
+          ApiFixture.parseLines(api.sendRequest("POST", "/v1/queries", query))
+              .getLast()
+              .path("resultId")
+              .asString();
+      List<String> pages = new ArrayList<>();
+      for (String name : List.of("first", "second")) {
+        pages.add("/v1/results/" + saveResult(api, name, resultId, "null") + "?order=asc");
+      }
+      for (String page : pages) {
+        assertEquals("{\"items\":[\"i000001\"],\"count\":2}\n", api.sendGet(page).body());
+      }
+      // Two catalogs would count as 48 MB, and displace each other.
+      long initialBytes = api.attachmentReadBytes.get();
+      assertEquals(200, api.sendGet(pages.getFirst()).statusCode());
+      long readBytes = api.attachmentReadBytes.get() - initialBytes;
+      assertTrue(readBytes < 100_000, "readBytes is " + readBytes);
     }
   }
 

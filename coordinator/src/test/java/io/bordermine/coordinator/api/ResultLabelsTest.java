@@ -16,10 +16,12 @@ import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.security.Token;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -277,6 +279,59 @@ final class ResultLabelsTest {
         api.sendRequest(
                 "POST", getPath(saveResult("view", runIncludeQuery(), view)) + "/rules", view)
             .statusCode());
+  }
+
+  private void refuseSubsetsOfFirstItem() {
+    api.onCount =
+        request -> {
+          if (request.itemsets().contains(List.of("i000000"))) {
+            throw new BordermineException(ErrorCode.RESULT_TOO_LARGE, "refused");
+          }
+          return createCounts(request, 30, List.of(), List.of());
+        };
+  }
+
+  @Test
+  void saveWithUnreadableRulesKeepsTheEarlierResult() throws Exception {
+    refuseSubsetsOfFirstItem();
+    JsonNode earlier = saveResult("report", runIncludeQuery(), "null");
+    for (JsonNode source : List.of(runIncludeQuery(), earlier)) {
+      var reply =
+          api.sendRequest(
+              "PUT",
+              "/v1/saved-results/report",
+              "{'resultId': %s, 'replace': true, 'view': {'type': 'rules'}}"
+                  .formatted(source.get("resultId")));
+      assertEquals(true, parseLines(reply).getFirst().has("error"), reply.body());
+      assertEquals(earlier, parseLines(api.sendGet("/v1/saved-results/report")).getFirst());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second"})
+  void secondSaveCountsTheSubsetsOfItsOwnView(String name) throws Exception {
+    refuseSubsetsOfFirstItem();
+    api.onSubmit = listener -> listener.onAnswer(createAnswer(List.of("tea"), 60, 50, 40));
+    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5, 'include': 'tea'}");
+    saveResult("first", answer, "null");
+    JsonNode saved = saveResult(name, answer, "{'type': 'rules', 'exclude': 'i000000'}");
+    assertEquals(200, api.sendGet(getPath(saved) + "/rules?exclude=i000000").statusCode());
+  }
+
+  @Test
+  void rulesWaitForSitesNoLongerThanTheirTimeout() throws Exception {
+    List<Duration> timeouts = new CopyOnWriteArrayList<>();
+    api.onCount =
+        request -> {
+          timeouts.add(request.timeout());
+          return createCounts(
+              request, 30, request.awaitsSlowSites() ? List.of() : SOUTH, List.of());
+        };
+    var reply = api.sendGet(getPath(runIncludeQuery()) + "/rules?timeoutMs=50000");
+    assertEquals(200, reply.statusCode(), reply.body());
+    assertEquals(
+        List.of(true, true),
+        timeouts.stream().map(timeout -> timeout.toMillis() <= 50_000).toList());
   }
 
   @Test

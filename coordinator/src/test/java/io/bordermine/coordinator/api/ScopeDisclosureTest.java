@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +128,43 @@ class ScopeDisclosureTest {
     assertEquals(200, api.sendGet("/v1/results/" + ids.getFirst()).statusCode());
     assertEquals(403, api.sendGet("/v1/results/" + ids.getLast()).statusCode());
     assertEquals(403, sendSave("mine", ids.getLast()).statusCode());
+  }
+
+  /**
+   * Returns the id of an administrator's result, whose site then misses {@code checkCount} checks.
+   */
+  private String queryBeforeOutage(EngineStatus.SiteHealth health, int checkCount)
+      throws Exception {
+    api.countsByDay = Map.of("site-000", Map.of(0, 20L, 1, 20L));
+    api.role = Token.Role.ADMINISTRATOR;
+    JsonNode answer = parseLines(sendRequest("/v1/queries", "{'toDate': '1970-01-01'}")).getLast();
+    api.siteHealth = health;
+    var remainingCount = new AtomicInteger(checkCount);
+    api.onWindows =
+        windows ->
+            remainingCount.getAndDecrement() > 0
+                ? Map.of("site-000", new SiteWindow(40, null, false))
+                : windows;
+    return answer.get("resultId").asString();
+  }
+
+  @Test
+  void saveWaitsForTheDatesOfASlowSite() throws Exception {
+    assertEquals(
+        200, sendSave("day", queryBeforeOutage(EngineStatus.SiteHealth.SLOW, 2)).statusCode());
+    api.role = Token.Role.ANALYST;
+    assertEquals(200, api.sendGet("/v1/saved-results/day").statusCode());
+  }
+
+  @Test
+  void repeatedSaveChecksTheScopeOfAHiddenResultAgain() throws Exception {
+    String resultId = queryBeforeOutage(EngineStatus.SiteHealth.UNREACHABLE, 1);
+    for (int expectedStatus : List.of(403, 200)) {
+      api.role = Token.Role.ADMINISTRATOR;
+      assertEquals(200, sendSave("day", resultId).statusCode());
+      api.role = Token.Role.ANALYST;
+      assertEquals(expectedStatus, api.sendGet("/v1/saved-results/day").statusCode());
+    }
   }
 
   private HttpResponse<String> sendSave(String name, String resultId) throws Exception {
