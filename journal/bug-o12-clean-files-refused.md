@@ -29,4 +29,4 @@ drops it once each value of the leading lines has occurred beside another item. 
 
 **Cost.** Such a file is refused only after it has been read.
 
-**Test.** `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`. `knownBugShortFileWithRareFirstBasketIsRead` is expected to fail.
+**Test.** `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`. `AmbiguousInputTest.knownBugShortFileWithRareFirstBasketIsRead` is expected to fail.

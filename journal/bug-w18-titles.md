@@ -45,3 +45,4 @@ A line's layout is no evidence among fewer than 20 lines, or where many lines ar
 **Cost.** Files of named items are scanned once more; files of integers are not.
 
 **Tests.** In `BasketReaderTest`: `rejectsTitleThatOnlyItsLayoutOrWordsShow`, `rejectsTitleWithoutThePaddingOrQuotesOfOtherLines`.
+`AmbiguousInputTest.knownBugTitleBetweenSectionsIsNoBasket` is expected to fail.

@@ -14,6 +14,7 @@ text, or after a symbol such as `®`, they can, and such items are again read as
 |---|---|
 | Remove them nowhere | A code that was pasted with marks is again another item, for good |
 | Refuse a file that has both spellings | Misses the spellings of two files, and no option could decide |
+| Refuse every ASCII item with such marks | Stops a nightly load that 0.3.0 accepted, and the manual promises to remove invisible differences. Cleaning the export would split the item just the same |
 | Ask the site for the raw spelling before a load | Would be complete, but the readers would have to report each changed item to `ingest` and to the Python client. Not built, for lack of time. |
 
 **Open.** An ASCII item that 0.3.0 stored with such marks is two items until its batches expire, or until its files are loaded again with `--replace` or
@@ -22,3 +23,4 @@ text, or after a symbol such as `®`, they can, and such items are again read as
 **Cost.** Two spellings of a name with other letters, one with marks and one without, are two items, as in 0.3.0.
 
 **Test.** The case above "Printed lists" in receipt-cases.txt, in `InputOptionsTest` and `test_reading.py`.
+`StoredItemSpellingTest.knownBugItemStoredWithDirectionMarksStaysOneItem` is expected to fail.

@@ -320,22 +320,6 @@ final class BasketReaderTest {
     assertRejected("--header-rows 1", () -> readBaskets(repeatedTitle, InputSettings.DEFAULT));
   }
 
-  /**
-   * Expected to fail: a clean file is refused, because its first basket has the form of a title.
-   * See journal/bug-o12-clean-files-refused.md. Once it is read, keep only the inner assertion.
-   */
-  @Test
-  void knownBugShortFileWithRareFirstBasketIsRead() throws IOException {
-    Path file =
-        writeFile(
-            "a.csv",
-            "bottled beer\nwhole milk,jam\nwhole milk\njam,rye loaf,whole milk\nrye loaf\n");
-    assertEquals(5, readBaskets(file, createSettings(null, 0)).size());
-    assertRejected(
-        "may be a header or a title",
-        () -> assertEquals(5, readBaskets(file, InputSettings.DEFAULT).size()));
-  }
-
   @Test
   void optionsResolveAmbiguity() throws IOException {
     Path titled = writeFile("a.csv", "Items\ntea,jam\n");

@@ -2,8 +2,7 @@ package io.bordermine.coordinator.api;
 
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
@@ -20,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Expected to fail: an analyst token derives a count below 5 by a subtraction. See
- * journal/bug-s4-s6-differences.md and journal/bug-s10-upper-bound.md. Once a case is fixed, keep
- * only its inner assertion.
+ * journal/bug-s4-s6-differences.md and journal/bug-s10-upper-bound.md. A case fails once the
+ * subtraction has another result.
  */
 @Timeout(120)
 final class DifferencingTest {
@@ -48,7 +47,7 @@ final class DifferencingTest {
   @Test
   void knownBugTwoScopesRevealNoSmallCount() throws Exception {
     long difference = queryExactCount(102, "{}") - queryExactCount(100, "{'sites': ['south']}");
-    assertThrows(AssertionError.class, () -> assertNotEquals(2, difference));
+    abortIfRevealed("S4", 2, difference);
   }
 
   @Test
@@ -63,7 +62,7 @@ final class DifferencingTest {
                 .getLast()
                 .at("/itemsets/0/count")
                 .asLong();
-    assertThrows(AssertionError.class, () -> assertNotEquals(1, difference));
+    abortIfRevealed("S6", 1, difference);
   }
 
   /** The absent site adds its 1,000 baskets to the upper bound. */
@@ -81,6 +80,15 @@ final class DifferencingTest {
   void knownBugUpperBoundOfAQueryRevealsNoSmallCount() throws Exception {
     long first = queryBesideAbsentSite(1).path("upperBound").asLong();
     long second = queryBesideAbsentSite(2).path("upperBound").asLong();
-    assertThrows(AssertionError.class, () -> assertEquals(first, second));
+    assertEquals(1, second - first, "S10 no longer shows: expect equal upper bounds");
+    abortIfRevealed("S10", 2, second - 1000);
+  }
+
+  private static void abortIfRevealed(String bugId, long smallCount, long difference) {
+    assertEquals(
+        smallCount,
+        difference,
+        bugId + " no longer shows: expect another difference, and remove the README's known issue");
+    abort("known bug %s: a subtraction reveals the count %d".formatted(bugId, smallCount));
   }
 }
