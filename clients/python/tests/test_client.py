@@ -168,3 +168,20 @@ def test_watch_and_query_survive_leader_failure(client: Client, cluster_director
     assert (change.added, change.removed) == ({frozenset(["jam"]): 9}, {frozenset(["tea"])})
     assert fetch_counts(client) == {"jam": 9, "tea": 3}
     run_command(ROOT / "bin/bordermine", "cluster", "start", "--data-dir", cluster_directory)
+
+
+def test_undated_insert_of_loaded_receipts_creates_its_batch(client: Client) -> None:
+    def insert_frame(frame: pd.DataFrame, batch_id: str) -> dict[str, bool]:
+        replies = client.insert_receipts(
+            frame, batch_id=batch_id, site="site-000", basket_column="receipt", item_column="item"
+        )
+        return {reply.batch_id: reply.duplicate for reply in replies}
+
+    frame = pd.DataFrame({"receipt": ["U1"], "item": "plum"})
+    insert_frame(frame.assign(date="2026-06-05"), "first")
+    for duplicate in (False, True):
+        assert insert_frame(frame, "again") == {"again.2026-06-05": duplicate, "again": duplicate}
+    # The empty batch must not count as one without receipt ids.
+    insert_frame(frame.assign(receipt="U2"), "next")
+    client.expire_batch("site-000", "again")
+    assert fetch_counts(client) == {"plum": 2}

@@ -217,6 +217,8 @@ class Client(DocumentClient):
                     yield from plan({(site, date): bodies[site, date]}, dated_ids=True)[site]
                     continue
                 own_date, dated = assign_dates(nodes, site, batch_id, None, groups[site, None])
+                # The caller may expire batch_id, even if every receipt has an earlier date.
+                dated.setdefault(own_date, [])
                 for stored_date, receipts in dated.items():
                     parts: Bodies = {(site, stored_date): encode_batches(receipts)}
                     yield from plan(parts, dated_ids=stored_date != own_date)[site]
