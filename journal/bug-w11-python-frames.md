@@ -24,3 +24,11 @@ takes the role of today.
 
 **Tests.** receipt-cases.txt in `test_reading.py` and `InputOptionsTest`; `test_rows_of_another_site_are_refused`;
 `test_undated_receipt_keeps_its_earlier_date`; `test_receipt_with_unnormalized_stored_id_is_refused`.
+
+## Later leads
+
+| Lead | Result |
+|---|---|
+| An undated frame whose receipts all had an earlier date created only `ID.DATE`, so `expire_batch(ID)` got 404, unlike in 0.3.0 | The batch `ID` is always created, empty if need be (`test_undated_insert_of_loaded_receipts_creates_its_batch`). It does not expire `ID.DATE`, which is a reply of its own |
+| `24:00:00` was refused by Python. `ingest` read it as 00:00 of the written date, so `--day-start 04:00` moved it a day back | Both read it as the last instant of the written date (`hour24EndsTheWrittenDate`, `test_hour_24_ends_the_written_date`) |
+| Python strips U+0085 around a cell, and Java's `trim` does not | Unchanged. Both did so in 0.3.0, so aligning either would split stored items and ids, as in W38 |

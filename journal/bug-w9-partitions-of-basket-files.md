@@ -12,7 +12,7 @@ their arrival, so a query of 2026-03-01 counted 0 of 120, and the window expired
 | FIMI text, basket CSV and JSON arrays | Fixed by one path |
 | `store=` directories, `--where`, `--date-column dt`, and the refusals of unused columns | The same |
 | A directory in which only some files have a date | Refused, as for tables |
-| `year=2026/month=03/day=01` | Three unused columns, as in a table: the baskets have no date column and get `--date` or the day of their arrival |
+| `year=2026/month=03/day=01` | See bug-w46-numeric-date-partitions.md |
 | The Python client | It reads no directories |
 
 **Fix.** A file without columns is a table with one list column (`BasketReader.BasketLines`). An option that names only partition columns no longer

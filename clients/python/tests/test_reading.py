@@ -85,6 +85,30 @@ def test_quantity_column_applies_by_default(name: str) -> None:
     assert format_receipts(frame, quantity_column="none") == "egg fig ham"
 
 
+@pytest.mark.parametrize(
+    "columns",
+    [{"year": 2025, "month": "06", "day": 1}, {"Y": 2025, "M": 6, "D": 1}, {"dt": 20250601}],
+)
+def test_numeric_date_without_role_needs_a_parameter(columns: dict[str, object]) -> None:
+    frame = pd.DataFrame({"Bill": 1, "SKU": ["egg", "ham"], **columns})
+    with pytest.raises(InvalidInputError, match="date_column='none'"):
+        format_receipts(frame)
+    assert format_receipts(frame, date_column="none") == "egg ham"
+    assert format_receipts(frame, ignore_columns=list(columns)) == "egg ham"
+
+
+def test_columns_that_form_no_date_need_no_parameter() -> None:
+    columns = {"Year": 2025, "Month": 6, "Day": "Sun", "Customer": 20250601}
+    assert format_receipts(pd.DataFrame({"Bill": 1, "SKU": ["egg"], **columns})) == "egg"
+
+
+@pytest.mark.parametrize("day_start", [None, datetime.time(4)])
+def test_hour_24_ends_the_written_date(day_start: datetime.time | None) -> None:
+    times = ["2025-06-01 23:58:00", "2025-06-01 24:00:00"]
+    frame = pd.DataFrame({"Date": times, "Bill": 1, "SKU": ["egg", "ham"]})
+    assert format_receipts(frame, day_start=day_start) == "2025-06-01 egg ham"
+
+
 def test_decimal_id_equals_integer_id() -> None:
     frame = pd.DataFrame({"Bill": [Decimal("10.000")], "SKU": [Decimal("0E-10")]})
     assert read_receipts(frame, ["Bill"], "SKU", {"site": "a"}) == {("a", None): [("10", ["0"])]}

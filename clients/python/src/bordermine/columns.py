@@ -7,6 +7,9 @@ from collections.abc import Collection, Hashable, Iterable, Sequence
 from itertools import pairwise
 from typing import Any
 
+import pandas as pd
+
+from bordermine.cells import format_value
 from bordermine.dates import is_date
 from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.quantities import is_negative
@@ -19,6 +22,8 @@ _USUAL_NAMES = {
     r"(date|datetime|timestamp)",
     "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
 }
+_NUMERIC_DATE_NAMES = (("year|yr|yyyy|y", "month|mm|m", "day|dayofmonth|dd|d"), ("dt|ds|day",))
+_NUMERIC_DATE = re.compile(r"((?:19|20)\d\d)(?:-(\d\d?)-(\d\d?)|(\d\d)(\d\d))")
 _TILL_NAME = r"(till|register|lane|terminal)(id|no|nr|number)?|(pos|checkout)(id|no|nr|number)"
 _TYPE_NAME = (
     r"(transaction|trans|txn|line|record|sales?|order|receipt|doc|document|invoice)?"
@@ -48,6 +53,28 @@ def normalize_name(name: Hashable) -> str:
 
 def find_usual_columns(names: Iterable[str], parameter: str) -> list[str]:
     return [name for name in names if re.fullmatch(_USUAL_NAMES[parameter], normalize_name(name))]
+
+
+def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -> None:
+    """Refuse columns that state a date as numbers, such as the partitions year, month and day."""
+    for patterns in _NUMERIC_DATE_NAMES:
+        names = [
+            next(
+                (name for name in frame.columns if re.fullmatch(pattern, normalize_name(name))), ""
+            )
+            for pattern in patterns
+        ]
+        if "" in names or not any(name in unused_names for name in names):
+            continue
+        for row in frame[names].itertuples(index=False):
+            cells = (format_value(cell) if isinstance(cell, float) else str(cell) for cell in row)
+            match = _NUMERIC_DATE.fullmatch("-".join(cells))
+            if match and is_date(date := "-".join(filter(None, match.groups()))):
+                raise create_input_error(
+                    f"the columns {names} state the date {date}, but the receipts would get none;"
+                    " pass a date_column (if the frame has been loaded, expire its batches first),"
+                    " or date_column='none' to ignore the date"
+                )
 
 
 class UnusedColumn:

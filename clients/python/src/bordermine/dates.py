@@ -119,6 +119,8 @@ def _parse_cell(
 @lru_cache(maxsize=1 << 17)
 def _parse_time(text: str, zone: str) -> datetime.time | None:
     text = re.sub(r" |(?<=[.,]\d{6})\d+", "", text).replace(",", ".")
+    # 24:00 ends the date that the cell shows.
+    text = re.sub(r"^24:00(:00(\.0+)?)?$", "23:59:59.999999", text)
     parsed = _try_formats(text, _TIME_FORMATS)
     offset = "Z" if zone.upper() in ("Z", "UTC", "GMT") else "" if zone.isalpha() else zone
     with suppress(ValueError):

@@ -24,7 +24,13 @@ from bordermine.cells import (
     normalize_text,
     read_text_column,
 )
-from bordermine.columns import NO_COLUMN, UnusedColumn, find_usual_columns, normalize_name
+from bordermine.columns import (
+    NO_COLUMN,
+    UnusedColumn,
+    check_no_numeric_dates,
+    find_usual_columns,
+    normalize_name,
+)
 from bordermine.dates import read_date_column
 from bordermine.errors import create_input_error
 from bordermine.lists import parse_list
@@ -98,6 +104,8 @@ def read_receipts(
         column.check_not_key(sort_keys, basket_columns)
         if name not in options.get("where", {}):
             column.check_not_flag()
+    if "date_column" not in roles:
+        check_no_numeric_dates(sales, unused_names)
 
     # An item has a sum for each decimal mark.
     sums: dict[_Key, dict[str, tuple[int, int]]] = {key: {} for key in keys}

@@ -204,7 +204,11 @@ final class DateParser {
   /** Moves {@code candidates} by the days that the time zone and the start of the day imply. */
   private Map<DateOrder, LocalDate> applyTime(
       Map<DateOrder, LocalDate> candidates, TemporalAccessor fields, String text) {
-    LocalTime time = fields.query(TemporalQueries.localTime());
+    // 24:00 is parsed as 00:00 and an excess day, but it ends the date that the cell shows.
+    LocalTime time =
+        fields.query(DateTimeFormatter.parsedExcessDays()).isZero()
+            ? fields.query(TemporalQueries.localTime())
+            : LocalTime.MAX;
     ZoneId zone = fields.query(TemporalQueries.zone());
     lastTime = time;
     if (time == null) {

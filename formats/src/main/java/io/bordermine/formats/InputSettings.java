@@ -1,6 +1,7 @@
 package io.bordermine.formats;
 
 import java.nio.charset.Charset;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -52,7 +53,7 @@ public record InputSettings(
           null,
           null,
           false,
-          new Dates(null, null, null, null));
+          new Dates(null, null, null, null, null));
 
   public InputSettings {
     if (separator != null && (separator > 127 || "\"\r\n".indexOf(separator) >= 0)) {
@@ -109,12 +110,14 @@ public record InputSettings(
    * @param pattern a {@link DateTimeFormatter} pattern for the whole cell
    * @param zone the zone to which times with an offset are converted
    * @param dayStart an earlier time belongs to the previous date
+   * @param statedDate the date that the caller gives to baskets without one
    */
   public record Dates(
       @Nullable DateOrder order,
       @Nullable String pattern,
       @Nullable ZoneId zone,
-      @Nullable LocalTime dayStart) {}
+      @Nullable LocalTime dayStart,
+      @Nullable LocalDate statedDate) {}
 
   /** The cells of a table that has a column for each item. */
   public enum Matrix {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,11 +70,12 @@ final class TableReader {
     this.grouper = grouper;
     this.output = output;
     List<String> header = new ArrayList<>(fileHeader);
-    partition.keySet().stream().filter(name -> !fileHeader.contains(name)).forEach(header::add);
+    Map<String, String> columns = joinDateParts(partition, settings);
+    columns.keySet().stream().filter(name -> !fileHeader.contains(name)).forEach(header::add);
     partitionValues =
         header.stream()
             .skip(fileHeader.size())
-            .map(name -> partition.getOrDefault(name, ""))
+            .map(name -> columns.getOrDefault(name, ""))
             .toList();
     layout = TableLayout.resolveColumns(header, settings);
     unusedColumnCheck = unusedColumnChecks.apply(layout);
@@ -97,6 +99,20 @@ final class TableReader {
             && !settings.columns().containsKey(ColumnRole.ITEM)
             && itemColumns.length > 1
             && itemColumns[itemColumns.length - 1] == header.size() - 1;
+  }
+
+  /** Replaces the partition columns of {@code --date-column year,month,day} with one column. */
+  private static Map<String, String> joinDateParts(
+      Map<String, String> partition, InputSettings settings) {
+    String option = String.join(",", settings.columns().getOrDefault(ColumnRole.DATE, List.of()));
+    List<String> names = List.of(option.split(",", -1));
+    if (names.size() != 3 || !partition.keySet().containsAll(names)) {
+      return partition;
+    }
+    Map<String, String> columns = new LinkedHashMap<>(partition);
+    columns.put(option, String.join("-", names.stream().map(partition::get).toList()));
+    names.forEach(columns::remove);
+    return columns;
   }
 
   TableLayout getLayout() {

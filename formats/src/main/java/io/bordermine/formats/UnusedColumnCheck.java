@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -49,6 +50,8 @@ final class UnusedColumnCheck {
   private final boolean dateMissing;
   private final boolean datesUsed;
   private final boolean quantityMissing;
+  private final @Nullable NumericDateCheck numericDateCheck;
+  private final @Nullable String statedDate;
   private @Nullable Object currentKey;
   private int[] firstValues = {};
   private int[] previousValues = {};
@@ -60,6 +63,7 @@ final class UnusedColumnCheck {
     final String name;
     final int grouperIndex;
     boolean hasDates;
+    boolean hasOnlyStatedDate = true;
     boolean hasTimes;
     long equalPairCount;
     long differentPairCount;
@@ -120,12 +124,18 @@ final class UnusedColumnCheck {
     dateMissing = layout.dateColumn() < 0 && !settings.columns().containsKey(ColumnRole.DATE);
     quantityMissing =
         layout.quantityColumn() < 0 && !settings.columns().containsKey(ColumnRole.QUANTITY);
+    LocalDate date = settings.dates().statedDate();
+    statedDate = date == null ? null : date.toString();
+    numericDateCheck = dateMissing && datesUsed ? new NumericDateCheck(layout, date) : null;
   }
 
   /** Takes null for {@code basketKey} if the row is a whole basket. */
   void addRow(@Nullable Object basketKey, Object item, List<?> cells) {
     if (columns.isEmpty()) {
       return;
+    }
+    if (numericDateCheck != null) {
+      numericDateCheck.checkRow(cells);
     }
     int[] values = new int[columns.size()];
     rowCount++;
@@ -148,6 +158,7 @@ final class UnusedColumnCheck {
       }
       column.hasDates |=
           basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
+      column.hasOnlyStatedDate = column.hasOnlyStatedDate && cell.equals(statedDate);
       if (quantityMissing) {
         column.addNumber(cell, rowCount - 1);
       }
@@ -242,7 +253,7 @@ final class UnusedColumnCheck {
   void checkColumns(Consumer<String> warningConsumer) {
     for (Column column : columns) {
       String name = ColumnRole.normalizeName(column.name);
-      if (column.hasDates && datesUsed) {
+      if (column.hasDates && datesUsed && !column.hasOnlyStatedDate) {
         throw createDateError(column);
       }
       boolean hasReturns = column.negativeCount > 0 && column.positiveCount >= column.negativeCount;

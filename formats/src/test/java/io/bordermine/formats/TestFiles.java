@@ -53,7 +53,7 @@ final class TestFiles {
         itemSeparator,
         null,
         false,
-        new InputSettings.Dates(dateOrder, null, null, null));
+        new InputSettings.Dates(dateOrder, null, null, null, null));
   }
 
   static List<Set<String>> readBaskets(Path file, InputSettings settings) {

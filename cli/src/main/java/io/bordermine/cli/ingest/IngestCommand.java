@@ -100,7 +100,7 @@ public final class IngestCommand implements Runnable {
         Arena arena = Arena.ofShared()) {
       List<FileIngester.Table> tables = new ArrayList<>();
       for (BasketReader reader :
-          input.createReaders(files, new ScanContext(parsers, parserThreads, () -> false))) {
+          input.createReaders(files, date, new ScanContext(parsers, parserThreads, () -> false))) {
         tables.add(new FileIngester.Table(reader.getPaths().getFirst(), readInput(reader, arena)));
       }
       if (batchId != null && tables.size() > 1) {

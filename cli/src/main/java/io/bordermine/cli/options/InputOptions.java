@@ -11,6 +11,7 @@ import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.RowCondition;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -158,13 +159,19 @@ public final class InputOptions {
 
   /** Creates one reader for each table among {@code paths}; {@code -} is standard input. */
   public List<BasketReader> createReaders(List<Path> paths, ScanContext context) {
+    return createReaders(paths, null, context);
+  }
+
+  /** Takes the value of {@code --date} as {@code statedDate}. */
+  public List<BasketReader> createReaders(
+      List<Path> paths, @Nullable LocalDate statedDate, ScanContext context) {
     Validation.checkArgument(
         !oneTable || !separateTables, "pass only one of --one-table and --separate-tables");
     Grouping grouping =
         oneTable
             ? Grouping.ONE_TABLE
             : separateTables ? Grouping.SEPARATE_TABLES : Grouping.UNKNOWN;
-    return BasketReader.createReaders(paths, grouping, toSettings(), context);
+    return BasketReader.createReaders(paths, grouping, toSettings(statedDate), context);
   }
 
   public boolean hasSeparateTables() {
@@ -172,7 +179,7 @@ public final class InputOptions {
   }
 
   public BasketReader createReader(Path path, ScanContext context) {
-    return new BasketReader(path, toSettings(), context);
+    return new BasketReader(path, toSettings(null), context);
   }
 
   public CatalogReader createCatalogReader() {
@@ -182,7 +189,7 @@ public final class InputOptions {
         InputSettings.createForCatalog(encoding, null, null, nullValue, exponentsAllowed));
   }
 
-  private InputSettings toSettings() {
+  private InputSettings toSettings(@Nullable LocalDate statedDate) {
     Validation.checkArgument(
         !oneHot || !quantityMatrix, "pass only one of --one-hot and --quantity-matrix");
     Map<ColumnRole, List<String>> columns = new HashMap<>();
@@ -210,7 +217,7 @@ public final class InputOptions {
             : parseSeparator("--item-separator", itemSeparator),
         nullValue,
         exponentsAllowed,
-        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart));
+        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, statedDate));
   }
 
   private static @Nullable Character parseSeparator(String option, @Nullable String separator) {

@@ -13,6 +13,7 @@ import io.bordermine.formats.BasketReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -35,6 +36,7 @@ final class InputOptionsTest {
 
   @TempDir Path directory;
   private final List<String> report = new ArrayList<>();
+  private @Nullable LocalDate statedDate;
 
   /** A case has the file's lines, the options that it needs, and baskets other than the usual. */
   @ParameterizedTest
@@ -231,6 +233,61 @@ final class InputOptionsTest {
     assertEquals("1 2 + 3", readBaskets(null, directory));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          year=2025/month=06/day=01/a.dat | egg ham
+          Year=2025/Month=6/Day=1/hour=7/a.csv | Bill,SKU~1,egg~1,ham
+          y=2025/m=06/d=01/a.jsonl | ["egg","ham"]
+          dt=20250601/a.dat | egg ham
+          year=2025/a.csv | Month,Day,Bill,SKU~6,1,1,egg~6,1,1,ham
+          """)
+  void numericDateWithoutRoleNeedsAnOption(String name, String lines) throws IOException {
+    writeFile(name, lines);
+    assertRefused("--date-column none", directory);
+    assertEquals("egg ham", readBaskets("--date-column none", directory));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"year=2025/month=06/day=0", "dt=2025060", "dt=2025-06-0"})
+  void dateWithoutRoleMayEqualTheStatedDate(String prefix) throws IOException {
+    statedDate = LocalDate.of(2025, 6, 1);
+    Path first = writeFile(prefix + "1/a.dat", "egg ham");
+    Path second = writeFile(prefix + "2/a.dat", "fig nut");
+    assertEquals("egg ham", readBaskets(null, first));
+    assertRefused("--date-column", second);
+    assertRefused("--date-column", directory);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"a.dat | egg ham", "a.csv | Bill,SKU~1,egg~1,ham"})
+  void readsDateFromThreePartitions(String name, String lines) throws IOException {
+    writeFile("year=2025/month=06/day=01/" + name, lines);
+    writeFile("year=2025/month=6/day=2/" + name, lines);
+    assertRefused("--date-column 'year,month,day'", directory);
+    assertEquals(
+        "2025-06-01 egg ham + 2025-06-02 egg ham",
+        readBaskets("--date-column year,month,day", directory));
+  }
+
+  @Test
+  void columnsThatFormNoDateNeedNoOption() throws IOException {
+    assertEquals(
+        "egg", readBaskets(null, writeFile("a", "Year,Month,Day,Bill,SKU~2025,6,Sun,1,egg")));
+    assertEquals("egg", readBaskets(null, writeFile("a", "Customer,Bill,SKU~20250601,1,egg")));
+  }
+
+  @Test
+  void hour24EndsTheWrittenDate() throws IOException {
+    Path file = writeFile("a", "Date,Bill,SKU~2025-06-01 23:58:00,1,egg~2025-06-01 24:00:00,1,ham");
+    assertEquals("2025-06-01 egg ham", readBaskets(null, file));
+    assertEquals("2025-06-01 egg ham", readBaskets("--day-start 04:00", file));
+  }
+
   @Test
   void rejectsTruncatedLastRow() throws IOException {
     String table = "Bill,SKU,Price~1,egg,1.20~1,ham,2.50~2,fi";
@@ -406,7 +463,8 @@ final class InputOptionsTest {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(arguments == null ? new String[0] : arguments.split(" ", -1));
     StringJoiner baskets = new StringJoiner(" + ");
-    for (BasketReader reader : options.createReaders(List.of(paths), ScanContext.SEQUENTIAL)) {
+    for (BasketReader reader :
+        options.createReaders(List.of(paths), statedDate, ScanContext.SEQUENTIAL)) {
       reader.readChunks(chunk -> {
         BasketBatch batch = chunk.baskets();
         for (int index = 0; index < batch.getBasketCount(); index++) {

@@ -1,0 +1,88 @@
+package io.bordermine.formats;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rejects an undated table whose columns state a date as numbers, such as the partitions {@code
+ * year=2026/month=03/day=01} and {@code dt=20260301}. Only the names tell these from other numbers.
+ */
+final class NumericDateCheck {
+  private static final List<List<String>> NAME_PATTERNS =
+      List.of(List.of("year|yr|yyyy|y", "month|mm|m", "day|dayofmonth|dd|d"), List.of("dt|ds|day"));
+  private static final Pattern NUMERIC_DATE =
+      Pattern.compile("((?:19|20)\\d\\d)(?:-(\\d\\d?)-(\\d\\d?)|(\\d\\d)(\\d\\d))");
+
+  private final List<String> header;
+  private final List<int[]> columnGroups;
+  private final @Nullable LocalDate statedDate;
+
+  NumericDateCheck(TableLayout layout, @Nullable LocalDate statedDate) {
+    this.statedDate = statedDate;
+    header = layout.header();
+    List<Integer> unusedColumns = IntStream.of(layout.unusedColumns()).boxed().toList();
+    columnGroups =
+        NAME_PATTERNS.stream()
+            .map(patterns -> patterns.stream().mapToInt(this::findColumn).toArray())
+            .filter(columns ->
+                IntStream.of(columns).allMatch(column -> column >= 0)
+                    && IntStream.of(columns).anyMatch(unusedColumns::contains))
+            .toList();
+  }
+
+  void checkRow(List<?> cells) {
+    for (int[] columns : columnGroups) {
+      StringJoiner text = new StringJoiner("-");
+      for (int column : columns) {
+        text.add(column < cells.size() ? cells.get(column).toString() : "");
+      }
+      // A single column with separators is the case of UnusedColumnCheck.
+      LocalDate date =
+          columns.length == 1 && text.toString().contains("-") ? null : parseDate(text.toString());
+      if (date != null && !date.equals(statedDate)) {
+        throw new InputException(
+            ("the date %s is in '%s', but the baskets would get %s; pass --date-column '%2$s'%s,"
+                    + " or --date-column none to ignore it. To date a loaded input, expire its source first")
+                .formatted(
+                    date,
+                    String.join(",", IntStream.of(columns).mapToObj(header::get).toList()),
+                    statedDate == null ? "none" : statedDate,
+                    columns.length == 1
+                        ? ""
+                        : " if all three are directories, or else export one date column"));
+      }
+    }
+  }
+
+  private int findColumn(String namePattern) {
+    return IntStream.range(0, header.size())
+        .filter(index -> ColumnRole.normalizeName(header.get(index)).matches(namePattern))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static @Nullable LocalDate parseDate(String text) {
+    Matcher fields = NUMERIC_DATE.matcher(text);
+    if (!fields.matches()) {
+      return null;
+    }
+    int monthGroup = fields.start(2) >= 0 ? 2 : 4;
+    int[] numbers =
+        Stream.of(1, monthGroup, monthGroup + 1)
+            .map(fields::group)
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    try {
+      return LocalDate.of(numbers[0], numbers[1], numbers[2]);
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+}
