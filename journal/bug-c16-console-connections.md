@@ -26,7 +26,8 @@ Six queries that are all still counting do occupy the six connections, until the
 
 One existing test, "compares with intervals while a site is absent, beyond the server's timeout", waited for the held request to be sent again
 during the outage. There is no such request now. It instead answers the request after the return with `TIMEOUT`, and checks that it is repeated.
-Its checks of the page are unchanged.
+Its checks of the page are unchanged. An independent check found the replacement less strict: a server that waits for an absent site sends
+`SITE_UNREACHABLE` as the last line of a stream, and no test had that code or that form any more. The test now answers with both errors in turn.
 
 With the new tests, one run of all files took 393 s on a loaded machine, and a command of a system test may take 600 s. `ConsoleTest` now runs the files
 that pause or kill processes on a cluster of their own. That also keeps their killed coordinator away from the tests of **Sign out**.

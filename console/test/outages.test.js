@@ -96,12 +96,19 @@ test("shows intervals while a site is absent, and becomes exact when it returns"
 });
 
 test("compares with intervals while a site is absent, beyond the server's timeout", async (context) => {
-  let timeoutCount = 0;
+  // After a heartbeat, the server reports its timeout as the last line of the stream.
+  const lines = [
+    { status: "heartbeat" },
+    { status: "error", error: { code: "SITE_UNREACHABLE", message: "timeout" } },
+  ];
+  const timeouts = [
+    { body: lines.map((line) => `${JSON.stringify(line)}\n`).join("") },
+    { status: 504, json: { error: { code: "TIMEOUT", message: "timeout" } } },
+  ];
+  let requestCount = 0;
   await page.route("**/v1/comparisons", (route) => {
-    const json = { error: { code: "TIMEOUT", message: "timeout" } };
-    return route.request().postDataJSON().allowLag === "none" && timeoutCount++ === 0
-      ? route.fulfill({ status: 504, json })
-      : route.continue();
+    const reply = route.request().postDataJSON().allowLag === "none" && timeouts[requestCount++];
+    return reply ? route.fulfill(reply) : route.continue();
   });
   await openConsole("threshold=30%&sites=north&compare=true&base.sites=south");
   await waitForText("#answer-status", "Exact");
@@ -117,7 +124,7 @@ test("compares with intervals while a site is absent, beyond the server's timeou
     "Bananas 4011 1 0 – 4 20 0% – 8% 40% 5.00 – ∞ +32 pts – +40 pts",
   );
   await waitForText("#answer", /^Exact.* s Small counts are hidden from analysts/);
-  assert.ok(timeoutCount >= 2, "the request that timed out was not repeated");
+  assert.ok(requestCount > timeouts.length, "a request that timed out was not repeated");
 });
 
 test("names the sites that a comparison awaits, and compares the others", async (context) => {
