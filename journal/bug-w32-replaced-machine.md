@@ -21,6 +21,7 @@ paused during a write, both copies paused during the next query, and an exact an
 | The old machine boots while the new primary replicates | The replica refuses it, so it never serves or acknowledges |
 | It boots while the new one is silent | It takes over, as after a restart. The new one stops serving when the replica refuses it. |
 | The old process was only paused or cut off, and cannot reach its peer | The peer has reported it as superseded, and each coordinator withdraws its position until the peer names it again |
+| The peer has restarted meanwhile (W48, found by the independent test of this fix) | It cannot name the old process, so each coordinator remembers whom the peer's former process named. Superseding every other process of the node was rejected: a late heartbeat would withdraw a healthy copy. |
 | The same for a replica | The primary reports it. A replica that boots is never dialled, so it never serves. |
 
 The id comes from the clocks and not from the random generator, which keeps the seeds of the simulations.

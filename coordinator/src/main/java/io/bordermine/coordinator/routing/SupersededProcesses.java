@@ -14,12 +14,36 @@ final class SupersededProcesses {
 
   private final Map<Key, Boolean> processes = new RecentMap<>(CAPACITY);
 
+  private final Map<NodeKey, Pairing> pairings = new RecentMap<>(CAPACITY);
+
   private record Key(String site, long processId) {}
 
+  private record NodeKey(String site, String node, long epoch) {}
+
+  private record Pairing(long processId, long peerProcessId) {}
+
   void recordStatus(CopyStatus status) {
+    supersedeFormerPeer(status);
     processes.remove(new Key(status.getSite(), status.getPeerProcessId()));
     if (status.getSupersededProcessId() != 0) {
       processes.put(new Key(status.getSite(), status.getSupersededProcessId()), true);
+    }
+  }
+
+  /** A restarted node does not know the peer of its former process, so it cannot name it. */
+  private void supersedeFormerPeer(CopyStatus status) {
+    if (status.getPeerProcessId() == 0
+        || processes.containsKey(new Key(status.getSite(), status.getProcessId()))) {
+      return;
+    }
+    Pairing former =
+        pairings.put(
+            new NodeKey(status.getSite(), status.getNode(), status.getEpoch()),
+            new Pairing(status.getProcessId(), status.getPeerProcessId()));
+    if (former != null
+        && former.processId != status.getProcessId()
+        && former.peerProcessId != status.getPeerProcessId()) {
+      processes.put(new Key(status.getSite(), former.peerProcessId), true);
     }
   }
 

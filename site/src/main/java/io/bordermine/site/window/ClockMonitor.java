@@ -42,7 +42,7 @@ final class ClockMonitor {
   /** The last trusted reading minus the monotonic clock. It omits the time of a shutdown. */
   private long trustedOffsetMillis;
 
-  /** Whether a second clock or an administrator has agreed with the trusted reading. */
+  /** Whether a coordinator's clock or an administrator has agreed with the trusted reading. */
   private boolean corroborated;
 
   /**
@@ -169,10 +169,8 @@ final class ClockMonitor {
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
     }
-    // The two copies may share a wrong time server, so the coordinator can veto their first
-    // reading.
-    boolean replicaConfirms =
-        agreesWith(Source.REPLICA, nowMillis) && (corroborated || !hasCoordinatorTime());
+    // The two copies may share a wrong time server, so the replica confirms no first reading.
+    boolean replicaConfirms = corroborated && agreesWith(Source.REPLICA, nowMillis);
     trustReading(
         nowMillis,
         replicaConfirms
@@ -280,13 +278,16 @@ final class ClockMonitor {
   private void enterState(State next) {
     long trustedMillis = getTrustedMillis();
     state = next;
+    // A jump that the coordinator's clock lacks cannot pass for a shutdown, so it is not stored.
+    boolean sharedJump = next == State.JUMPED && !agreesWith(Source.COORDINATOR, trustedMillis);
+    State stored = sharedJump ? State.JUMPED : State.TRUSTED;
     if (corroborated
-        && (next != persistedState
+        && (stored != persistedState
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
-      persistedState = next;
+      persistedState = stored;
       persistedMillis = trustedMillis;
       ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 1).putLong(trustedMillis);
-      content.put((byte) (next == State.JUMPED ? 1 : 0));
+      content.put((byte) (sharedJump ? 1 : 0));
       long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
           () -> {

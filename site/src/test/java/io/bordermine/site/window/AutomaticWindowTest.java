@@ -402,6 +402,35 @@ class AutomaticWindowTest {
     abort("known bug L13: a batch of the window has expired");
   }
 
+  @Test
+  void copiesThatAgreeWithoutACoordinatorConfirmNoReading() {
+    for (Node node : List.of(site.primary, site.replica)) {
+      node.machine.crash();
+      node.machine.setClockSkew(Duration.ofDays(300));
+      node.disk.wipe();
+      node.start();
+    }
+    site.runSeconds(20);
+    setClocks(300 * 24, 0);
+    site.replica.machine.setClockSkew(Duration.ZERO);
+    setClocks(0, 0);
+    assertDatedToday("undated");
+  }
+
+  @Test
+  void wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown() {
+    site.waitFor(insertBatch("oldest", -90));
+    setClocks(0, 0);
+    long nowMillis = site.primary.machine.getCurrentTimeMillis();
+    site.replica.runOnLoop(log -> log.observeCoordinatorTime(nowMillis));
+    site.runSeconds(12);
+    site.replica.machine.setClockSkew(Duration.ofDays(5));
+    site.runSeconds(12);
+    restartSiteAfterHours(72);
+    setClocks(72, 72);
+    assertEquals(List.of("oldest"), getExpiredIds());
+  }
+
   private void restartSiteAfterHours(int hours) {
     site.primary.machine.crash();
     site.replica.machine.crash();

@@ -253,19 +253,29 @@ class NodeMoveTest {
   @Test
   void replacedMachineThatBootsDoesNotBecomeASecondPrimary() throws IOException {
     var test = new Fixture(FLAT, false);
-    SiteNode former = test.startNode(PRIMARY, test.simulation.addNode("former-machine"));
+    SimulatedNode formerMachine = test.simulation.addNode("former-machine");
+    formerMachine.getDisk().restoreSnapshot(test.getMachine(PRIMARY).getDisk().takeSnapshot());
+    SiteNode former = test.startNode(PRIMARY, formerMachine);
     for (int count = 0; count < 20; count++) {
       test.client.insertBatch(0, "tea");
       assertNull(former.getIngestion().getLog().getState().committed());
+      assertEquals(Map.of("tea", count + 2L), test.client.queryCounts("0.1"));
     }
-    assertEquals(Map.of("tea", 21L), test.client.queryCounts("0.1"));
+    formerMachine.crash();
+    test.client.insertBatch(0, "tea");
+    assertEquals(Map.of("tea", 22L), test.client.queryCounts("0.1"));
   }
 
-  @Test
-  void replacedMachineThatResumesGivesNoOutdatedAnswer() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedMachineThatResumesGivesNoOutdatedAnswer(boolean replicaRestarts) throws IOException {
     var test = new Fixture(FLAT, false);
     assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
     test.getMachine(PRIMARY).pause();
+    if (replicaRestarts) {
+      test.getMachine(REPLICA).crash();
+      test.startNode(REPLICA, test.getMachine(REPLICA));
+    }
     SimulatedNode machine = test.simulation.addNode("new-machine");
     SiteNode successor = test.startNode(PRIMARY, machine);
     // The leader must not learn of the write, only of the new process.

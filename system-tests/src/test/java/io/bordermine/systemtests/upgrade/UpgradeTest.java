@@ -195,7 +195,8 @@ final class UpgradeTest {
   }
 
   private static QueryAnswer runUntilConverged(BordermineClient client, int minCount) {
-    return client.runQuery(Map.of("minCount", minCount, "stopWhenConverged", true), _ -> {});
+    return client.runQuery(
+        Map.of("minCount", minCount, "stopWhenConverged", true, "timeoutMs", 30_000), _ -> {});
   }
 
   private void assertMembershipUnchanged(BordermineClient client) {
