@@ -29,6 +29,8 @@ Directories of two days were loaded with the real 0.3.0, and again after the upg
 
 The message therefore says to expire the source first. `year=/month=` without a day states no date, and is not refused.
 
+The case that counts again is open: `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` is expected to fail.
+
 **Cost.** A command that loaded such input without its date needs an option. Other tables pay nothing for each row.
 
 **Tests.** In `InputOptionsTest`: `numericDateWithoutRoleNeedsAnOption`, `readsDateFromThreePartitions`, `dateWithoutRoleMayEqualTheStatedDate`.

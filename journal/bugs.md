@@ -30,8 +30,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L24 | [Renamed hosts exchanged their process ids](bug-l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
 | L25 | [Hosts that returned to the list got other ids](bug-l25-returning-hosts.md) | Fixed | `ClusterInitTest.returningHostsGetTheirFormerProcesses` |
 | L26 | [`restore-site` trusted the last report of a stopped spare](bug-l26-outdated-spare-report.md) | Fixed | `SpareRecoveryTest` |
-| L27, O32 | [A restarted copy ignored the other copy's clock reading](bug-l27-reboot-during-clock-jump.md) | Fixed | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown` |
+| L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](bug-l27-reboot-during-clock-jump.md) | Fixed | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown` |
 | L28 | [A write that only a follower had heard of was lost without a stop](bug-l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
+| L29 | [A save replaced a working result with one whose rules could not be read](bug-l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -49,7 +50,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W15 | [An unpaired surrogate counted as a question mark](bug-w15-unpaired-surrogates.md) | Fixed | `UnpairedSurrogateTest` |
 | W16 | [A search missed a word that ends in a sigma](bug-w16-search-sigma.md) | Fixed | `ItemsetFilterTest.searchIgnoresEveryDifferenceOfCase` |
 | W17 | [The metadata of substitutes had a wrong row count](bug-w17-substitutes-row-count.md) | Fixed | `ResultLabelsTest.substitutesOfAnAbsentItemAreDescribedWithoutRows` |
-| W18 | [A title was read as a basket](bug-w18-titles.md) | Fixed | `BasketReaderTest` |
+| W18 | [A title was read as a basket](bug-w18-titles.md) | Partly fixed | `BasketReaderTest`; expected to fail: `AmbiguousInputTest` |
 | W19 | [Merged receipts, an accented item, UTF-16 and tiny compressed files](bug-w19-keys-spellings-encodings.md) | Fixed | `InputOptionsTest` |
 | W20 | [Two concurrent loads counted twice](bug-w20-concurrent-loads.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W21 | [Intervals were printed as exact](bug-w21-exact-intervals.md) | Fixed | `ResultLabelsTest.rulesOfAnExactResultWaitForASlowSite` |
@@ -63,19 +64,21 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W29 | [Python dropped the fields that say what an answer lacks](bug-w29-python-omitted-fields.md) | Fixed | `test_retries.py` |
 | W30 | [Python turned wrong options into other queries](bug-w30-python-options.md) | Fixed | `test_errors.py` |
 | W31 | [The former host of a moved primary acted as a second primary](bug-w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
-| W32 | [A machine that was replaced under its host name gave a stale exact answer](bug-w32-replaced-machine.md) | Fixed | `NodeMoveTest` |
+| W32, W48 | [A machine that was replaced under its host name gave a stale exact answer](bug-w32-replaced-machine.md) | Partly fixed | `NodeMoveTest`; expected to fail: `NodeMoveTest.replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](bug-w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](bug-w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
 | W35 | [An edited file beside an unchanged one counted twice](bug-w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
 | W36 | [Separate tables counted again](bug-w36-separate-tables-count-again.md) | Fixed | `IngestCommandTest.separateTablesAreRecognizedAfterTheyHaveReplacedADate` |
 | W37 | [A partition that an earlier release had loaded counted again](bug-w37-partition-after-upgrade.md) | Fixed | `IngestCommandTest.partitionOfADirectoryThatAnEarlierReleaseLoadedIsRefused` |
-| W38 | [The removal of direction marks split an item across the upgrade](bug-w38-formatting-across-upgrade.md) | Fixed | `InputOptionsTest` |
+| W38 | [The removal of direction marks split an item across the upgrade](bug-w38-formatting-across-upgrade.md) | Partly fixed | `InputOptionsTest`; expected to fail: `StoredItemSpellingTest` |
 | W39 | [An undated copy beside its dated file counted twice](bug-w39-undated-beside-dated.md) | Fixed | `IngestCommandTest.undatedCopyBesideItsDatedFileCountsOnce` |
 | W40 | [A file that was removed twice was inserted again](bug-w40-twice-replaced-file.md) | Fixed | `IngestCommandTest.fileThatWasRemovedTwiceIsSkipped` |
 | W41 | [`--additional` still repeated unchanged files](bug-w41-additional-repeats-files.md) | Fixed | `IngestCommandTest.additionalRecognizesAFileOfADirectoryWithADateColumn` |
 | W42 | [A printed NumPy array with a missing value was misread](bug-w42-numpy-missing-values.md) | Fixed | `InputOptionsTest` |
 | W43, W45 | [A clock that was wrong at the start misdated batches after its correction](bug-w43-corrected-clocks.md) | Fixed | `AutomaticWindowTest.clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow` |
 | W44 | [An old coordinator disk answered from a site's abandoned history](bug-w44-old-coordinator-disk-after-restore.md) | Fixed | `LostHistoryTest.oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore` |
+| W46 | [Files below `year=/month=/day=` got the day of their arrival](bug-w46-numeric-date-partitions.md) | Partly fixed | `InputOptionsTest`; expected to fail: `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
+| W47 | [Any absent site disabled the check for lists of items](bug-w47-item-lists-during-outage.md) | Fixed | `ItemSpellingsTest` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -103,15 +106,18 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C11 | [Growth without a shown bound](bug-c11-growth.md) | Open in one part; the others not reproduced | `LateSitesTest`; expected to fail: `LogBaseTest.correctedBatchKeepsNoLaterRecords` |
 | C12 | [A burst of handshakes never ended, and large results filled the reserve](bug-c12-handshakes-and-reserve.md) | Fixed; timeouts at scale not examined | `MutualTlsTest.refusesHandshakesBeyondTheQueueAndCompletesTheOthers` |
 | C13 | [Lowering the threshold step by step ended a site](bug-c13-lowered-thresholds.md) | Fixed | `TierMemoryTest.loweredThresholdsStayWithinTheCapacityOfASite` |
-| C14 | [A leader with a full or stalled disk stayed](bug-c14-leader-disk.md) | Fixed | `LeaderDiskTest` |
+| C14 | [A leader with a full or stalled disk stayed](bug-c14-leader-disk.md) | Partly fixed | `LeaderDiskTest`; expected to fail: `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers` |
 | C15 | [A former host hid a death, and a lost spare stopped a site](bug-c15-former-host-and-lost-spare.md) | Fixed | `NodeMoveTest` |
 | C16 | [Three console tabs hang while a site is down](bug-c16-console-connections.md) | Fixed | `absent-sites.test.js` |
 | C17 | [A query of some sites looped after a bulk load](bug-c17-fork-after-bulk-load.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAfterABulkLoadThatItsParentLacks` |
 | C18 | [A slow site with a long history blocked a cold query](bug-c18-slow-site-with-long-history.md) | Fixed | `OutdatedCountsTest.buildWaitsForASlowSiteWithALongHistory` |
 | C19 | [A query of some sites looped at the size limit](bug-c19-fork-at-the-size-limit.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAlthoughTheCountsOfItsParentExceedTheLimit` |
 | C20 | [A slow link between the nodes of a site stopped its writes](bug-c20-slow-link.md) | Fixed | `SlowLinkTest` |
+| C21 | [A leader with blocked writes, or at a quota, stayed](bug-c21-blocked-leader-writes.md) | Fixed | `LeaderDiskTest.idleLeaderWhoseWritesBlockOrFailLeavesAndReturns` |
+| C22 | [A leader at its disk quota refused all queries](bug-c22-leader-quota.md) | Fixed | None: documents only |
 | C23 | [A deleted shared-memory directory blocked all queries](bug-c23-deleted-shared-memory.md) | Fixed | `SharedMemoryTest` |
 | C24 | [A cluster of 0.2.0 never became ready after an upgrade without a reboot](bug-c24-upgrade-without-reboot.md) | Fixed | `CutCertaintyTest.runningSitesFenceAWitnessedLogWithoutLeadershipIds` |
+| C25 | [An unreadable `identity.json` stopped every start](bug-c25-unreadable-identity.md) | Fixed | `DirectoryIdentityTest` |
 | C26 | [A past disk error prevented the replacement of a dead copy](bug-c26-survivor-disk.md) | Fixed | `CopyFailoverTest.deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
@@ -124,7 +130,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O9 | [`unlistedUpperBound` rose in a top-k stream](bug-o9-top-k-bound.md) | Fixed | `ConvergedAnswerTest.unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced` |
 | O10 | [A follower called a live result expired](bug-o10-follower-expired.md) | Fixed | `ResultLifetimeTest.followerWithoutALeaderDoesNotReportAResultAsExpired` |
 | O11 | [Two restarted coordinators wait for the third](bug-o11-two-restarted-coordinators.md) | Open | `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird`; expected to fail: `CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` |
-| O12 | [Short clean files are refused](bug-o12-clean-files-refused.md) | Open | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`; expected to fail: `BasketReaderTest.knownBugShortFileWithRareFirstBasketIsRead` |
+| O12 | [Short clean files are refused](bug-o12-clean-files-refused.md) | Open | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`; expected to fail: `AmbiguousInputTest` |
 | O13 | [A `%u` escape, quoted numbers, and a catalog cached under a reused version](bug-o13-lenient-input.md) | Fixed | `ClusterInitTest.namesInvalidSetting` |
 | O13 | [A long batch id got 400](bug-o13-long-batch-id.md) | Fixed | `SiteRoutesTest` |
 | O13, O20 | [A new view, a comparison without baskets, and Excel text](bug-o13-o20-views-comparisons-excel.md) | Fixed | `ResultLabelsTest.savingAgainChangesOnlyTheView` |
@@ -134,7 +140,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O16 | [`replace-node` did not work as documented](bug-o16-replace-node.md) | Fixed | `NodeMoveTest` |
 | O17 | [Long queries lost their bounds and their retries](bug-o17-long-queries.md) | Fixed | `ResultLifetimeTest.lastAnswerOfAWaitingQueryDoesNotExpire` |
 | O17 | [Python did not retry the second failure of a long request](bug-o17-python-retries.md) | Fixed | `test_retries.py` |
-| O18 | [A clock outside the certificates' validity stopped writes without a reason](bug-o18-clock-outside-certificate.md) | Fixed | `MutualTlsTest.processWhoseClockContradictsItsCertificateIsRefusedAndNamed` |
+| O18 | [A clock outside the certificates' validity stopped writes without a reason](bug-o18-clock-outside-certificate.md) | Partly fixed | `MutualTlsTest.processWhoseClockContradictsItsCertificateIsRefusedAndNamed`; expected to fail: `CertificateClockTest` |
 | O19 | [Nine smaller faults of the console](bug-o19-console-small-cases.md) | Fixed | `consistency.test.js` |
 | O20 | [A killed backup left raw data, and a site without writes had no backup](bug-o20-backup-leftovers.md) | Fixed | `LogStoreTest.backupDeletesWhatAKilledOneHasLeft` |
 | O20 | [Millions of distinct items ended both copies of a site](bug-o20-distinct-items.md) | Fixed | `SiteRoutesTest.newItemsAreRefusedWhileTheWindowHasTooMany` |
@@ -143,14 +149,21 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O23 | [A copy with an empty disk was ready](bug-o23-empty-copy-ready.md) | Fixed | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyWithoutItsAssignment` |
 | O24 | [The second failure of an aggregator cut off its sites](bug-o24-shared-aggregator.md) | Fixed | `SiteAvailabilityTest.aggregatorsFailInTurnWithoutCuttingOffASite` |
 | O25 | [A nightly dated file was refused after the upgrade](bug-o25-nightly-file-after-upgrade.md) | Fixed | `IngestCommandTest.nightlyFileWithADateColumnIsAcceptedAfterUpgrade` |
-| O26 | [A site that was down delayed the others in loads without ids](bug-o26-down-site-delays-loads.md) | Fixed | `IngestCommandTest.outdatedSiteIsPlannedAgainWhileAnotherIsDown` |
+| O26 | [A site that was down delayed the others in loads without ids](bug-o26-down-site-delays-loads.md) | Partly fixed | `IngestCommandTest.outdatedSiteIsPlannedAgainWhileAnotherIsDown`; expected to fail: `IngestCommandTest.spreadLoadReachesTheOtherSitesWhileOneIsDown` |
 | O27 | [`expire --source` was refused because of its own batches](bug-o27-expire-own-replacement.md) | Fixed | `IngestCommandTest.sourceWithManyLoadsExpiresWithItsCorrection` |
-| O28 | [Clean input that 0.3.0 read was refused](bug-o28-clean-input-newly-refused.md) | Fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles` |
+| O28 | [Clean input that 0.3.0 read was refused](bug-o28-clean-input-newly-refused.md) | Partly fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles`; expected to fail: `AmbiguousInputTest` |
 | O29 | [A repeated `replace-node` removed the spare of a busy site](bug-o29-repeated-replacement.md) | Fixed | `NodeMoveTest.repeatedReplacementUnderLoadKeepsTheFormerCopy` |
 | O30 | [The second lost spare of a site could not be removed](bug-o30-second-lost-spare.md) | Fixed | `NodeMoveTest.spareThatIsAddedAgainCanBeRemovedAgain` |
 | O31 | [A site that an earlier release had retired could not return](bug-o31-reused-ports.md) | Fixed | `NodeMoveTest.retiredSiteReturnsWithOtherPorts` |
 | O33 | [`restore-site` succeeded, and the site stayed stopped](bug-o33-restore-epoch.md) | Fixed | `SpareRecoveryTest.oneRestoreSufficesAfterAllDisksLostTheEpoch` |
 | O34 | [A moved coordinator stayed unready until its peers restarted](bug-o34-moved-coordinator.md) | Fixed | `RecoveryGateTest.movedCoordinatorNamesThePeersThatPollItsFormerAddress` |
+| O35 | [One slow download blocked other saved results](bug-o35-saved-result-cache.md) | Fixed | `RequestMemoryTest.downloadThatFillsTheCacheDoesNotBlockAnotherSavedResult` |
+| O36, S13 | [A short pause of a site hid an administrator's saved result](bug-o36-save-during-outage.md) | O36 fixed; S13 open | `ScopeDisclosureTest.saveWaitsForTheDatesOfASlowSite`; expected to fail: `DisclosureTest.savedScopeIsCheckedAtTheCutOfItsAnswer` |
+| O37 | [An analyst could not name a rare item with a space](bug-o37-rare-item-names.md) | Fixed | `ItemSpellingsTest` |
 | O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](bug-o38-rebooted-sites-prove-no-disk.md) | Open | expected to fail: `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
+| O39 | [`backup` and `restore` in a copied local directory used the original](bug-o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
+| O40 | [A saved result that was corrupt on all three disks kept both followers unready](bug-o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
+| O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](bug-o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
+| T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |

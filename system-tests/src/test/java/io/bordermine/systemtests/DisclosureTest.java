@@ -44,7 +44,7 @@ final class DisclosureTest {
       boolean hidden =
           administrator.saveResult("after", resultId, false, Map.of()).has("administratorOnly");
       KnownBugs.expectFailure(
-          "S5", () -> assertTrue(hidden, "analysts see an answer with a one-basket day"));
+          "S13", () -> assertTrue(hidden, "analysts see an answer with a one-basket day"));
     }
   }
 

@@ -490,6 +490,17 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 405));
   }
 
+  /** Expected to fail: a part of a stored batch shares no hash with it. */
+  @Test
+  void dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
+    writeFile("year=2024/month=03/day=01/x.dat", formatBaskets(180, 400));
+    runIngest("year=2024/month=03/day=01/x.dat " + DATED);
+    assertBaskets(formatBaskets(0, 400) + formatBaskets(180, 400));
+    abort("known bug W46: 220 baskets count twice");
+  }
+
   @Test
   void nightlyFileWithADateColumnIsAcceptedAfterUpgrade() throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 5).getBytes(UTF_8));
