@@ -20,7 +20,8 @@ the summaries. Its successor, `watchFollowsSummariesBeforeARefreshAndQueriesName
 refresh. It also asserts the number of refreshes that follow, and the counted cut of the first answer.
 
 `WatchTest.changeFromDriftSummariesHasTheExactCount` asserted that no refresh had happened when the change arrived, which now races with the refresh that follows it. It
-asserts that for an earlier batch instead, and the test above asserts the order.
+asserts that for an earlier batch instead, and the test above asserts the order. The independent check found that both passed if no HTTP watch accepted summaries, so
+`ConvergedAnswerTest.watchAcceptsSetsFromDriftSummariesUnlessItNeedsEveryCount` asserts that.
 
 ## What remains
 

@@ -100,6 +100,16 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void watchAcceptsSetsFromDriftSummariesUnlessItNeedsEveryCount() throws Exception {
+    api.onSubmit = listener -> listener.onAnswer(EXACT);
+    api.openStream("/v1/watch", "{'minCount': 10}").next();
+    api.openStream("/v1/watch", "{'minCount': 10, 'kind': 'closed'}").next();
+    assertEquals(
+        List.of(true, false),
+        api.listeners.stream().map(listener -> listener.acceptsProvenSets()).toList());
+  }
+
+  @Test
   void watchFiltersByTheCurrentCatalog() throws Exception {
     String catalog =
         "{'items': [{'code': 'a', 'category': '%s'}, {'code': 'b', 'category': '%s'}]}";
