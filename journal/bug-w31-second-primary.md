@@ -10,6 +10,6 @@
 **Fix.** Three changes each remove it. A host that stays on the line keeps its process (bug-l17-host-order.md). A process refuses a certificate for another host, which is
 all that a former host has. The replica refuses a second process (bug-w32-replaced-machine.md).
 
-The first makes the tester's setup impossible: D becomes the new spare and no node moves, so the script ends in its setup. The tests below replace it.
+The first makes the reproduction's setup impossible: D becomes the new spare and no node moves, so the script ends in its setup. The tests below replace it.
 
 **Tests.** `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile`, `NodeMoveTest.replacedMachineThatBootsDoesNotBecomeASecondPrimary`.
