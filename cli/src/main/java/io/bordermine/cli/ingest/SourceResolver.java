@@ -121,10 +121,12 @@ final class SourceResolver {
         .forEach(batches -> compareReceipts(batches.getFirst().source(), batches));
     List<StoredBatch> withoutIds =
         compared.stream().filter(batch -> !(input.hasIds() && batch.hasIds())).toList();
-    groupBatches(
-            withoutIds.stream().filter(batch -> batch.entry().outdated()).toList(),
-            StoredBatch::source)
-        .forEach(this::compareReplacedContent);
+    List<StoredBatch> replaced =
+        withoutIds.stream()
+            .filter(batch -> batch.entry().outdated() && !settings.replace())
+            .toList();
+    groupBatches(replaced, StoredBatch::source).forEach(this::compareReplacedContent);
+    compareReplacedInput(replaced);
     List<StoredBatch> current =
         withoutIds.stream().filter(batch -> batch.entry().basketCount() > 0).toList();
     groupByPartition(current)
@@ -138,12 +140,17 @@ final class SourceResolver {
         .filter(batch -> input.hasIds() && batch.hasIds() && findPartition(batch) != null)
         .filter(batch -> batch.source().equals(ownSource) || batch.source().equals(continuedSource))
         .forEach(matchedBatches::add);
+    // The appended version sends these baskets, unless it has found their batches itself.
+    if (!input.hasIds() && !delegated.isEmpty()) {
+      matchedBatches.clear();
+    }
     var resolution =
         new Resolution(
             continuedSource, present, presentWithoutIds, outdated, matchedBatches, ownedBatches);
     BitSet skipped = resolution.getSkippedBaskets();
     if (skipped.cardinality() < wholeInput.size()) {
       sources.forEach(batches -> checkEqualSource(batches, skipped));
+      checkReplacedSources(replaced, current, skipped);
       checkEarlierDates(current);
     }
     return resolution;
@@ -232,19 +239,11 @@ final class SourceResolver {
   private void compareReplacedContent(List<StoredBatch> batches) {
     groupByPartition(batches)
         .forEach((partition, group) -> {
-          if (settings.replace() || settledTargets.contains(partition.getTarget())) {
+          if (settledTargets.contains(partition.getTarget())) {
             return;
           }
           // A source can have several removed versions, and a replacement several files.
-          List<StoredBatch> equal =
-              contentMatcher.equalsPartition(group, partition)
-                  ? group
-                  : findSubset(
-                          group.stream().map(List::of).map(ContentSum::of).toList(),
-                          ContentSum.of(input, partition))
-                      .stream()
-                      .mapToObj(group::get)
-                      .toList();
+          List<StoredBatch> equal = findEqualBatches(group, partition);
           if (equal.size() == group.size()
               || (!equal.isEmpty()
                   && (equal.getFirst().source().equals(ownSource)
@@ -254,6 +253,52 @@ final class SourceResolver {
             ownedBatches.addAll(equal);
           }
         });
+  }
+
+  /** Finds an input that was removed entirely, however it is divided among sources and targets. */
+  private void compareReplacedInput(List<StoredBatch> replaced) {
+    if (wholeInput.size() < MIN_IDENTIFYING_BASKETS) {
+      return;
+    }
+    Map<Partition, List<StoredBatch>> groups = groupByPartition(replaced);
+    List<StoredBatch> found = new ArrayList<>();
+    for (Partition partition : partitions.values()) {
+      if (!settledTargets.contains(partition.getTarget())) {
+        List<StoredBatch> equal =
+            findEqualBatches(groups.getOrDefault(partition, List.of()), partition);
+        if (equal.isEmpty()) {
+          return;
+        }
+        found.addAll(equal);
+      }
+    }
+    outdated.set(0, wholeInput.size());
+    settledTargets.addAll(partitions.keySet());
+    ownedBatches.addAll(found);
+  }
+
+  /** Returns some {@code batches} that hold exactly the baskets of {@code partition}, or none. */
+  private List<StoredBatch> findEqualBatches(List<StoredBatch> batches, Partition partition) {
+    return contentMatcher.equalsPartition(batches, partition)
+        ? batches
+        : findSubset(
+                batches.stream().map(List::of).map(ContentSum::of).toList(),
+                ContentSum.of(input, partition))
+            .stream()
+            .mapToObj(batches::get)
+            .toList();
+  }
+
+  /** Refuses removed baskets that were not skipped. They may count at another site or date. */
+  private void checkReplacedSources(
+      List<StoredBatch> replaced, List<StoredBatch> current, BitSet skipped) {
+    List<StoredBatch> sameTargets =
+        Stream.concat(replaced.stream(), current.stream())
+            .filter(batch -> findPartition(batch) != null)
+            .toList();
+    groupBatches(sameTargets, StoredBatch::source).stream()
+        .filter(batches -> batches.stream().anyMatch(batch -> batch.entry().outdated()))
+        .forEach(batches -> checkEqualSource(batches, skipped));
   }
 
   /** Finds the same baskets in any order, however they are divided among inputs and sources. */
@@ -393,7 +438,7 @@ final class SourceResolver {
     }
   }
 
-  /** Counts the baskets of the equal partitions and of the equal large batches. */
+  /** Counts the baskets of the equal partitions, large batches and runs of batches. */
   private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups) {
     long count = 0;
     for (Map.Entry<Partition, List<StoredBatch>> group : groups.entrySet()) {
@@ -405,7 +450,27 @@ final class SourceResolver {
       count +=
           contentMatcher.equalsPartition(group.getValue(), partition)
               ? partition.size()
-              : countLargeBatches(large, partition);
+              : Math.max(
+                  countLargeBatches(large, partition),
+                  countAdjacentBatches(group.getValue(), partition));
+    }
+    return count;
+  }
+
+  /** Counts the baskets in runs of adjacent {@code batches} that are too long for a coincidence. */
+  private int countAdjacentBatches(List<StoredBatch> batches, Partition partition) {
+    if (StoredBatch.countBaskets(batches) < MIN_IDENTIFYING_BASKETS) {
+      return 0;
+    }
+    BitSet baskets =
+        contentMatcher.findBatches(batches, partition, partition.getBlockSize(siteCount)).baskets();
+    int count = 0;
+    for (int start = baskets.nextSetBit(0); start >= 0; ) {
+      int end = baskets.nextClearBit(start);
+      if (end - start >= MIN_IDENTIFYING_BASKETS) {
+        count += end - start;
+      }
+      start = baskets.nextSetBit(end);
     }
     return count;
   }

@@ -541,6 +541,131 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(20, 35));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --additional"})
+  void renamedDirectoryOfSmallFilesIsRecognized(String option) throws IOException {
+    writeFiles("day", 6, 50);
+    runIngest("day/ " + DATED);
+    writeFiles("renamed", 7, 50);
+    assertContains(
+        "50 baskets inserted, 300 already present", runIngest("renamed/ " + DATED + option));
+    assertBaskets(formatBaskets(0, 350));
+  }
+
+  @Test
+  void directoryOfSmallFilesIsRefusedWithAnotherDate() throws IOException {
+    writeFiles("day", 6, 50);
+    runIngest("day/ " + DATED);
+    writeFiles("day", 7, 50);
+    assertRefused("with another --site", () -> runIngest("day/ " + DATED.replace("-01", "-02")));
+    assertBaskets(formatBaskets(0, 300));
+  }
+
+  @Test
+  void scatteredEqualBasketsOfSmallFilesAreNoRepeat() throws IOException {
+    writeFiles("monday", 110, 1);
+    runIngest("monday/ " + DATED);
+    for (int index = 0; index < 110; index++) {
+      writeFile("tuesday/%03d.dat".formatted(index), index + "\n900\n");
+    }
+    assertContains("220 baskets inserted", runIngest("tuesday/ " + DATED.replace("-01", "-02")));
+  }
+
+  @Test
+  void loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion() throws IOException {
+    for (int basketCount : List.of(80, 280)) {
+      writeFile("live.dat", formatBaskets(0, basketCount));
+      runIngest("live.dat " + DATED);
+    }
+    writeFile("final.dat", formatBaskets(0, 400));
+    runIngest("live.dat final.dat " + DATED);
+    assertBaskets(formatBaskets(0, 400));
+  }
+
+  @Test
+  void shuffledPrefixIsRefusedBesideItsAppendedVersion() throws IOException {
+    writeFile("live.dat", formatBaskets(0, 140));
+    runIngest("live.dat " + DATED);
+    writeFile("live.dat", formatBaskets(0, 280));
+    runIngest("live.dat " + DATED);
+    String shuffled = formatBaskets(70, 280) + formatBaskets(0, 70);
+    writeFile("live.dat", shuffled);
+    writeFile("final.dat", shuffled + formatBaskets(280, 400));
+    assertRefused("may repeat", () -> runIngest("live.dat final.dat " + DATED));
+    assertBaskets(formatBaskets(0, 280));
+  }
+
+  @Test
+  void directoryOfRemovedFilesIsSkippedOrWithANewFileRefused() throws IOException {
+    writeFiles("day", 2, 200);
+    writeFile("final.dat", formatBaskets(900, 910));
+    runIngest("day/000.dat day/001.dat " + DATED);
+    runIngest("final.dat --replace-dates " + DATED);
+    assertContains("400 skipped", runIngest("day/ --additional " + DATED));
+    writeFiles("day", 3, 200);
+    assertRefused("has the same baskets", () -> runIngest("day/ --additional " + DATED));
+    assertBaskets(formatBaskets(900, 910));
+  }
+
+  @Test
+  void fileOfARemovedReplacementIsSkippedIfItsSitesHaveEnoughBasketsTogether() throws IOException {
+    writeTwoSiteFile("1.jsonl", 0);
+    writeTwoSiteFile("2.jsonl", 150);
+    writeTwoSiteFile("final.jsonl", 300);
+    runIngest("1.jsonl 2.jsonl --replace-dates");
+    runIngest("final.jsonl --replace-dates");
+    assertContains("150 skipped", runIngest("1.jsonl --additional"));
+    assertBaskets(formatBaskets(300, 450));
+  }
+
+  @Test
+  void smallFileOfAPartlyRemovedReplacementIsRefused() throws IOException {
+    writeTwoSiteFile("1.jsonl", 0);
+    writeTwoSiteFile("2.jsonl", 150);
+    writeFile("final.dat", formatBaskets(300, 310));
+    runIngest("1.jsonl 2.jsonl --replace-dates");
+    runIngest("final.dat --replace-dates " + DATED);
+    assertRefused("has the same baskets", () -> runIngest("1.jsonl --additional"));
+    assertBaskets(formatBaskets(75, 150) + formatBaskets(225, 310));
+  }
+
+  @Test
+  void fileThatWasRemovedFromOneDateIsInsertedAtAnother() throws IOException {
+    writeFile("day.dat", formatBaskets(0, 150));
+    writeFile("final.dat", formatBaskets(150, 160));
+    runIngest("day.dat " + DATED);
+    runIngest("final.dat --replace-dates " + DATED);
+    runIngest("day.dat " + DATED.replace("-01", "-02"));
+    assertBaskets(formatBaskets(0, 160));
+  }
+
+  /** Expected to fail: the source of the replacement is not that of either file. */
+  @Test
+  void appendedFileOfAReplacementIsAccepted() throws IOException {
+    writeFiles("day", 2, 200);
+    String arguments = "day/000.dat day/001.dat " + DATED;
+    runIngest(arguments + " --replace-dates");
+    writeFile("day/000.dat", formatBaskets(0, 200) + formatBaskets(400, 450));
+    assertRefused("the input differs from", () -> runIngest(arguments));
+    assertBaskets(formatBaskets(0, 400));
+    abort("known bug O43: the appended file is refused");
+  }
+
+  /** Expected to fail: no date of a table has the 100 baskets that identify another source. */
+  @Test
+  void separateTablesWithSmallDatesAreAcceptedAfterTheirReplacement() throws IOException {
+    for (int till = 0; till < 2; till++) {
+      String rows = formatReceipts(till, till + 40);
+      writeFile(
+          till + ".csv",
+          HEADER + rows + rows.replace("03-01", "03-02") + rows.replace("03-01", "03-03"));
+    }
+    runIngest("0.csv 1.csv --separate-tables --replace-dates");
+    assertRefused("has the same baskets", () -> runIngest("0.csv 1.csv --separate-tables"));
+    assertBaskets((formatBaskets(0, 40) + formatBaskets(1, 41)).repeat(3));
+    abort("known bug O43: the unchanged tables are refused");
+  }
+
   @Test
   void additionalRecognizesAFileOfADirectoryWithADateColumn() throws IOException {
     writeFile("day/1.jsonl", formatDatedBaskets(0, 150));
@@ -727,6 +852,23 @@ final class IngestCommandTest {
   private Path writeFile(String name, String text) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());
     return Files.writeString(directory.resolve(name), text);
+  }
+
+  /** Writes files of {@code basketCount} baskets each, which are numbered from 0 across them. */
+  private void writeFiles(String directoryName, int fileCount, int basketCount) throws IOException {
+    for (int index = 0; index < fileCount; index++) {
+      writeFile(
+          "%s/%03d.dat".formatted(directoryName, index),
+          formatBaskets(index * basketCount, (index + 1) * basketCount));
+    }
+  }
+
+  /** Writes 75 dated baskets for site a, and the next 75 for site b. */
+  private void writeTwoSiteFile(String name, int from) throws IOException {
+    writeFile(
+        name,
+        formatDatedBaskets(from, from + 75).replace("{", "{\"site\":\"a\",")
+            + formatDatedBaskets(from + 75, from + 150).replace("{", "{\"site\":\"b\","));
   }
 
   private void insertReceipts(String batchId, List<Receipt> receipts) {
