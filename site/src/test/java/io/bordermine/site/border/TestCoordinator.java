@@ -222,7 +222,7 @@ final class TestCoordinator implements Connection.Handler {
     return refusal;
   }
 
-  private UpstreamMessage requestOutcome(Request.Builder request) {
+  UpstreamMessage requestOutcome(Request.Builder request) {
     sendRequest(request);
     simulation.waitUntil(() -> !outcomes.isEmpty(), TIMEOUT);
     return outcomes.removeFirst();
@@ -261,6 +261,13 @@ final class TestCoordinator implements Connection.Handler {
 
   long getScannedBaskets(String cause) {
     return getCounter("bordermine.window.scanned.baskets", "cause", cause);
+  }
+
+  /** Makes the process's budget count {@code copyCount} further copies. */
+  void registerCopies(int copyCount, long basketCount) {
+    for (int index = 0; index < copyCount; index++) {
+      shared.budgetShares.updateShare("other-" + index, basketCount);
+    }
   }
 
   int getHighestItemCode() {

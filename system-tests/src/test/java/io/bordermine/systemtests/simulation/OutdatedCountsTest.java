@@ -308,4 +308,17 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     assertEquals(
         2, runQuery(Threshold.parseSupport("5%"), ALL, AllowLag.UNREACHABLE).getCounts().size());
   }
+
+  @Test
+  void bulkLoadsKeepTheTierThatASlowSiteNeeds() {
+    startSites(3);
+    insertAtEverySite("1000x tea jam");
+    runQuery("10%", ALL).getExactAnswer();
+    new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
+    runSeconds(130);
+    insertAtEverySite("7000x tea jam");
+    runSeconds(6);
+    AnswerStream stream = runQuery("10%", ALL);
+    expectFailure("C29", () -> assertNull(stream.error));
+  }
 }

@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
@@ -25,6 +26,7 @@ class TierMemoryTest extends SimulatedClusterTest {
   private static final int SITE_CAPACITY = 1 << 20;
 
   private static final String EXACT = "exact";
+  private static final String SALE = createBundle(15).replace('i', 's');
 
   private long peakItemsetCount;
 
@@ -57,18 +59,22 @@ class TierMemoryTest extends SimulatedClusterTest {
                 false,
                 new QueryEngine.Scope(sites, PlanScope.ALL),
                 QueryEngine.Restriction.NONE),
-            new QueryEngine.Listener() {
-              @Override
-              public void onAnswer(Answer answer) {
-                outcome.complete(EXACT);
-              }
-
-              @Override
-              public void onError(BordermineException error) {
-                outcome.complete(error.getCode().name());
-              }
-            });
+            createListener(outcome));
     return outcome;
+  }
+
+  private static QueryEngine.Listener createListener(CompletableFuture<String> outcome) {
+    return new QueryEngine.Listener() {
+      @Override
+      public void onAnswer(Answer answer) {
+        outcome.complete(EXACT);
+      }
+
+      @Override
+      public void onError(BordermineException error) {
+        outcome.complete(error.getCode().name());
+      }
+    };
   }
 
   private long countTrackedItemsets() {
@@ -114,5 +120,51 @@ class TierMemoryTest extends SimulatedClusterTest {
       long itemsetCount = countTrackedItemsets();
       assertTrue(itemsetCount <= 1.5 * SITE_CAPACITY, itemsetCount + " itemsets");
     }
+  }
+
+  /** Leaves too little memory for the subsets of {@link #SALE}, beside a watched tier. */
+  private void startWatchOfLargeTier() {
+    startSites(2, 4 << 20, "1000x tea");
+    client.insertBatch(1, "30x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
+    var snapshot = new CompletableFuture<String>();
+    var _ =
+        cluster
+            .getLeader()
+            .getEngine()
+            .watchThreshold(
+                new Threshold.MinCount(20),
+                QueryEngine.AllowLag.NONE,
+                new QueryEngine.Scope(Set.of("site-001"), PlanScope.ALL),
+                createListener(snapshot));
+    assertEquals(EXACT, awaitOutcome(snapshot));
+  }
+
+  @Test
+  void refusedStepDoesNotBlockALaterSmallStep() {
+    startWatchOfLargeTier();
+    String batchId = client.insertBatch(0, "600x " + SALE);
+    assertEquals(ErrorCode.OVERLOADED.name(), awaitOutcome(sendQuery(500, Set.of())));
+    client.expireBatch(0, batchId);
+    client.insertBatch(0, "600x oat tea");
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
+  }
+
+  @Test
+  void stalledBuildDoesNotRefuseALaterQuery() {
+    startWatchOfLargeTier();
+    String batchId = client.insertBatch(0, "200x " + SALE);
+    RecordingClient.AnswerStream abandoned =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new Threshold.MinCount(150),
+            QueryEngine.AllowLag.NONE,
+            Duration.ofMinutes(1));
+    runSeconds(2);
+    assertFalse(abandoned.hasEnded());
+    abandoned.subscription.cancel();
+    client.expireBatch(0, batchId);
+    runSeconds(2);
+    assertEquals(EXACT, awaitOutcome(sendQuery(150, Set.of())));
   }
 }

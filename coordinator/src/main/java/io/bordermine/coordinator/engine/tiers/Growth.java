@@ -171,6 +171,11 @@ final class Growth {
             });
   }
 
+  /** Drops the step that awaits {@link #grantMemory}. No site has seen its plan. */
+  void cancelReservation() {
+    phase = new Idle();
+  }
+
   int getMaxExpansions() {
     return maxExpansions;
   }

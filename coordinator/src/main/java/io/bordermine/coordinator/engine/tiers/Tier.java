@@ -65,6 +65,9 @@ public final class Tier {
   /** Within this time, the tiers of the queries that have ended become idle. */
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(6);
 
+  /** After a step has been denied its memory, background growth plans none for this long. */
+  private static final Duration MEMORY_RETRY_DELAY = Duration.ofSeconds(30);
+
   private final EngineContext context;
   private final long id;
   private final boolean countedAhead;
@@ -85,15 +88,17 @@ public final class Tier {
   private OptionalLong growthStartNanos = OptionalLong.empty();
   private OptionalLong memoryWaitStartNanos = OptionalLong.empty();
   private boolean outOfMemory;
+  private boolean stalled;
   private boolean marginPending;
   private boolean repeated;
-  private boolean awaited;
+  private @Nullable Threshold awaitedThreshold;
   private int maxMarginPolls = FIRST_MARGIN_POLLS;
   private int lastLevel;
   private int repeatedLevelCount;
   private long statisticsRevision = -1;
   private long nextStatisticsNanos;
   private long backoffEndNanos;
+  private long memoryRetryNanos;
   private long lastUseNanos;
 
   /**
@@ -136,6 +141,7 @@ public final class Tier {
     lastUseNanos = context.nanoTime();
     nextStatisticsNanos = lastUseNanos;
     backoffEndNanos = lastUseNanos;
+    memoryRetryNanos = lastUseNanos;
   }
 
   public long getId() {
@@ -175,22 +181,56 @@ public final class Tier {
     return Optional.ofNullable(limitFailure);
   }
 
-  /** Returns whether a query waits for its growth, according to the policy's last decision. */
-  boolean isAwaited() {
-    return awaited;
+  /**
+   * Returns whether a query waits for the step in progress, according to the policy's last
+   * decision. In service, a step for the margin or for another threshold may be far larger than the
+   * query needs.
+   */
+  boolean isStepAwaited() {
+    return awaitedThreshold != null
+        && (!isServing()
+            || (lastAttempt != null
+                && lastAttempt.purpose() == Purpose.QUERY
+                && lastAttempt.threshold().equals(awaitedThreshold)));
+  }
+
+  /** Returns whether the step of this build has been denied its memory while no query waited. */
+  boolean isStalled() {
+    return stalled;
   }
 
   boolean isOutOfMemory() {
     return outOfMemory;
   }
 
-  /** Records whether a query waits for a step to which memory has just been denied. */
-  void recordMemoryWait(boolean isWaiting) {
+  /** Takes in whether a step has just been denied its memory. */
+  void recordMemoryDenial(boolean isDenied) {
+    boolean isWaiting = isDenied && isStepAwaited();
+    stalled = isDenied && !isWaiting && !isServing();
+    if (isDenied && !isWaiting && isServing()) {
+      cancelStep();
+    }
     memoryWaitStartNanos =
         isWaiting
             ? OptionalLong.of(memoryWaitStartNanos.orElse(context.nanoTime()))
             : OptionalLong.empty();
     outOfMemory = isWaiting && context.hasElapsed(memoryWaitStartNanos.getAsLong(), MEMORY_TIMEOUT);
+  }
+
+  /** Lets the next query plan its own step, from the counts at that time. */
+  private void cancelStep() {
+    growth.cancelReservation();
+    resetStepSizes();
+    lastAttempt = null;
+    growthStartNanos = OptionalLong.empty();
+    memoryRetryNanos = context.nanoTime() + MEMORY_RETRY_DELAY.toNanos();
+    context.onProgress().run();
+  }
+
+  private void resetStepSizes() {
+    lastLevel = 0;
+    repeatedLevelCount = 0;
+    maxMarginPolls = FIRST_MARGIN_POLLS;
   }
 
   public Optional<TierStatistics> getStatistics() {
@@ -295,7 +335,7 @@ public final class Tier {
    */
   void startDecision() {
     limitFailure = null;
-    awaited = false;
+    awaitedThreshold = null;
     growth.setPriority(Priority.BACKGROUND);
   }
 
@@ -304,7 +344,7 @@ public final class Tier {
     boolean background = purpose != Purpose.QUERY;
     if (!background) {
       markUsed();
-      awaited = true;
+      awaitedThreshold = threshold;
       growth.setPriority(
           isServing() && counts.getSpace().equals(SearchSpace.DEFAULT)
               ? Priority.WARM
@@ -315,7 +355,9 @@ public final class Tier {
       growth.setPriority(Priority.COLD);
     }
     Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
-    if (!growth.isIdle() || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
+    if (!growth.isIdle()
+        || (background && context.nanoTime() < memoryRetryNanos)
+        || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
       return;
     }
     lastAttempt = attempt;
@@ -361,7 +403,7 @@ public final class Tier {
   void advanceSites(boolean refreshes) {
     boolean holdsCut =
         isServing()
-            ? repeatedLevelCount >= MAX_REPEATED_LEVELS && awaited
+            ? repeatedLevelCount >= MAX_REPEATED_LEVELS && awaitedThreshold != null
             : counts.getSettled().ordinal() > firstOrdinal;
     Priority refreshPriority = selectRefreshPriority();
     // A site's refreshes wait for its step.
@@ -452,9 +494,7 @@ public final class Tier {
     public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
       statistics = current;
       if (!(decision instanceof StepPlanner.Step)) {
-        lastLevel = 0;
-        repeatedLevelCount = 0;
-        maxMarginPolls = FIRST_MARGIN_POLLS;
+        resetStepSizes();
       }
       switch (decision) {
         case StepPlanner.Step step -> {

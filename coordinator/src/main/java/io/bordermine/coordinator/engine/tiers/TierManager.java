@@ -368,13 +368,18 @@ public final class TierManager {
         tier.growth.getRequestedSize().stream()
             .mapToObj(planSize -> selectVictims(tier, planSize))
             .flatMap(Optional::stream)
-            .filter(selected -> selected.isEmpty() || tier.isAwaited())
+            .filter(selected -> selected.isEmpty() || tier.isStepAwaited())
             .findFirst();
+    if (victims.isEmpty() && tier.isStalled() && tier.isStepAwaited()) {
+      // A build holds its cut, so only a new one can tell whether the current baskets fit.
+      discardTier(tier, "its build has stalled without memory");
+      return;
+    }
     victims.ifPresent(selected -> {
       selected.forEach(view -> discardTier(getTier(view.id()), "a query needs its memory"));
       tier.growth.grantMemory(selected.isEmpty() ? Duration.ZERO : RELEASE_DELAY);
     });
-    tier.recordMemoryWait(tier.isAwaited() && tier.growth.getRequestedSize().isPresent());
+    tier.recordMemoryDenial(tier.growth.getRequestedSize().isPresent());
   }
 
   private Optional<List<TierView>> selectVictims(Tier tier, int planSize) {
