@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns processes and ports to a host list. A host keeps its process, and thus its data
@@ -24,8 +25,10 @@ import java.util.stream.Stream;
  * ids of the hosts that have left, in the order in which those were listed.
  */
 final class DeploymentLayout {
+  static final String DEFAULT_DATA_DIRECTORY = "/var/lib/bordermine";
+
   private final int basePort;
-  private final Path dataDirectory;
+  private final @Nullable Path dataDirectory;
   private final HostHistory history;
   private final Map<String, ProcessConfiguration> previous = new LinkedHashMap<>();
   private final Map<String, SiteConfiguration> previousSites = new HashMap<>();
@@ -37,7 +40,7 @@ final class DeploymentLayout {
       List<SiteConfiguration> knownSites,
       HostHistory history,
       int basePort,
-      Path dataDirectory) {
+      @Nullable Path dataDirectory) {
     this.basePort = basePort;
     this.dataDirectory = dataDirectory;
     this.history = history;
@@ -90,8 +93,9 @@ final class DeploymentLayout {
     List<ProcessConfiguration> assigned = new ArrayList<>();
     for (int index = 0; index < hosts.size(); index++) {
       String host = hosts.get(index);
-      assigned.add(
-          createProcess(packed ? formatPackedId(host) : ids.get(index), role, host, known));
+      String id = ids.get(index);
+      ProcessConfiguration replaced = previousIds.contains(id) ? getPrevious(id) : null;
+      assigned.add(createProcess(packed ? formatPackedId(host) : id, role, host, known, replaced));
     }
     history.recordLine(line, assigned, known);
     List<ProcessConfiguration> ordered =
@@ -148,7 +152,11 @@ final class DeploymentLayout {
 
   /** Returns the process that {@code id} has or once had on {@code host}, or else a new one. */
   private ProcessConfiguration createProcess(
-      String id, Role role, String host, List<ProcessConfiguration> known) {
+      String id,
+      Role role,
+      String host,
+      List<ProcessConfiguration> known,
+      @Nullable ProcessConfiguration replaced) {
     return Stream.concat(Stream.of(processes.get(id), previous.get(id)), known.stream())
         .filter(Objects::nonNull)
         .filter(process -> process.id().equals(id) && process.url().getHost().equals(host))
@@ -156,6 +164,7 @@ final class DeploymentLayout {
         .orElseGet(() -> {
           int port = nextPorts.getOrDefault(host, basePort);
           nextPorts.put(host, port + ProcessConfiguration.PORT_COUNT);
+          Path directory = selectDirectory(id, host, replaced);
           return new ProcessConfiguration(
               id,
               role,
@@ -163,8 +172,26 @@ final class DeploymentLayout {
               port + 1,
               // On the host itself, its name may resolve to loopback or to a NAT gateway.
               Loopback.isLoopback(host) ? null : "0.0.0.0",
-              dataDirectory.resolve(id).toString(),
-              dataDirectory.resolve(id + ".pid").toString());
+              directory.toString(),
+              replaced != null && replaced.id().equals(id)
+                  ? replaced.pidFile()
+                  : directory.resolveSibling(id + ".pid").toString());
         });
+  }
+
+  /** A new host may be a renamed machine, whose disk has the directory of {@code replaced}. */
+  private Path selectDirectory(String id, String host, @Nullable ProcessConfiguration replaced) {
+    if (replaced == null) {
+      return Objects.requireNonNullElse(dataDirectory, Path.of(DEFAULT_DATA_DIRECTORY)).resolve(id);
+    }
+    Path directory = Path.of(replaced.dataDirectory());
+    Validation.checkArgument(
+        dataDirectory == null || directory.startsWith(dataDirectory),
+        ("host %s takes over %s, whose dataDirectory %s is not below --data-dir %s. Omit"
+                + " --data-dir to keep that directory. To change it, then edit dataDirectory and"
+                + " pidFile in cluster.json and run 'cluster init' again")
+            .formatted(host, replaced.id(), directory, dataDirectory));
+    // A packed id changes with its host. SiblingDirectories detects that only in the same parent.
+    return replaced.id().equals(id) ? directory : directory.resolveSibling(id);
   }
 }

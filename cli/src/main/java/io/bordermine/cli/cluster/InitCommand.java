@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,11 +45,12 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
-      defaultValue = "/var/lib/bordermine",
       description =
           "The data directory on each host, absolute or relative to its bundle."
-              + " Default: ${DEFAULT-VALUE}.")
-  private Path dataDirectory;
+              + " Default: "
+              + DeploymentLayout.DEFAULT_DATA_DIRECTORY
+              + ".")
+  private @Nullable Path dataDirectory;
 
   @Option(
       names = "--base-port",

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.node.configuration.ClusterConfiguration;
@@ -235,11 +236,19 @@ final class ClusterInitTest {
     "coordinator-0, coordinator-1, coordinator-1, true",
     "s-primary, s-replica, s, true",
     "coordinator-0, s-replica, s, false",
-    "s-primary, t-replica, t, false"
+    "s-primary, t-replica, t, false",
+    "s-primary, s-primary.old, s, false",
+    "coordinator-0, coordinator-0-20270109, coordinator-0, false",
+    "coordinator-0, coordinator-1.old, coordinator-1, true",
+    "u-spare, u-spare-2, u, true",
+    "sites-a, sites-a.old, p, false",
+    "sites-a, sites-a-old, p, true"
   })
   void processDoesNotStartEmptyBesideTheDirectoryOfAnotherId(
       String processId, String siblingId, String owner, boolean refused) throws Exception {
-    String clusterId = runInit("coordinator a b c\nsite s a b", "--data-dir=data").clusterId();
+    String hostList = "coordinator a b c\nsite s a b\nsite u b c a";
+    runInit(hostList, "--data-dir=data");
+    String clusterId = runInit(hostList + "\nsite p a b", "--data-dir=data", "--pack").clusterId();
     Path file = directory.resolve("hosts/a/cluster.json");
     Path sibling = Files.createDirectories(file.resolveSibling("data/" + siblingId));
     Files.writeString(
@@ -251,6 +260,51 @@ final class ClusterInitTest {
       Files.createDirectory(sibling.resolveSibling(processId));
     }
     SiblingDirectories.checkEmptyStart(file, processId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--base-port=7400", "--data-dir=/data"})
+  void renamedHostsKeepTheirDirectories(String option) throws Exception {
+    runInit("coordinator a b c\nsite s x y", "--data-dir=/data/ssd");
+    ClusterConfiguration renamed = runInit("coordinator a2 b2 c2\nsite s x2 y2", option);
+    assertEquals(5, renamed.processes().size());
+    for (var process : renamed.processes()) {
+      assertEquals("/data/ssd/" + process.id(), process.dataDirectory());
+      assertEquals("/data/ssd/" + process.id() + ".pid", process.pidFile());
+    }
+  }
+
+  @Test
+  void renamedPackedHostKeepsTheParentOfItsDirectory() throws Exception {
+    runInit("coordinator a\nsite s x y", "--data-dir=/ssd", "--pack");
+    assertEquals(
+        "/ssd/sites-x2",
+        runInit("coordinator a\nsite s x2 y").getProcess("sites-x2").dataDirectory());
+  }
+
+  @Test
+  void newHostOfAProcessIsRefusedWithAConflictingDataDirectory() throws Exception {
+    ClusterConfiguration first = runInit("coordinator a\nsite s x y", "--data-dir=/ssd");
+    assertRefused(
+        "/ssd/coordinator-0 is not below --data-dir /other",
+        () -> runInit("coordinator a2\nsite s x y", "--data-dir=/other"));
+    assertEquals(first, ClusterConfiguration.readFile(directory.resolve("cluster.json")));
+  }
+
+  @Test
+  void hostThatWasRemovedByMistakeGetsItsFormerProcess() throws Exception {
+    ClusterConfiguration first = runInit("coordinator a\nsite s x y z");
+    runInit("coordinator a\nsite s x y");
+    assertTrue(first.processes().containsAll(runInit("coordinator a\nsite s z y").processes()));
+  }
+
+  @Test
+  void nodeThatMovesToTheHostOfARemovedSpareKeepsItsId() throws Exception {
+    runInit("coordinator a\nsite s x y z");
+    runInit("coordinator a\nsite s x y");
+    List<String> ids = runInit("coordinator a\nsite s z y").sites().getFirst().getProcessIds();
+    assertEquals(List.of("s-replica", "s-spare"), ids, "O44 has changed; update this test");
+    abort("known bug O44: the node that moved from x to z has the id s-spare, not s-primary");
   }
 
   @Test

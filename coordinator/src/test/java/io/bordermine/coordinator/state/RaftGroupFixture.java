@@ -183,7 +183,7 @@ final class RaftGroupFixture implements AutoCloseable {
           .orElse(false);
     }
 
-    /** Copies the files of this stopped member. */
+    /** Copies the files of this member, which must be stopped or idle. */
     Path backUpDisk() throws IOException {
       Path backup = Files.createTempDirectory(directory, "backup").resolve(id);
       copyTree(dataDirectory, backup);

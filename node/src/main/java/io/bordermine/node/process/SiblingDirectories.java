@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Detects a host that has got another process id, and thus another data directory. */
@@ -44,6 +45,9 @@ public final class SiblingDirectories {
             : cluster.listHostedSiteIds(processId)::contains;
     try (Stream<Path> siblings = Files.list(parent)) {
       for (Path sibling : siblings.filter(path -> !usedDirectories.contains(path)).toList()) {
+        if (isRenamedCopy(sibling, directory)) {
+          continue;
+        }
         List<String> owners = readOwners(sibling, cluster.clusterId());
         Validation.checkArgument(
             owners.stream().noneMatch(isSameData),
@@ -54,6 +58,14 @@ public final class SiblingDirectories {
                 .formatted(directory, processId, sibling, owners));
       }
     }
+  }
+
+  /** Tests whether {@code sibling} is {@code directory} with a suffix that forms no process id. */
+  private static boolean isRenamedCopy(Path sibling, Path directory) {
+    String name = String.valueOf(directory.getFileName());
+    // A packed id has no dot, but may extend another one. Other ids do so only by a number.
+    String suffixPattern = name.startsWith("sites-") ? "\\..+" : "(?!-?\\d{1,3}$).+";
+    return String.valueOf(sibling.getFileName()).matches(Pattern.quote(name) + suffixPattern);
   }
 
   private static List<String> readOwners(Path directory, String clusterId) {
