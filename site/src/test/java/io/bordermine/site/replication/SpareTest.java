@@ -46,6 +46,11 @@ class SpareTest {
     "clock,false"
   })
   void damagedStateFileDoesNotCostTheOnlyCopy(String name, boolean deleted) throws IOException {
+    if (name.equals("clock")) {
+      // A node stores its first reading only after a coordinator's clock has confirmed it.
+      long nowMillis = first.machine.getCurrentTimeMillis();
+      nodes.forEach(node -> node.runOnLoop(log -> log.observeCoordinatorTime(nowMillis)));
+    }
     sendAssignment(createAssignment(1, first, third));
     insertBatches(first, "batch", 5);
     nodes.forEach(node -> node.machine.crash());
