@@ -33,6 +33,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](bug-l27-reboot-during-clock-jump.md) | Fixed | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown` |
 | L28 | [A write that only a follower had heard of was lost without a stop](bug-l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
 | L29 | [A save replaced a working result with one whose rules could not be read](bug-l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
+| L30 | [Renamed hosts got other data directories](bug-l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -79,6 +80,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W44 | [An old coordinator disk answered from a site's abandoned history](bug-w44-old-coordinator-disk-after-restore.md) | Fixed | `LostHistoryTest.oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore` |
 | W46 | [Files below `year=/month=/day=` got the day of their arrival](bug-w46-numeric-date-partitions.md) | Partly fixed | `InputOptionsTest`; expected to fail: `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
 | W47 | [Any absent site disabled the check for lists of items](bug-w47-item-lists-during-outage.md) | Fixed | `ItemSpellingsTest` |
+| W49 | [A directory of small files counted twice](bug-w49-directory-of-small-files.md) | Fixed | `IngestCommandTest.renamedDirectoryOfSmallFilesIsRecognized` |
+| W50 | [A loaded prefix counted twice beside its appended version](bug-w50-loaded-prefix.md) | Fixed | `IngestCommandTest.loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion` |
+| W51 | [Removed files returned with `--additional`](bug-w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -119,6 +123,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C24 | [A cluster of 0.2.0 never became ready after an upgrade without a reboot](bug-c24-upgrade-without-reboot.md) | Fixed | `CutCertaintyTest.runningSitesFenceAWitnessedLogWithoutLeadershipIds` |
 | C25 | [An unreadable `identity.json` stopped every start](bug-c25-unreadable-identity.md) | Fixed | `DirectoryIdentityTest` |
 | C26 | [A past disk error prevented the replacement of a dead copy](bug-c26-survivor-disk.md) | Fixed | `CopyFailoverTest.deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered` |
+| C27 | [A refused step blocked the warm queries of its tier](bug-c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
+| C28 | [One large plan ends a packed site process](bug-c28-large-plan-in-packed-process.md) | Open | expected to fail: `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
+| C29 | [Bulk loads discard the tier that a slow site needs](bug-c29-bulk-loads-with-slow-site.md) | Open | expected to fail: `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -164,6 +171,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O39 | [`backup` and `restore` in a copied local directory used the original](bug-o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | O40 | [A saved result that was corrupt on all three disks kept both followers unready](bug-o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
 | O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](bug-o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
+| O43 | [Files that `--replace-dates` loaded together are refused afterwards](bug-o43-replaced-tables-refused.md) | Open | expected to fail: `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
+| O44 | [A node that moves to a removed spare's host gets the spare's id](bug-o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
+| O45 | [A directory that was renamed to `ID.old` stopped its node](bug-o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |
