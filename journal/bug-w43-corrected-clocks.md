@@ -15,4 +15,4 @@ while no coordinator was known failed the next independent test (`primary_restar
 **Cost.** Without a window and a coordinator, two clocks that are set back together now misdate a batch. Nothing expires there by its date.
 
 **Tests.** `AutomaticWindowTest.clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow`, `correctionOfBothCopiesClocksMisdatesNoBatch` and `copiesThatAgreeWithoutACoordinatorConfirmNoReading`.
-The case `clock` of `SpareTest.damagedStateFileDoesNotCostTheOnlyCopy` had no coordinator, and so no longer had a file to corrupt. Its setup now sends a coordinator's time; its assertions are unchanged.
+The case `clock` of `SpareTest.damagedStateFileDoesNotCostTheOnlyCopy` had no coordinator, and so no longer had a file to corrupt. Its setup now sends a coordinator's time; its assertions are unchanged, and an independent reading found it as strict.

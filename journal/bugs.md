@@ -34,6 +34,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L28 | [A write that only a follower had heard of was lost without a stop](bug-l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
 | L29 | [A save replaced a working result with one whose rules could not be read](bug-l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | L30 | [Renamed hosts got other data directories](bug-l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
+| L32, L33 | [`cluster init` chose a directory that the operator had left](bug-l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -174,6 +175,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O43 | [Files that `--replace-dates` loaded together are refused afterwards](bug-o43-replaced-tables-refused.md) | Open | expected to fail: `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
 | O44 | [A node that moves to a removed spare's host gets the spare's id](bug-o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](bug-o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
+| O48 | [A packed site stays down after both of its hosts are renamed](bug-o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |

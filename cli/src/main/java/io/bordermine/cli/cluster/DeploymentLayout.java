@@ -157,41 +157,92 @@ final class DeploymentLayout {
       String host,
       List<ProcessConfiguration> known,
       @Nullable ProcessConfiguration replaced) {
-    return Stream.concat(Stream.of(processes.get(id), previous.get(id)), known.stream())
+    ProcessConfiguration current =
+        findProcess(Stream.of(processes.get(id), previous.get(id)), id, host);
+    if (current != null) {
+      return current;
+    }
+    ProcessConfiguration former = findProcess(known.stream(), id, host);
+    Path directory = selectDirectory(id, host, replaced, former);
+    if (former != null && directory.equals(Path.of(former.dataDirectory()))) {
+      return former;
+    }
+    String pidFile =
+        replaced != null && replaced.id().equals(id)
+            ? replaced.pidFile()
+            : directory.resolveSibling(id + ".pid").toString();
+    if (former != null) {
+      return new ProcessConfiguration(
+          id,
+          role,
+          former.url(),
+          former.nodePort(),
+          former.listenHost(),
+          directory.toString(),
+          pidFile);
+    }
+    int port = nextPorts.getOrDefault(host, basePort);
+    nextPorts.put(host, port + ProcessConfiguration.PORT_COUNT);
+    return new ProcessConfiguration(
+        id,
+        role,
+        URI.create("https://" + host + ":" + port),
+        port + 1,
+        // On the host itself, its name may resolve to loopback or to a NAT gateway.
+        Loopback.isLoopback(host) ? null : "0.0.0.0",
+        directory.toString(),
+        pidFile);
+  }
+
+  private static @Nullable ProcessConfiguration findProcess(
+      Stream<ProcessConfiguration> candidates, String id, String host) {
+    return candidates
         .filter(Objects::nonNull)
         .filter(process -> process.id().equals(id) && process.url().getHost().equals(host))
         .findFirst()
-        .orElseGet(() -> {
-          int port = nextPorts.getOrDefault(host, basePort);
-          nextPorts.put(host, port + ProcessConfiguration.PORT_COUNT);
-          Path directory = selectDirectory(id, host, replaced);
-          return new ProcessConfiguration(
-              id,
-              role,
-              URI.create("https://" + host + ":" + port),
-              port + 1,
-              // On the host itself, its name may resolve to loopback or to a NAT gateway.
-              Loopback.isLoopback(host) ? null : "0.0.0.0",
-              directory.toString(),
-              replaced != null && replaced.id().equals(id)
-                  ? replaced.pidFile()
-                  : directory.resolveSibling(id + ".pid").toString());
-        });
+        .orElse(null);
   }
 
-  /** A new host may be a renamed machine, whose disk has the directory of {@code replaced}. */
-  private Path selectDirectory(String id, String host, @Nullable ProcessConfiguration replaced) {
+  /**
+   * The host may be a renamed machine, whose disk has the directory of {@code replaced}, or a
+   * returning one, whose disk has that of {@code former}.
+   */
+  private Path selectDirectory(
+      String id,
+      String host,
+      @Nullable ProcessConfiguration replaced,
+      @Nullable ProcessConfiguration former) {
     if (replaced == null) {
-      return Objects.requireNonNullElse(dataDirectory, Path.of(DEFAULT_DATA_DIRECTORY)).resolve(id);
+      return former != null
+          ? Path.of(former.dataDirectory())
+          : Objects.requireNonNullElse(dataDirectory, Path.of(DEFAULT_DATA_DIRECTORY)).resolve(id);
     }
     Path directory = Path.of(replaced.dataDirectory());
+    // A packed id changes with its host. SiblingDirectories detects that only in the same parent.
+    Path inherited = replaced.id().equals(id) ? directory : directory.resolveSibling(id);
+    Path earlier = former == null ? inherited : Path.of(former.dataDirectory());
+    if (former != null && earlier.normalize().equals(inherited.normalize())) {
+      return earlier;
+    }
+    if (dataDirectory == null) {
+      Validation.checkArgument(
+          former == null,
+          ("host %s takes over %s, whose dataDirectory is %s, but had %s before;"
+                  + " pass --data-dir with the parent of the one to use")
+              .formatted(host, replaced.id(), directory, earlier));
+      return inherited;
+    }
+    Path selected = hasParent(inherited, dataDirectory) ? inherited : earlier;
     Validation.checkArgument(
-        dataDirectory == null || directory.startsWith(dataDirectory),
-        ("host %s takes over %s, whose dataDirectory %s is not below --data-dir %s. Omit"
+        hasParent(selected, dataDirectory),
+        ("host %s takes over %s, whose dataDirectory %s is not directly in --data-dir %s. Omit"
                 + " --data-dir to keep that directory. To change it, then edit dataDirectory and"
                 + " pidFile in cluster.json and run 'cluster init' again")
             .formatted(host, replaced.id(), directory, dataDirectory));
-    // A packed id changes with its host. SiblingDirectories detects that only in the same parent.
-    return replaced.id().equals(id) ? directory : directory.resolveSibling(id);
+    return selected;
+  }
+
+  private static boolean hasParent(Path directory, Path parent) {
+    return directory.resolve("..").normalize().equals(parent.normalize());
   }
 }

@@ -263,7 +263,7 @@ final class ClusterInitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"--base-port=7400", "--data-dir=/data"})
+  @CsvSource({"--base-port=7400", "--data-dir=/data/ssd", "--data-dir=/data/./ssd"})
   void renamedHostsKeepTheirDirectories(String option) throws Exception {
     runInit("coordinator a b c\nsite s x y", "--data-dir=/data/ssd");
     ClusterConfiguration renamed = runInit("coordinator a2 b2 c2\nsite s x2 y2", option);
@@ -282,12 +282,37 @@ final class ClusterInitTest {
         runInit("coordinator a\nsite s x2 y").getProcess("sites-x2").dataDirectory());
   }
 
+  @ParameterizedTest
+  @CsvSource({"/ssd", "/disk"})
+  void returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt(String selected)
+      throws Exception {
+    runInit("coordinator a\nsite s x y", "--data-dir=/disk");
+    runInit("coordinator a2\nsite s x y");
+    Path file = directory.resolve("cluster.json");
+    Files.writeString(file, Files.readString(file).replace("/disk/coord", "/ssd/coord"));
+    assertRefused("pass --data-dir", () -> runInit("coordinator a\nsite s x y"));
+    var process =
+        runInit("coordinator a\nsite s x y", "--data-dir=" + selected).getProcess("coordinator-0");
+    assertEquals(selected + "/coordinator-0", process.dataDirectory());
+    assertEquals(selected + "/coordinator-0.pid", process.pidFile());
+    assertEquals(7400, process.url().getPort());
+  }
+
   @Test
-  void newHostOfAProcessIsRefusedWithAConflictingDataDirectory() throws Exception {
+  void packedSiteKeepsAMemberIfBothHostsAreRenamed() throws Exception {
+    runInit("coordinator a\nsite s x y", "--pack");
+    List<String> ids = runInit("coordinator a\nsite s x2 y2").sites().getFirst().getProcessIds();
+    assertEquals(List.of("sites-x2", "sites-y2"), ids, "O48 has changed; update this test");
+    abort("known bug O48: no process keeps an id of the membership, which replace-node needs");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/other", "/"})
+  void newHostOfAProcessIsRefusedWithAConflictingDataDirectory(String other) throws Exception {
     ClusterConfiguration first = runInit("coordinator a\nsite s x y", "--data-dir=/ssd");
     assertRefused(
-        "/ssd/coordinator-0 is not below --data-dir /other",
-        () -> runInit("coordinator a2\nsite s x y", "--data-dir=/other"));
+        "/ssd/coordinator-0 is not directly in --data-dir " + other,
+        () -> runInit("coordinator a2\nsite s x y", "--data-dir=" + other));
     assertEquals(first, ClusterConfiguration.readFile(directory.resolve("cluster.json")));
   }
 
