@@ -82,8 +82,24 @@ public final class ExpireCommand implements Runnable {
       } else {
         throw Validation.createError("pass either --source NAME, or --site SITE and batch ids");
       }
+    } catch (BordermineException e) {
+      if (batchCount.get() == 0) {
+        throw e;
+      }
+      throw new BordermineException(
+          e.getCode(),
+          """
+          %s
+            The expiry is incomplete: %s.
+            To complete it, remove the cause and repeat the command; to undo it, load the input again\
+          """
+              .formatted(e.getMessage(), formatCounts()));
     }
-    System.out.printf("%d baskets in %d batches expired%n", basketCount.get(), batchCount.get());
+    System.out.println(formatCounts());
+  }
+
+  private String formatCounts() {
+    return "%d baskets in %d batches expired".formatted(basketCount.get(), batchCount.get());
   }
 
   private void expireSources(BordermineClient client, SiteRequests requests) {

@@ -1,0 +1,65 @@
+package io.bordermine.cli.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+@Timeout(120)
+final class ExpireCommandTest {
+  private static final LocalDate DATE = LocalDate.of(2024, 3, 1);
+  private static final String UNSHARED_ID = "ingest.first.00000000-0123456789abcdef";
+  private static final String SHARED_ID = "ingest.first.00000001-0123456789abcdef";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--source=first", "--site=a " + UNSHARED_ID + " " + SHARED_ID})
+  void failureReportsTheExpiredBatches(String arguments) throws Exception {
+    try (var sites = new InProcessSites(directory, "a")) {
+      var body = RequestBody.ofReceipts(List.of(new Receipt("1", List.of("tea"))));
+      sites.getClient().insertBatch("a", UNSHARED_ID, DATE, body);
+      sites.getClient().insertBatch("a", SHARED_ID, DATE.plusDays(1), body);
+      sites.getClient().insertBatch("a", "later", DATE.plusDays(1), body);
+      Files.writeString(
+          directory.resolve("cluster.json"),
+          """
+          {"queryUrls": ["%1$s"], "processes": [{"id": "host", "url": "%1$s"}],
+           "sites": [{"id": "a", "primary": "host", "replica": "host"}]}
+          """
+              .formatted(sites.getUrl()));
+
+      String message = runRefusedExpiry(arguments);
+      assertTrue(message.contains("1 baskets in 1 batches expired"), message);
+      assertEquals(List.of("tea"), sites.readBaskets());
+      assertFalse(runRefusedExpiry(arguments).contains("batches expired"));
+    }
+  }
+
+  /** Returns the message of the refusal. */
+  private String runRefusedExpiry(String arguments) {
+    String[] words =
+        (arguments.replace(' ', '\n') + "\n--cluster=" + directory.resolve("cluster.json"))
+            .split("\n", -1);
+    var failure =
+        assertThrows(
+            BordermineException.class,
+            CommandLine.populateCommand(new ExpireCommand(), words)::run);
+    assertEquals(ErrorCode.BATCH_CONFLICT, failure.getCode());
+    return failure.toString();
+  }
+}
