@@ -175,6 +175,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O43 | [Files that `--replace-dates` loaded together are refused afterwards](bug-o43-replaced-tables-refused.md) | Open | expected to fail: `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
 | O44 | [A node that moves to a removed spare's host gets the spare's id](bug-o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](bug-o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
+| O47 | [A refused `expire` did not report the batches that it had removed](bug-o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
 | O48 | [A packed site stays down after both of its hosts are renamed](bug-o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
