@@ -25,13 +25,24 @@ Directories of two days were loaded with the real 0.3.0, and again after the upg
 | No option | Refused | Refused |
 | `--date-column none` | Already present | Already present |
 | `--date-column year,month,day` | Refused | Refused |
-| The same for one day's directory | Refused | **Counted again**: a receipt with another date is another receipt |
+| The same for one day's directory | Refused | Refused; at first **counted again** |
+| One day's directory with `--date` | Refused; at first **counted again** | Refused; at first **counted again** |
 
 The message therefore says to expire the source first. `year=/month=` without a day states no date, and is not refused.
 
-The case that counts again is open: `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` is expected to fail.
+One day shares no hash with a batch that spans several days: 400 baskets became 600 and 800. Both fixes use that such a batch has the day of its arrival,
+which is not before the date of its baskets.
+
+| Input | Fix |
+|---|---|
+| With ids | The receipts are looked up on the later dates of an earlier release, as [W7](bug-w7-upgrade-counts-again.md) describes |
+| Without ids | The reader reports date directories, and `SourceResolver.checkLaterArrivals` refuses new baskets beside an earlier release's batch of a later date |
+
+Refusing beside any earlier batch, as W37 does, would stop a nightly job that passed `--date` to 0.3.0 too.
 
 **Cost.** A command that loaded such input without its date needs an option. Other tables pay nothing for each row.
+A late file without ids below such directories needs `--additional` while an earlier release has a later date.
 
 **Tests.** In `InputOptionsTest`: `numericDateWithoutRoleNeedsAnOption`, `readsDateFromThreePartitions`, `dateWithoutRoleMayEqualTheStatedDate`.
-In Python: `test_numeric_date_without_role_needs_a_parameter`.
+In `IngestCommandTest`: `dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused`, `dayOfReceiptsThatAnEarlierReleaseLoadedWithoutDatesIsRefused`,
+`nextDayOfADirectoryIsAcceptedAfterUpgrade`. In Python: `test_numeric_date_without_role_needs_a_parameter`.

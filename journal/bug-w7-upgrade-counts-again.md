@@ -23,8 +23,34 @@ Each is a refusal that names the step: expire the source or replace the dates. `
 | Send the stored spelling | The next load must find it again, also after the old batch has expired |
 | Apply these rules to batches of this release | Equal receipts on two dates are different receipts by the documented identity |
 
-**What remains.** A file from which an earlier release read other dates or ids (beyond normalization), and which has *also* changed since, shares no hash with the stored batches. It is refused only in the case of the fourth row, which [W37](bug-w37-partition-after-upgrade.md) and [O25](bug-o25-nightly-file-after-upgrade.md) have since corrected.
+[W37](bug-w37-partition-after-upgrade.md) and [O25](bug-o25-nightly-file-after-upgrade.md) have since corrected the fourth row.
+
+## Edited files
+
+A file that has *also* changed shares no hash with the stored batches. The first two cases gave 399 baskets for 200 after a load by the real 0.3.0.
+
+| The earlier release read | Fix |
+|---|---|
+| No dates, and the same ids | Receipts that their own date lacks are looked up on each later date of an earlier release. They are refused if most matching ids have equal items; numbers that restart each day mostly have others. |
+| Ids with direction marks, which this release asks to remove | The site's lookup removes them from the stored ids too |
+| No dates and no ids, in 0.1.0, and the file was renamed | Its batch ids show that they had no date, so input with a date column is refused before such a batch's date |
+
+| Failed attempt | Result |
+|---|---|
+| Also look up the day before, which is the day of arrival east of the cluster's time zone | On real processes it refused the first night after the upgrade at a site with restarting numbers and uniform baskets |
+| Refuse a file below `date=` although `--date` is passed | It refused the documented load of a new file, in `partitionedDirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
+
+**What remains.** These count twice unless the source is expired first:
+
+- An edited file with other ids, as after a column is added to `--basket-column`. No exact fix exists: the same request and the same stored batch arise
+  if a second till sells the same items under its own numbers, and those receipts must count. A heuristic at the site, such as a search for long runs of equal baskets, was not built.
+- A part of an undated load without ids that is loaded with `--date`, except below the directories of [W46](bug-w46-numeric-date-partitions.md). Hash sums cannot tell it from a new file.
+- A part of an undated load that arrived on the day before its date, or that `--replace-dates` or Python dates. They look at no such date.
 
 **Cost.** Every load lists all batches of `ingest`, not only those of its dates. Dated receipts are looked up while their date has batches of an earlier release.
+New receipts of an old date take one more lookup for each later date of such a release, unless `--additional` is passed. That was not timed.
 
 **Tests.** `IngestCommandTest.idsThatAnEarlierReleaseHasNotNormalizedAreRefused`, `fileFromWhichAnEarlierReleaseReadOtherDatesOrIdsIsRefused` and `fileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused`.
+For edited files: `editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`, `idsThatAnEarlierReleaseStoredWithDirectionMarksAreRefused` and
+`renamedAndEditedFileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused`.
+Expected to fail: `editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused` and `loadedPartitionIsRefusedWithItsDateAsAnOption`.

@@ -41,7 +41,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W4 | [Undated receipts counted again on a later day](bug-w4-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsAreRecognizedOnALaterDay` |
 | W5 | [`--additional` did not recognize repeats](bug-w5-additional-repeats.md) | Fixed | `IngestCommandTest.additionalRecognizesTheFilesOfADirectory` |
 | W6 | [Baskets without ids in a batch with ids counted again](bug-w6-mixed-batch.md) | Fixed | `ReceiptIdentityTest.batchWithSomeIdsAlsoNeedsAdditional` |
-| W7 | [A file of an earlier release counted again](bug-w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.idsThatAnEarlierReleaseHasNotNormalizedAreRefused`; expected to fail: `IngestCommandTest.editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused` |
+| W7 | [A file of an earlier release counted again](bug-w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`; expected to fail: `IngestCommandTest.editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused`, `IngestCommandTest.loadedPartitionIsRefusedWithItsDateAsAnOption` |
 | W8 | [A moved cluster directory started empty](bug-w8-moved-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | W9 | [Partition directories gave no date to files without columns](bug-w9-partitions-of-basket-files.md) | Fixed | `InputOptionsTest.partitionsAddColumnsToFileWithoutColumns` |
 | W10 | [Eleven files were misread with exit status 0](bug-w10-stricter-grammar.md) | Fixed | `InputOptionsTest` |
@@ -72,14 +72,14 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W35 | [An edited file beside an unchanged one counted twice](bug-w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
 | W36 | [Separate tables counted again](bug-w36-separate-tables-count-again.md) | Fixed | `IngestCommandTest.separateTablesAreRecognizedAfterTheyHaveReplacedADate` |
 | W37 | [A partition that an earlier release had loaded counted again](bug-w37-partition-after-upgrade.md) | Fixed | `IngestCommandTest.partitionOfADirectoryThatAnEarlierReleaseLoadedIsRefused` |
-| W38 | [The removal of direction marks split an item across the upgrade](bug-w38-formatting-across-upgrade.md) | Partly fixed | `InputOptionsTest`; expected to fail: `StoredItemSpellingTest` |
+| W38 | [The removal of direction marks split an item across the upgrade](bug-w38-formatting-across-upgrade.md) | Fixed | `IngestCommandTest.itemStoredWithDirectionMarksStaysOneItem` |
 | W39 | [An undated copy beside its dated file counted twice](bug-w39-undated-beside-dated.md) | Fixed | `IngestCommandTest.undatedCopyBesideItsDatedFileCountsOnce` |
 | W40 | [A file that was removed twice was inserted again](bug-w40-twice-replaced-file.md) | Fixed | `IngestCommandTest.fileThatWasRemovedTwiceIsSkipped` |
 | W41 | [`--additional` still repeated unchanged files](bug-w41-additional-repeats-files.md) | Fixed | `IngestCommandTest.additionalRecognizesAFileOfADirectoryWithADateColumn` |
 | W42 | [A printed NumPy array with a missing value was misread](bug-w42-numpy-missing-values.md) | Fixed | `InputOptionsTest` |
 | W43, W45 | [A clock that was wrong at the start misdated batches after its correction](bug-w43-corrected-clocks.md) | Fixed | `AutomaticWindowTest.clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow` |
 | W44 | [An old coordinator disk answered from a site's abandoned history](bug-w44-old-coordinator-disk-after-restore.md) | Fixed | `LostHistoryTest.oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore` |
-| W46 | [Files below `year=/month=/day=` got the day of their arrival](bug-w46-numeric-date-partitions.md) | Partly fixed | `InputOptionsTest`; expected to fail: `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
+| W46 | [Files below `year=/month=/day=` got the day of their arrival](bug-w46-numeric-date-partitions.md) | Fixed | `InputOptionsTest`, `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
 | W47 | [Any absent site disabled the check for lists of items](bug-w47-item-lists-during-outage.md) | Fixed | `ItemSpellingsTest` |
 | W49 | [A directory of small files counted twice](bug-w49-directory-of-small-files.md) | Fixed | `IngestCommandTest.renamedDirectoryOfSmallFilesIsRecognized` |
 | W50 | [A loaded prefix counted twice beside its appended version](bug-w50-loaded-prefix.md) | Fixed | `IngestCommandTest.loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion` |
@@ -172,7 +172,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O39 | [`backup` and `restore` in a copied local directory used the original](bug-o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | O40 | [A saved result that was corrupt on all three disks kept both followers unready](bug-o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
 | O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](bug-o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
-| O43 | [Files that `--replace-dates` loaded together are refused afterwards](bug-o43-replaced-tables-refused.md) | Open | expected to fail: `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
+| O43 | [Files that `--replace-dates` loaded together are refused afterwards](bug-o43-replaced-tables-refused.md) | Fixed | `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
 | O44 | [A node that moves to a removed spare's host gets the spare's id](bug-o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](bug-o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
 | O47 | [A refused `expire` did not report the batches that it had removed](bug-o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |

@@ -2,6 +2,7 @@
 
 import datetime
 import io
+from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
 
@@ -26,6 +27,8 @@ CASES = [
 def format_receipts(frame: pd.DataFrame, **options: Any) -> str:
     basket_columns = options.pop("basket_column", "Bill").split(",")
     item_column = options.pop("item_column", "SKU")
+    # InputOptionsTest reads the shared cases with this value too.
+    options.setdefault("item_formatting", "remove")
     if "Store" not in frame.columns:
         options.setdefault("site", "east")
     groups = read_receipts(frame, basket_columns, item_column, options)  # type: ignore[arg-type]
@@ -95,6 +98,29 @@ def test_numeric_date_without_role_needs_a_parameter(columns: dict[str, object])
         format_receipts(frame)
     assert format_receipts(frame, date_column="none") == "egg ham"
     assert format_receipts(frame, ignore_columns=list(columns)) == "egg ham"
+
+
+@pytest.mark.parametrize(
+    "read_item",
+    [
+        lambda item, value: format_receipts(
+            pd.DataFrame({"Bill": 1, "SKU": [item]}), item_formatting=value
+        ),
+        lambda item, value: read_baskets([[item]], item_formatting=value)[0][0],
+        lambda item, value: read_catalog_items(
+            pd.DataFrame({"code": [item]}), [], None, False, value
+        )[0]["code"],
+    ],
+)
+@pytest.mark.parametrize("item", ["\u202a4011\u202c", "\x024011"])
+def test_item_that_an_earlier_release_stored_differently_needs_a_parameter(
+    read_item: Callable[[str, str | None], str], item: str
+) -> None:
+    for value in (None, "drop"):
+        with pytest.raises(InvalidInputError, match="item_formatting"):
+            read_item(item, value)
+    assert read_item(item, "keep") == item
+    assert read_item(item, "remove") == "4011"
 
 
 def test_columns_that_form_no_date_need_no_parameter() -> None:

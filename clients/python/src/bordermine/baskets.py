@@ -5,7 +5,7 @@ from typing import Any
 
 import pandas as pd
 
-from bordermine.cells import check_items, format_item, format_value
+from bordermine.cells import ItemFormatting, check_items, format_item, format_value
 from bordermine.errors import convert_errors, create_input_error
 
 Baskets = Iterable[Iterable[Any]]
@@ -34,11 +34,14 @@ def read_baskets(
     quantity_matrix: bool = False,
     null_value: str | None = None,
     allow_float_codes: bool = False,
+    item_formatting: ItemFormatting | None = None,
 ) -> list[list[str]]:
     """Return the sorted items of each list, or of each row of a frame with a column per item."""
     if isinstance(baskets, pd.DataFrame):
         baskets = _decode_matrix(baskets, quantity_matrix)
-    rows = [list(map(format_item, _check_list(basket))) for basket in baskets]
+    rows = [
+        [format_item(item, item_formatting) for item in _check_list(basket)] for basket in baskets
+    ]
     items = set().union(*rows) - {"", null_value}
     check_items(items, null_value, allow_float_codes)
     if (

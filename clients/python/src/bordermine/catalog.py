@@ -5,17 +5,30 @@ from typing import Any
 
 import pandas as pd
 
-from bordermine.cells import check_float_codes, check_not_null, normalize_item, read_text_column
+from bordermine.cells import (
+    ItemFormatting,
+    check_float_codes,
+    check_not_null,
+    format_item,
+    normalize_item,
+    read_text_column,
+)
 from bordermine.errors import create_input_error
 
 _FIELDS = {"name", "category"}
 
 
 def read_catalog_items(
-    frame: pd.DataFrame, levels: Collection[str], null_value: str | None, allow_float_codes: bool
+    frame: pd.DataFrame,
+    levels: Collection[str],
+    null_value: str | None,
+    allow_float_codes: bool,
+    item_formatting: ItemFormatting | None = None,
 ) -> list[dict[str, Any]]:
     frame = frame.dropna(how="all")
-    codes = list(map(normalize_item, read_text_column(frame, "code", is_code=True)))
+    codes = [
+        format_item(code, item_formatting) for code in read_text_column(frame, "code", is_code=True)
+    ]
     if not codes:
         raise create_input_error("the frame has no items")
     if "" in codes:

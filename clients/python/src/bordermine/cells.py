@@ -4,11 +4,13 @@ import re
 import unicodedata
 from collections.abc import Collection
 from decimal import Decimal
-from typing import Any
+from typing import Any, Literal
 
 import pandas as pd
 
 from bordermine.errors import create_input_error
+
+ItemFormatting = Literal["keep", "remove"]
 
 MISSING_VALUE = re.compile(
     r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]|[!-/:-@\[-`{-~]+", re.IGNORECASE
@@ -55,8 +57,21 @@ def normalize_item(text: str) -> str:
     return (plain if plain.isascii() else normalize_text(text)).strip(CONTROL_CHARACTERS)
 
 
-def format_item(value: Any) -> str:
-    return normalize_item(value) if isinstance(value, str) else format_code(value)
+def format_item(value: Any, item_formatting: ItemFormatting | None) -> str:
+    """Return the text of an item. Refuse it if that depends on an omitted ``item_formatting``."""
+    if item_formatting not in (None, "keep", "remove"):
+        raise create_input_error(
+            f"item_formatting must be 'keep' or 'remove', but is {item_formatting!r}"
+        )
+    kept = format_code(value)
+    plain = kept if item_formatting == "keep" else normalize_item(kept)
+    if item_formatting is None and plain != kept:
+        raise create_input_error(
+            f"the item {kept!r} has invisible characters, which releases before 0.4.0 stored; pass"
+            " item_formatting='keep' if the cluster has its items with them, or else"
+            " item_formatting='remove'"
+        )
+    return plain
 
 
 def format_code(value: Any) -> str:

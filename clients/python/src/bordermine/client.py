@@ -19,6 +19,7 @@ import pandas as pd
 
 from bordermine.answer import Answer, parse_answer, parse_progress
 from bordermine.baskets import Baskets, format_named_items, read_baskets
+from bordermine.cells import ItemFormatting
 from bordermine.concurrency import run_sequences
 from bordermine.documents import DocumentClient
 from bordermine.errors import (
@@ -149,6 +150,7 @@ class Client(DocumentClient):
         quantity_matrix: bool = False,
         null_value: str | None = None,
         allow_float_codes: bool = False,
+        item_formatting: ItemFormatting | None = None,
     ) -> list[WriteReply]:
         """Insert lists of items, or a one-hot frame such as ``TransactionEncoder`` produces.
 
@@ -163,6 +165,7 @@ class Client(DocumentClient):
             quantity_matrix=quantity_matrix,
             null_value=null_value,
             allow_float_codes=allow_float_codes,
+            item_formatting=item_formatting,
         )
         bodies = {(site, date): encode_batches(zip(repeat(None), rows))}
         if replace_dates:

@@ -8,6 +8,7 @@ import pandas as pd
 
 from bordermine.answer import Answer, parse_answer
 from bordermine.catalog import read_catalog_items
+from bordermine.cells import ItemFormatting
 from bordermine.errors import convert_errors
 from bordermine.records import Item, decode_names, encode_options
 from bordermine.transport import NodeGroup
@@ -44,6 +45,7 @@ class DocumentClient:
         levels: str | Sequence[str] | None = None,
         null_value: str | None = None,
         allow_float_codes: bool = False,
+        item_formatting: ItemFormatting | None = None,
     ) -> None:
         """Upload the columns ``code``, ``levels`` and, where present, ``name`` and ``category``.
 
@@ -55,7 +57,9 @@ class DocumentClient:
             known = {level["name"] for level in current}.union(frame.attrs.get("levels", ()))
             levels = sorted(known.intersection(frame.columns))
         level_names = [levels] if isinstance(levels, str) else levels
-        items = read_catalog_items(frame, level_names, null_value, allow_float_codes)
+        items = read_catalog_items(
+            frame, level_names, null_value, allow_float_codes, item_formatting
+        )
         self._coordinators.fetch_json(
             "PUT", "/v1/catalog", json={"items": items}, read_timeout=_SAVE_TIMEOUT_SECONDS
         )

@@ -14,6 +14,7 @@ from bordermine.cells import (
     CONTROL_CHARACTERS,
     FORMATTING,
     MISSING_VALUE,
+    ItemFormatting,
     check_float_codes,
     check_items,
     format_code,
@@ -58,6 +59,7 @@ class ReceiptOptions(TypedDict, total=False):
     item_separator: str | None
     null_value: str | None
     allow_float_codes: bool
+    item_formatting: ItemFormatting | None
     time_zone: str | None
     date_order: str | None
     day_start: datetime.time | None
@@ -242,7 +244,8 @@ def _read_items(
         if not pd.api.types.is_list_like(cell):
             text = format_code(cell)
             cell = () if text in skipped else split_text(text)
-        return tuple(item for item in map(format_item, cell) if item not in skipped)
+        items = (format_item(value, options.get("item_formatting")) for value in cell)
+        return tuple(item for item in items if item not in skipped)
 
     if column.dtype == object or isinstance(column.dtype, pd.ArrowDtype):
         has_lists = any(map(pd.api.types.is_list_like, column.tolist()))

@@ -37,6 +37,7 @@ public final class BasketReader {
   private boolean hasPlainCells;
   private boolean hasBaskets;
   private boolean datedByDirectories;
+  private boolean belowDateDirectories;
   private @Nullable Path chunkFile;
   private volatile @Nullable InputFile openFile;
 
@@ -135,6 +136,11 @@ public final class BasketReader {
   /** Returns whether a partition directory has given a date to a file without named columns. */
   public boolean isDatedByDirectories() {
     return datedByDirectories;
+  }
+
+  /** Returns whether partition directories state a date in three parts, or one that is not read. */
+  public boolean isBelowDateDirectories() {
+    return belowDateDirectories;
   }
 
   /** Returns the fraction of the current file that has been read, or NaN. Thread-safe. */
@@ -285,6 +291,7 @@ public final class BasketReader {
       formatCheck.addTable(file.getPath());
     }
     output.setNullValue(settings.nullValue());
+    output.setItemFormatting(settings.itemFormatting());
     output.setItemSeparator(settings.itemSeparator());
     int reportIndex = report.size();
     String details =
@@ -377,10 +384,11 @@ public final class BasketReader {
       boolean datesUsed,
       ReceiptGrouper grouper,
       ChunkBuilder output) {
+    Map<String, String> partition = DataSet.parsePartition(file);
     TableReader table =
         new TableReader(
             header,
-            DataSet.parsePartition(file),
+            partition,
             tableSettings,
             layout ->
                 unusedColumnChecks.computeIfAbsent(
@@ -389,6 +397,8 @@ public final class BasketReader {
             grouper,
             output);
     TableLayout layout = table.getLayout();
+    belowDateDirectories |=
+        layout.dateColumn() < 0 ? NumericDateCheck.hasDate(partition) : table.hasJoinedDate();
     List<Object> shape =
         List.of(
             layout.basketColumns().length,

@@ -166,7 +166,10 @@ public final class CatalogReader {
   }
 
   private String readCell(TextRow row, int column) {
-    String cell = CellValues.normalizeItem(row.getCell(column));
+    String cell =
+        Objects.equals(fieldColumns.get(Field.CODE), column)
+            ? CellValues.readItem(row.getCell(column), settings.itemFormatting())
+            : CellValues.normalizeItem(row.getCell(column));
     ItemCheck.checkNotNull(cell, settings.nullValue());
     return cell.equals(settings.nullValue()) ? "" : cell;
   }

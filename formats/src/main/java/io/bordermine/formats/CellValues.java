@@ -1,6 +1,7 @@
 package io.bordermine.formats;
 
 import io.bordermine.core.TextNormalization;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,21 +10,13 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.StringTokenizer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the text, numbers and flags in the cells of a table. */
 public final class CellValues {
   static final Pattern MISSING_VALUE =
       Pattern.compile(
           "|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]|\\p{Punct}+", Pattern.CASE_INSENSITIVE);
-
-  /** Direction marks and invisible operators. */
-  private static final String MARKS =
-      "\\u034F\\u061C\\u180E\\u202A-\\u202E\\u2061-\\u2064\\u2066-\\u206F";
-
-  /** After Latin text, a joiner or a variation selector changes no glyph either. */
-  private static final Pattern FORMATTING =
-      Pattern.compile(
-          "(?<![^\\x00-\\u02FF])[" + MARKS + "\\u200C\\u200D\\uFE00-\\uFE0F]+|[" + MARKS + "]");
 
   private static final Set<String> TRUE_VALUES = Set.of("1", "1.0", "true", "t", "yes", "y", "x");
   private static final Set<String> FALSE_VALUES =
@@ -39,8 +32,8 @@ public final class CellValues {
    * In other text they can change how it is shown, and stored items and basket ids have them.
    */
   public static String normalizeItem(String text) {
-    if (hasFormatting(text)) {
-      String plain = normalizeText(FORMATTING.matcher(text).replaceAll(""));
+    if (TextNormalization.hasFormatting(text)) {
+      String plain = TextNormalization.removeFormatting(text);
       if (plain.chars().allMatch(character -> character < 0x80)) {
         return plain;
       }
@@ -48,17 +41,24 @@ public final class CellValues {
     return normalizeText(text);
   }
 
-  public static List<String> normalizeItems(List<String> items) {
-    return items.stream().map(CellValues::normalizeItem).toList();
+  /** Normalizes an item, or throws if the result depends on {@code formatting} and that is null. */
+  static String readItem(String text, @Nullable ItemFormatting formatting) {
+    String kept = normalizeText(text);
+    if (formatting == ItemFormatting.KEEP || !TextNormalization.hasFormatting(kept)) {
+      return kept;
+    }
+    String plain = normalizeItem(kept);
+    if (formatting == null && !plain.equals(kept)) {
+      throw new InputException(
+          ("the item %s has invisible formatting characters, such as direction marks, which releases before 0.4.0 stored;"
+                  + " pass --item-formatting keep if the cluster has its items with them, or else --item-formatting remove")
+              .formatted(quoteValue(plain)));
+    }
+    return plain;
   }
 
-  static boolean hasFormatting(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (text.charAt(index) >= '\u034F') {
-        return FORMATTING.matcher(text).find();
-      }
-    }
-    return false;
+  public static List<String> normalizeItems(List<String> items) {
+    return items.stream().map(CellValues::normalizeItem).toList();
   }
 
   /** Removes the differences that a reader of the text cannot see, and the spaces around it. */

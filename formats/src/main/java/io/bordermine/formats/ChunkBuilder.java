@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.PackedNames;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.time.LocalDate;
@@ -24,6 +25,7 @@ final class ChunkBuilder {
   private final IntArrayList idOffsets = IntArrayList.of(0);
   private @Nullable String nullValue;
   private @Nullable Character itemSeparator;
+  private @Nullable ItemFormatting itemFormatting = ItemFormatting.REMOVE;
   private @Nullable String site;
   private @Nullable LocalDate date;
 
@@ -46,12 +48,20 @@ final class ChunkBuilder {
     itemSeparator = separator;
   }
 
+  void setItemFormatting(@Nullable ItemFormatting formatting) {
+    itemFormatting = formatting;
+  }
+
+  String readItem(String text) {
+    return CellValues.readItem(text, itemFormatting);
+  }
+
   void addCell(String cell) {
     if (itemSeparator == null) {
-      addItem(CellValues.normalizeItem(cell));
+      addItem(readItem(cell));
     } else {
-      CellValues.normalizeItems(CellValues.splitCell(CellValues.normalizeText(cell), itemSeparator))
-          .forEach(this::addItem);
+      CellValues.splitCell(CellValues.normalizeText(cell), itemSeparator)
+          .forEach(part -> addItem(readItem(part)));
     }
   }
 
@@ -93,7 +103,7 @@ final class ChunkBuilder {
   void addBatch(BasketBatch batch) {
     String[] names =
         mayNeedNormalization(batch.packedNames())
-            ? Arrays.stream(batch.itemNames()).map(CellValues::normalizeItem).toArray(String[]::new)
+            ? Arrays.stream(batch.itemNames()).map(this::readItem).toArray(String[]::new)
             : null;
     if (nullValue != null
         || itemSeparator != null

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param itemSeparator splits a cell into several items, or is {@link #NO_SEPARATOR}; never
  *     detected
  * @param nullValue the text of a cell without an item
+ * @param itemFormatting null to refuse an item whose spelling depends on it
  */
 public record InputSettings(
     @Nullable InputFormat format,
@@ -35,6 +36,7 @@ public record InputSettings(
     @Nullable Character itemSeparator,
     @Nullable String nullValue,
     boolean exponentsAllowed,
+    @Nullable ItemFormatting itemFormatting,
     Dates dates) {
   /** States that a cell is one item. */
   public static final char NO_SEPARATOR = '\0';
@@ -53,6 +55,7 @@ public record InputSettings(
           null,
           null,
           false,
+          ItemFormatting.REMOVE,
           new Dates(null, null, null, null, null));
 
   public InputSettings {
@@ -77,7 +80,8 @@ public record InputSettings(
       @Nullable Integer headerRows,
       @Nullable Integer footerRows,
       @Nullable String nullValue,
-      boolean exponentsAllowed) {
+      boolean exponentsAllowed,
+      @Nullable ItemFormatting itemFormatting) {
     return new InputSettings(
         null,
         encoding,
@@ -91,6 +95,7 @@ public record InputSettings(
         null,
         nullValue,
         exponentsAllowed,
+        itemFormatting,
         DEFAULT.dates());
   }
 
@@ -101,7 +106,20 @@ public record InputSettings(
     roles.put(ColumnRole.BASKET, List.of(TableLayout.NO_COLUMN));
     roles.put(ColumnRole.QUANTITY, List.of(TableLayout.NO_COLUMN));
     return new InputSettings(
-        null, null, null, null, null, roles, rowFilter, null, null, null, "", true, dates);
+        null,
+        null,
+        null,
+        null,
+        null,
+        roles,
+        rowFilter,
+        null,
+        null,
+        null,
+        "",
+        true,
+        itemFormatting,
+        dates);
   }
 
   /**
@@ -118,6 +136,13 @@ public record InputSettings(
       @Nullable ZoneId zone,
       @Nullable LocalTime dayStart,
       @Nullable LocalDate statedDate) {}
+
+  /** The treatment of direction marks and joiners in an item that is otherwise ASCII. */
+  public enum ItemFormatting {
+    /** As the releases before 0.4.0 did. */
+    KEEP,
+    REMOVE
+  }
 
   /** The cells of a table that has a column for each item. */
   public enum Matrix {

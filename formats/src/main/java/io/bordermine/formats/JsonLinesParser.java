@@ -77,7 +77,7 @@ public final class JsonLinesParser {
         input,
         true,
         line -> {
-          line.readArray(item -> output.addItem(CellValues.normalizeItem(item)));
+          line.readArray(item -> output.addItem(output.readItem(item)));
           output.endBasket();
         });
   }

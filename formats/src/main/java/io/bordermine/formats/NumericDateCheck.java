@@ -3,6 +3,7 @@ package io.bordermine.formats;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,9 +26,13 @@ final class NumericDateCheck {
   private final @Nullable LocalDate statedDate;
 
   NumericDateCheck(TableLayout layout, @Nullable LocalDate statedDate) {
+    this(layout.header(), IntStream.of(layout.unusedColumns()).boxed().toList(), statedDate);
+  }
+
+  private NumericDateCheck(
+      List<String> header, List<Integer> unusedColumns, @Nullable LocalDate statedDate) {
     this.statedDate = statedDate;
-    header = layout.header();
-    List<Integer> unusedColumns = IntStream.of(layout.unusedColumns()).boxed().toList();
+    this.header = header;
     columnGroups =
         NAME_PATTERNS.stream()
             .map(patterns -> patterns.stream().mapToInt(this::findColumn).toArray())
@@ -37,15 +42,21 @@ final class NumericDateCheck {
             .toList();
   }
 
+  /** Returns whether the columns of {@code partition} state a date, as numbers or as text. */
+  static boolean hasDate(Map<String, String> partition) {
+    List<String> values = List.copyOf(partition.values());
+    var check =
+        new NumericDateCheck(
+            List.copyOf(partition.keySet()),
+            IntStream.range(0, values.size()).boxed().toList(),
+            null);
+    return values.stream().anyMatch(DateParser::isDate)
+        || check.columnGroups.stream().anyMatch(columns -> readDate(columns, values) != null);
+  }
+
   void checkRow(List<?> cells) {
     for (int[] columns : columnGroups) {
-      StringJoiner text = new StringJoiner("-");
-      for (int column : columns) {
-        text.add(column < cells.size() ? cells.get(column).toString() : "");
-      }
-      // A single column with separators is the case of UnusedColumnCheck.
-      LocalDate date =
-          columns.length == 1 && text.toString().contains("-") ? null : parseDate(text.toString());
+      LocalDate date = readDate(columns, cells);
       if (date != null && !date.equals(statedDate)) {
         throw new InputException(
             ("the date %s is in '%s', but the baskets would get %s; pass --date-column '%2$s'%s,"
@@ -59,6 +70,15 @@ final class NumericDateCheck {
                         : " if all three are directories, or else export one date column"));
       }
     }
+  }
+
+  private static @Nullable LocalDate readDate(int[] columns, List<?> cells) {
+    StringJoiner text = new StringJoiner("-");
+    for (int column : columns) {
+      text.add(column < cells.size() ? cells.get(column).toString() : "");
+    }
+    // A single column with separators is the case of UnusedColumnCheck.
+    return columns.length == 1 && text.toString().contains("-") ? null : parseDate(text.toString());
   }
 
   private int findColumn(String namePattern) {

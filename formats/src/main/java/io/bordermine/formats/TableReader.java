@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import io.bordermine.core.TextNormalization;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ final class TableReader {
   /** The last validated value of each key column. */
   private final String[] keyValues;
 
+  private final boolean hasJoinedDate;
   private final int[] maxPaddedLengths;
   private final int[] minPlainLengths;
   private final Set<String> sites = new HashSet<>();
@@ -71,6 +73,7 @@ final class TableReader {
     this.output = output;
     List<String> header = new ArrayList<>(fileHeader);
     Map<String, String> columns = joinDateParts(partition, settings);
+    hasJoinedDate = !columns.equals(partition);
     columns.keySet().stream().filter(name -> !fileHeader.contains(name)).forEach(header::add);
     partitionValues =
         header.stream()
@@ -113,6 +116,11 @@ final class TableReader {
     columns.put(option, String.join("-", names.stream().map(partition::get).toList()));
     names.forEach(columns::remove);
     return columns;
+  }
+
+  /** Returns whether three partition columns form the date. */
+  boolean hasJoinedDate() {
+    return hasJoinedDate;
   }
 
   TableLayout getLayout() {
@@ -345,7 +353,7 @@ final class TableReader {
   }
 
   private void addItem(String text) {
-    String item = CellValues.normalizeItem(text);
+    String item = CellValues.readItem(text, settings.itemFormatting());
     if (item.isEmpty() || item.equals(settings.nullValue())) {
       return;
     }
@@ -432,7 +440,7 @@ final class TableReader {
             "the site column has both '%s' and '%s'; use one spelling".formatted(other, value));
       }
     }
-    if (role == ColumnRole.BASKET && CellValues.hasFormatting(value)) {
+    if (role == ColumnRole.BASKET && TextNormalization.hasFormatting(value)) {
       throw new InputException(
           "the basket id %s has an invisible character, which may divide a receipt; remove it, and expire the source first if the file has been loaded"
               .formatted(CellValues.quoteValue(value)));

@@ -529,8 +529,23 @@ final class BasketReaderTest {
   }
 
   @Test
+  void catalogCodeWithDirectionMarksNeedsAnOption() throws IOException {
+    Path file = writeFile("a.csv", "code,name\n\u202A5\u202C,Tea\n");
+    var unstated = InputSettings.createForCatalog(null, null, null, null, false, null);
+    assertRejected(
+        "--item-formatting",
+        () -> new CatalogReader(Map.of(), List.of(), unstated).readItems(file));
+    var keeping =
+        InputSettings.createForCatalog(
+            null, null, null, null, false, InputSettings.ItemFormatting.KEEP);
+    assertEquals(
+        List.of(new ItemCatalog.Item("\u202A5\u202C", "Tea", null)),
+        new CatalogReader(Map.of(), List.of(), keeping).readItems(file));
+  }
+
+  @Test
   void catalogNullValueIsNoCategory() throws IOException {
-    var settings = InputSettings.createForCatalog(null, null, null, "NA", false);
+    var settings = InputSettings.createForCatalog(null, null, null, "NA", false, null);
     assertEquals(
         List.of(new ItemCatalog.Item("5", null, null)),
         new CatalogReader(Map.of(), List.of(), settings)

@@ -53,6 +53,7 @@ final class TestFiles {
         itemSeparator,
         null,
         false,
+        InputSettings.ItemFormatting.REMOVE,
         new InputSettings.Dates(dateOrder, null, null, null, null));
   }
 

@@ -9,6 +9,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.formats.CatalogReader;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,6 +81,12 @@ public final class CatalogCommand implements Runnable {
       description = "Number of non-empty lines below the data.")
   private @Nullable Integer footerRows;
 
+  @Option(
+      names = "--item-formatting",
+      paramLabel = "keep|remove",
+      description = "For direction marks and joiners in ASCII items. Default: refuse them.")
+  private @Nullable ItemFormatting itemFormatting;
+
   @Mixin private ConnectionOptions connection;
 
   private List<ItemCatalog.Item> readItems(Path path) {
@@ -93,7 +100,7 @@ public final class CatalogCommand implements Runnable {
             columns,
             ignoredColumns,
             InputSettings.createForCatalog(
-                encoding, headerRows, footerRows, nullValue, exponentsAllowed));
+                encoding, headerRows, footerRows, nullValue, exponentsAllowed, itemFormatting));
     List<ItemCatalog.Item> items = reader.readItems(path);
     System.err.println(reader.getReport());
     return items;

@@ -63,6 +63,9 @@ final class CommandIngester {
    */
   private final List<FileIngester> inputs;
 
+  /** The source that {@code --replace-dates} gives to these inputs. */
+  private final String combinedSource;
+
   /** The sites that have refused the current plan. */
   private final Set<String> outdatedSites = ConcurrentHashMap.newKeySet();
 
@@ -87,6 +90,7 @@ final class CommandIngester {
                     .reversed())
             .toList();
     sites = client.getSites();
+    combinedSource = FileIngester.combineSources(inputs);
   }
 
   void ingestInputs() {
@@ -284,6 +288,7 @@ final class CommandIngester {
   private Map<FileIngester, Resolution> resolveInputs(List<StoredBatch> stored) {
     List<StoredBatch> batches = new ArrayList<>(stored);
     batches.removeIf(batch -> batch.entry().staged() || batch.size() == 0);
+    Set<String> combinedParts = splitCombinedSource(batches);
     Set<StoredBatch> unmatched = new LinkedHashSet<>(batches);
     Map<StoredBatch, FileIngester> owners = findOwners(batches);
     Map<Target, ContentSum> commandSums = new HashMap<>();
@@ -315,7 +320,48 @@ final class CommandIngester {
       resolutions.forEach(
           (input, resolution) -> input.checkUnmatchedBatches(unmatchedBatches, resolution));
     }
+    resolutions.replaceAll((_, resolution) ->
+        combinedParts.contains(resolution.source())
+            ? resolution.withSource(combinedSource)
+            : resolution);
     return resolutions;
+  }
+
+  /**
+   * Gives the {@code batches} without ids of {@link #combinedSource} the sources of the inputs that
+   * have their baskets, and returns those sources. It changes nothing unless the inputs have all
+   * such batches of their sites and dates, because a file may have been edited.
+   */
+  private Set<String> splitCombinedSource(List<StoredBatch> batches) {
+    if (inputs.stream()
+        .anyMatch(input -> input.hasIds() || input.getSource().equals(combinedSource))) {
+      return Set.of();
+    }
+    Set<Target> targets = new HashSet<>();
+    inputs.forEach(
+        input -> input.getPartitions().forEach(partition -> targets.add(partition.getTarget())));
+    List<StoredBatch> remaining =
+        batches.stream()
+            .filter(
+                batch -> batch.source().equals(combinedSource) && batch.entry().basketCount() > 0)
+            .filter(batch -> targets.contains(new Target(batch.site(), batch.entry().date())))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (remaining.stream().anyMatch(batch -> batch.hasIds() || !batch.isWhole())) {
+      return Set.of();
+    }
+    Map<StoredBatch, StoredBatch> renamed = new HashMap<>();
+    for (FileIngester input : inputs) {
+      input
+          .findOwnBatches(
+              remaining.stream().map(batch -> batch.withSource(input.getSource())).toList())
+          .forEach(batch -> renamed.put(batch.withSource(combinedSource), batch));
+      remaining.removeIf(renamed::containsKey);
+    }
+    if (!remaining.isEmpty()) {
+      return Set.of();
+    }
+    batches.replaceAll(batch -> renamed.getOrDefault(batch, batch));
+    return renamed.values().stream().map(StoredBatch::source).collect(Collectors.toSet());
   }
 
   /** Assigns the batches to the inputs that have their source and their baskets. */

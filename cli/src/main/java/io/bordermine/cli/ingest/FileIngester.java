@@ -26,7 +26,9 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -357,6 +359,15 @@ final class FileIngester {
     if (!input.hasIds()) {
       return replies;
     }
+    NavigableMap<LocalDate, Set<String>> earlierSourcesByDate = new TreeMap<>();
+    listing.stream()
+        .filter(
+            batch -> batch.earlierRelease() && batch.hasIds() && batch.entry().basketCount() > 0)
+        .forEach(batch ->
+            earlierSourcesByDate
+                .computeIfAbsent(batch.entry().date(), _ -> new TreeSet<>())
+                .add(batch.source()));
+    BitSet found = (BitSet) resolution.present().clone();
     for (Partition partition : getPartitions(site)) {
       LocalDate date = partition.date();
       if (listing.stream()
@@ -365,18 +376,43 @@ final class FileIngester {
               date == null
                   || (batch.entry().date().equals(date)
                       && (batch.earlierRelease() || (settings.spread && batch.spread()))))) {
-        var planner = new BatchPlanner(input, sites, resolution.present());
-        for (BatchPlanner.Batch request : planner.planBatches(partition.withTarget(site, date))) {
-          replies.add(
-              new StoredReceipts.Reply(
-                  partition,
-                  request,
-                  siteClient.findReceipts(
-                      site, date, input.encodeBody(request.baskets(), request.emptyIds()))));
+        for (StoredReceipts.Reply reply : sendLookups(siteClient, site, date, partition, found)) {
+          replies.add(reply);
+          reply.markMatchedBaskets(found);
         }
+      }
+      if (date != null && !settings.additional) {
+        // Receipts do not arrive before their date, so a nightly job needs no further lookup.
+        earlierSourcesByDate
+            .tailMap(date, false)
+            .forEach((arrivalDate, sources) -> {
+              if (found.nextClearBit(partition.start()) < partition.end()) {
+                sendLookups(siteClient, site, arrivalDate, partition, found).stream()
+                    .filter(StoredReceipts.Reply::hasMostlyEqualReceipts)
+                    .forEach(reply -> replies.add(reply.withMisdatedSources(sources)));
+              }
+            });
       }
     }
     return replies;
+  }
+
+  private List<StoredReceipts.Reply> sendLookups(
+      BordermineClient siteClient,
+      String site,
+      @Nullable LocalDate date,
+      Partition partition,
+      BitSet skipped) {
+    return new BatchPlanner(input, sites, skipped)
+        .planBatches(partition.withTarget(site, date)).stream()
+            .map(request ->
+                new StoredReceipts.Reply(
+                    partition,
+                    request,
+                    siteClient.findReceipts(
+                        site, date, input.encodeBody(request.baskets(), request.emptyIds())),
+                    Set.of()))
+            .toList();
   }
 
   /** Plans the batches for {@code targetSites}, which are all sites with {@code --spread}. */

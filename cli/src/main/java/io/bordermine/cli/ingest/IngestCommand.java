@@ -7,6 +7,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketReader;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -87,6 +88,12 @@ public final class IngestCommand implements Runnable {
       description = "Concurrent requests. Default: ${DEFAULT-VALUE}.")
   private int parallelism = SiteRequests.DEFAULT_PARALLELISM;
 
+  @Option(
+      names = "--item-formatting",
+      paramLabel = "keep|remove",
+      description = "For direction marks and joiners in ASCII items. Default: refuse them.")
+  private @Nullable ItemFormatting itemFormatting;
+
   @Mixin private InputOptions input;
   @Mixin private ConnectionOptions connection;
 
@@ -100,7 +107,8 @@ public final class IngestCommand implements Runnable {
         Arena arena = Arena.ofShared()) {
       List<FileIngester.Table> tables = new ArrayList<>();
       for (BasketReader reader :
-          input.createReaders(files, date, new ScanContext(parsers, parserThreads, () -> false))) {
+          input.createReaders(
+              files, date, itemFormatting, new ScanContext(parsers, parserThreads, () -> false))) {
         tables.add(new FileIngester.Table(reader.getPaths().getFirst(), readInput(reader, arena)));
       }
       if (batchId != null && tables.size() > 1) {

@@ -71,7 +71,7 @@ final class InputSpool implements Closeable {
     try (InputSpool spool = new InputSpool(qualifiesIds)) {
       reader.readChunks(
           chunk -> spool.addChunk(chunk, reader.getChunkFile()), spool::addEmptyReceipt);
-      return spool.finishInput(arena, reader.isDatedByDirectories());
+      return spool.finishInput(arena, reader);
     }
   }
 
@@ -111,7 +111,7 @@ final class InputSpool implements Closeable {
     return qualifiesIds && site != null ? site + '\u001F' + id : id;
   }
 
-  private SpooledInput finishInput(Arena arena, boolean datedByDirectories) throws IOException {
+  private SpooledInput finishInput(Arena arena, BasketReader reader) throws IOException {
     return new SpooledInput(
         lines.mapContent(arena),
         rows.mapContent(arena),
@@ -119,7 +119,8 @@ final class InputSpool implements Closeable {
         hasIds,
         hasIds || needsJson,
         fileStarts,
-        datedByDirectories,
+        reader.isDatedByDirectories(),
+        reader.isBelowDateDirectories(),
         false);
   }
 

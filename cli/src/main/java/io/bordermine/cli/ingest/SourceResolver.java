@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,6 +66,11 @@ final class SourceResolver {
       BitSet outdated,
       Set<StoredBatch> matchedBatches,
       Set<StoredBatch> ownedBatches) {
+    Resolution withSource(String newSource) {
+      return new Resolution(
+          newSource, present, presentWithoutIds, outdated, matchedBatches, ownedBatches);
+    }
+
     BitSet getSkippedBaskets() {
       BitSet skipped = (BitSet) present.clone();
       skipped.or(outdated);
@@ -152,6 +159,7 @@ final class SourceResolver {
       sources.forEach(batches -> checkEqualSource(batches, skipped));
       checkReplacedSources(replaced, current, skipped);
       checkEarlierDates(current);
+      checkLaterArrivals(current, skipped);
     }
     return resolution;
   }
@@ -229,6 +237,34 @@ final class SourceResolver {
                   && (own || settings.spread() || sites.contains(batch.site()))
               : own && batch.isUndatedLegacy();
       if (mayLackDates && findPartition(batch) == null) {
+        throw createEarlierReleaseError(
+            "may have loaded baskets of this input without their dates", batch.source());
+      }
+    }
+  }
+
+  /**
+   * Covers the input that an earlier release may have loaded either with or without its dates.
+   * Baskets do not arrive before their date, so the next day of a nightly job is not refused.
+   */
+  private void checkLaterArrivals(List<StoredBatch> batches, BitSet skipped) {
+    if (settings.additional()) {
+      return;
+    }
+    Map<@Nullable String, LocalDate> firstDatesBySite = new HashMap<>();
+    for (Partition partition : partitions.values()) {
+      LocalDate date = partition.date();
+      if (date != null && partition.countBaskets(skipped) < partition.size()) {
+        firstDatesBySite.merge(partition.site(), date, BinaryOperator.minBy(LocalDate::compareTo));
+      }
+    }
+    for (StoredBatch batch : batches) {
+      LocalDate firstDate = firstDatesBySite.get(settings.spread() ? null : batch.site());
+      boolean mayLackDates =
+          input.belowDateDirectories()
+              ? batch.earlierRelease() && !batch.datedLegacy() && !batch.hasIds()
+              : batch.isUndatedLegacy() && settings.date() == null;
+      if (mayLackDates && firstDate != null && batch.entry().date().isAfter(firstDate)) {
         throw createEarlierReleaseError(
             "may have loaded baskets of this input without their dates", batch.source());
       }

@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
  * @param partitions by the values of the input's own site and date columns
  * @param fileStarts without ids, the first basket of each file
  * @param datedByDirectories whether it has dates that the releases before 0.4.0 ignored
+ * @param belowDateDirectories whether its directories state a date in parts, or an unread one
  * @param hasDroppedIds whether {@code lines} have ids that must not be sent
  */
 record SpooledInput(
@@ -33,6 +34,7 @@ record SpooledInput(
     boolean needsJson,
     BitSet fileStarts,
     boolean datedByDirectories,
+    boolean belowDateDirectories,
     boolean hasDroppedIds) {
   // The columns of a row.
   static final int LINE_BYTES = 0;
@@ -67,7 +69,15 @@ record SpooledInput(
             .map(old -> new Partition(old.site(), old.date(), old.start(), old.end()))
             .toList();
     return new SpooledInput(
-        lines, rows, withoutIds, false, needsJson, fileStarts, datedByDirectories, hasIds);
+        lines,
+        rows,
+        withoutIds,
+        false,
+        needsJson,
+        fileStarts,
+        datedByDirectories,
+        belowDateDirectories,
+        hasIds);
   }
 
   /** Returns the index of the first file that starts after {@code basket}, or {@code end}. */

@@ -126,6 +126,10 @@ record StoredBatch(
     return batches.stream().mapToLong(StoredBatch::size).sum();
   }
 
+  StoredBatch withSource(String newSource) {
+    return new StoredBatch(site, newSource, spread, runId, earlierRelease, datedLegacy, entry);
+  }
+
   int size() {
     return entry.requestCount();
   }

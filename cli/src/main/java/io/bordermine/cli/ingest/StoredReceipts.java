@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -33,8 +34,42 @@ final class StoredReceipts {
   private final IdentityHashMap<Partition, List<Reply>> repliesByPartition =
       new IdentityHashMap<>();
 
-  /** A site's reply to the lookup of {@code request}, which is a part of {@code partition}. */
-  record Reply(Partition partition, BatchPlanner.Batch request, ReceiptMatches result) {}
+  /**
+   * A site's reply to the lookup of {@code request}, which is a part of {@code partition}.
+   *
+   * @param misdatedSources if the receipts are stored under another date, the sources that an
+   *     earlier release has there
+   */
+  record Reply(
+      Partition partition,
+      BatchPlanner.Batch request,
+      ReceiptMatches result,
+      Set<String> misdatedSources) {
+    Reply withMisdatedSources(Set<String> sources) {
+      return new Reply(partition, request, result, sources);
+    }
+
+    /** Ids that are reused on each date mostly have other items, unlike those of a repeat. */
+    boolean hasMostlyEqualReceipts() {
+      return countMatches(Kind.EQUAL) + countMatches(Kind.UNNORMALIZED)
+          > countMatches(Kind.CHANGED);
+    }
+
+    /** Sets the input's index of each matched basket in {@code baskets}. */
+    void markMatchedBaskets(BitSet baskets) {
+      result.matches().stream()
+          .flatMap(match -> match.indexes().stream())
+          .filter(index -> index < request.baskets().size())
+          .forEach(index -> baskets.set(request.baskets().getInt(index)));
+    }
+
+    private int countMatches(Kind kind) {
+      return result.matches().stream()
+          .filter(match -> match.kind() == kind)
+          .mapToInt(match -> match.indexes().size())
+          .sum();
+    }
+  }
 
   private record Location(String site, LocalDate date, boolean today, Kind kind) {}
 
@@ -56,6 +91,19 @@ final class StoredReceipts {
     Int2ObjectMap<Location> basketLocations = new Int2ObjectOpenHashMap<>();
     Map<String, Location> emptyLocations = new HashMap<>();
     for (Reply reply : repliesByPartition.getOrDefault(partition, List.of())) {
+      if (!reply.misdatedSources.isEmpty()) {
+        throw Validation.createError(
+            """
+            site %s has receipts of %s under %s; an earlier release may have loaded them without their dates, as the source %s.
+              If they are other receipts, pass --additional
+              If you still have all files of that source, run this and load them again: bordermine expire --source SOURCE --date %3$s\
+            """
+                .formatted(
+                    reply.request.site(),
+                    partition.date(),
+                    reply.request.date(),
+                    String.join(" or ", reply.misdatedSources)));
+      }
       int basketCount = reply.request.baskets().size();
       for (ReceiptMatches.Match match : reply.result.matches()) {
         if (match.kind() == Kind.UNNORMALIZED && additional) {

@@ -8,6 +8,7 @@ import io.bordermine.formats.CatalogReader;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputFormat;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import io.bordermine.formats.RowCondition;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -159,19 +160,23 @@ public final class InputOptions {
 
   /** Creates one reader for each table among {@code paths}; {@code -} is standard input. */
   public List<BasketReader> createReaders(List<Path> paths, ScanContext context) {
-    return createReaders(paths, null, context);
+    return createReaders(paths, null, ItemFormatting.REMOVE, context);
   }
 
-  /** Takes the value of {@code --date} as {@code statedDate}. */
+  /** Takes the values of the options {@code --date} and {@code --item-formatting} of ingest. */
   public List<BasketReader> createReaders(
-      List<Path> paths, @Nullable LocalDate statedDate, ScanContext context) {
+      List<Path> paths,
+      @Nullable LocalDate statedDate,
+      @Nullable ItemFormatting itemFormatting,
+      ScanContext context) {
     Validation.checkArgument(
         !oneTable || !separateTables, "pass only one of --one-table and --separate-tables");
     Grouping grouping =
         oneTable
             ? Grouping.ONE_TABLE
             : separateTables ? Grouping.SEPARATE_TABLES : Grouping.UNKNOWN;
-    return BasketReader.createReaders(paths, grouping, toSettings(statedDate), context);
+    return BasketReader.createReaders(
+        paths, grouping, toSettings(statedDate, itemFormatting), context);
   }
 
   public boolean hasSeparateTables() {
@@ -179,17 +184,19 @@ public final class InputOptions {
   }
 
   public BasketReader createReader(Path path, ScanContext context) {
-    return new BasketReader(path, toSettings(null), context);
+    return new BasketReader(path, toSettings(null, ItemFormatting.REMOVE), context);
   }
 
   public CatalogReader createCatalogReader() {
     return new CatalogReader(
         Map.of(),
         List.of(),
-        InputSettings.createForCatalog(encoding, null, null, nullValue, exponentsAllowed));
+        InputSettings.createForCatalog(
+            encoding, null, null, nullValue, exponentsAllowed, ItemFormatting.REMOVE));
   }
 
-  private InputSettings toSettings(@Nullable LocalDate statedDate) {
+  private InputSettings toSettings(
+      @Nullable LocalDate statedDate, @Nullable ItemFormatting itemFormatting) {
     Validation.checkArgument(
         !oneHot || !quantityMatrix, "pass only one of --one-hot and --quantity-matrix");
     Map<ColumnRole, List<String>> columns = new HashMap<>();
@@ -217,6 +224,7 @@ public final class InputOptions {
             : parseSeparator("--item-separator", itemSeparator),
         nullValue,
         exponentsAllowed,
+        itemFormatting,
         new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, statedDate));
   }
 

@@ -490,15 +490,114 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 405));
   }
 
-  /** Expected to fail: a part of a stored batch shares no hash with it. */
-  @Test
-  void dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"year=2024/month=03/day=01", "dt=20240301", "dt=2024-03-01"})
+  void dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused(String partition)
+      throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
     sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
-    writeFile("year=2024/month=03/day=01/x.dat", formatBaskets(180, 400));
-    runIngest("year=2024/month=03/day=01/x.dat " + DATED);
+    writeFile(partition + "/x.dat", formatBaskets(180, 400));
+    assertRefused("without their dates", () -> runIngest(partition + "/x.dat " + DATED));
+    assertBaskets(formatBaskets(0, 400));
+    writeFile(partition + "/new.dat", formatBaskets(400, 405));
+    runIngest(partition + "/new.dat --additional " + DATED);
+    assertContains("5 already present", runIngest(partition + "/new.dat " + DATED));
+    assertBaskets(formatBaskets(0, 405));
+  }
+
+  /** Expected to fail: a part of a batch shares no hash with it, so it looks like a new file. */
+  @Test
+  void loadedPartitionIsRefusedWithItsDateAsAnOption() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
+    writeFile("date=2024-03-01/x.dat", formatBaskets(180, 400));
+    runIngest("date=2024-03-01/x.dat " + DATED);
     assertBaskets(formatBaskets(0, 400) + formatBaskets(180, 400));
-    abort("known bug W46: 220 baskets count twice");
+    abort("known bug W7: 220 baskets count twice");
+  }
+
+  @Test
+  void nextDayOfADirectoryIsAcceptedAfterUpgrade() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 5).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.minusDays(1), body);
+    sites.getClient().insertBatch("b", EARLIER_ID, DATE.plusDays(1), body);
+    writeFile("year=2024/month=03/day=01/x.dat", formatBaskets(5, 9));
+    runIngest("year=2024/month=03/day=01/x.dat " + DATED);
+    assertBaskets(formatBaskets(0, 5) + formatBaskets(0, 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--date=2024-03-01", "--date-column=year,month,day"})
+  void dayOfReceiptsThatAnEarlierReleaseLoadedWithoutDatesIsRefused(String option)
+      throws IOException {
+    insertEarlierReceipts(DATE.plusDays(9), 0, 400);
+    writeFile("year=2024/month=03/day=01/x.csv", formatUndatedReceipts(180, 400));
+    assertRefused(
+        "without their dates", () -> runIngest("year=2024/month=03/day=01/ --site=a " + option));
+    assertBaskets(formatBaskets(0, 400));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused(int arrivalDelayDays)
+      throws IOException {
+    insertEarlierReceipts(DATE, 0, 20);
+    insertEarlierReceipts(DATE.plusDays(arrivalDelayDays), 20, 30);
+    writeFile("x.csv", HEADER + formatReceipts(1, 90).replace(",25,25", ",25,900"));
+    assertRefused("without their dates", () -> runIngest("x.csv"));
+    assertBaskets(formatBaskets(0, 30));
+    assertContains("70 baskets inserted", runIngest("x.csv --additional"));
+  }
+
+  @Test
+  void nextDayWithEqualReceiptsIsAcceptedAfterUpgrade() throws IOException {
+    insertEarlierReceipts(DATE.minusDays(1), 0, 30);
+    writeFile("x.csv", HEADER + formatReceipts(0, 30));
+    assertContains("30 baskets inserted", runIngest("x.csv"));
+  }
+
+  @Test
+  void lateReceiptsWithTheNumbersOfALaterDateAreAcceptedAfterUpgrade() throws IOException {
+    insertEarlierReceipts(DATE.plusDays(1), 0, 30);
+    writeFile("x.csv", "receipt,item\n1,1\n2,900\n3,901\n");
+    runIngest("x.csv --site=a --date=2024-03-01");
+    assertBaskets(formatBaskets(0, 30) + "1\n900\n901");
+  }
+
+  @Test
+  void renamedAndEditedFileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 200).getBytes(UTF_8));
+    sites
+        .getClient()
+        .insertBatch("a", "v1.old.1.site.x.x.0.0000000000000000", DATE.plusDays(9), body);
+    writeFile("x.csv", HEADER + formatReceipts(1, 200));
+    assertRefused("expire --source old", () -> runIngest("x.csv"));
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
+  void idsThatAnEarlierReleaseStoredWithDirectionMarksAreRefused() throws IOException {
+    insertReceipts(EARLIER_ID, List.of(new Receipt("\u202A1\u202C", List.of("1"))));
+    writeFile("x.csv", HEADER + formatReceipts(1, 3));
+    assertRefused("invisible characters", () -> runIngest("x.csv"));
+    assertBaskets("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"receipt,item\n2,%s\n", "[\"%s\"]\n", "{\"items\":[\"%s\"]}\n", "%s\n"})
+  void itemStoredWithDirectionMarksStaysOneItem(String template) throws IOException {
+    String item = "\u202A4011\u202C";
+    insertReceipts(
+        EARLIER_ID, List.of(new Receipt("0", List.of("tea")), new Receipt("1", List.of(item))));
+    writeFile("date=2024-03-02/x.txt", template.formatted(item));
+    String command =
+        "date=2024-03-02/x.txt --site=a" + (template.startsWith("%") ? " --input-format=fimi" : "");
+    assertRefused("--item-formatting keep", () -> runIngest(command));
+    assertBaskets("tea\n" + item);
+    runIngest(command + " --item-formatting=KEEP");
+    assertBaskets(item + "\ntea\n" + item);
+    runIngest(command + " --item-formatting=REMOVE --replace-dates");
+    assertBaskets(item + "\ntea\n4011");
   }
 
   @Test
@@ -639,19 +738,26 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 160));
   }
 
-  /** Expected to fail: the source of the replacement is not that of either file. */
-  @Test
-  void appendedFileOfAReplacementIsAccepted() throws IOException {
-    writeFiles("day", 2, 200);
+  @ParameterizedTest
+  @ValueSource(ints = {20, 200})
+  void appendedFileOfAReplacementIsAccepted(int basketCount) throws IOException {
+    writeFiles("day", 2, basketCount);
     String arguments = "day/000.dat day/001.dat " + DATED;
-    runIngest(arguments + " --replace-dates");
-    writeFile("day/000.dat", formatBaskets(0, 200) + formatBaskets(400, 450));
-    assertRefused("the input differs from", () -> runIngest(arguments));
-    assertBaskets(formatBaskets(0, 400));
-    abort("known bug O43: the appended file is refused");
+    String output = runIngest(arguments + " --replace-dates");
+    String sourceReference = output.substring(output.indexOf("(source "));
+    for (int end : List.of(450, 500)) {
+      writeFile("day/000.dat", formatBaskets(0, basketCount) + formatBaskets(400, end));
+      assertContains(
+          "50 baskets inserted, %d already present %s"
+              .formatted(basketCount + end - 450, sourceReference),
+          runIngest(arguments));
+      assertBaskets(formatBaskets(0, 2 * basketCount) + formatBaskets(400, end));
+    }
+    writeFile("day/001.dat", formatBaskets(basketCount + 1, 2 * basketCount));
+    assertThrows(BordermineException.class, () -> runIngest(arguments));
+    assertBaskets(formatBaskets(0, 2 * basketCount) + formatBaskets(400, 500));
   }
 
-  /** Expected to fail: no date of a table has the 100 baskets that identify another source. */
   @Test
   void separateTablesWithSmallDatesAreAcceptedAfterTheirReplacement() throws IOException {
     for (int till = 0; till < 2; till++) {
@@ -661,9 +767,9 @@ final class IngestCommandTest {
           HEADER + rows + rows.replace("03-01", "03-02") + rows.replace("03-01", "03-03"));
     }
     runIngest("0.csv 1.csv --separate-tables --replace-dates");
-    assertRefused("has the same baskets", () -> runIngest("0.csv 1.csv --separate-tables"));
+    assertContains(
+        "0 baskets inserted, 120 already present", runIngest("0.csv 1.csv --separate-tables"));
     assertBaskets((formatBaskets(0, 40) + formatBaskets(1, 41)).repeat(3));
-    abort("known bug O43: the unchanged tables are refused");
   }
 
   @Test
@@ -873,6 +979,16 @@ final class IngestCommandTest {
 
   private void insertReceipts(String batchId, List<Receipt> receipts) {
     sites.getClient().insertBatch("a", batchId, DATE, RequestBody.ofReceipts(receipts));
+  }
+
+  /** Stores the receipts of {@link #formatReceipts} under {@code date}, as release 0.3.0 did. */
+  private void insertEarlierReceipts(LocalDate date, int from, int to) {
+    List<Receipt> receipts =
+        IntStream.range(from, to).mapToObj(id -> new Receipt("" + id, List.of("" + id))).toList();
+    sites
+        .getClient()
+        .insertBatch(
+            "a", "ingest.old.%016x".formatted(from), date, RequestBody.ofReceipts(receipts));
   }
 
   private static void assertRefused(String expected, Runnable command) {

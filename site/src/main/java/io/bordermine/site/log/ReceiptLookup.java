@@ -163,7 +163,7 @@ public final class ReceiptLookup {
             Arrays.stream(ids.getStrings())
                 .map(id ->
                     Arrays.stream(id.split(ID_FIELD_SEPARATOR, -1))
-                        .map(TextNormalization::normalizeText)
+                        .map(TextNormalization::removeFormatting)
                         .collect(Collectors.joining(ID_FIELD_SEPARATOR)))
                 .toArray(String[]::new)));
   }
