@@ -14,7 +14,7 @@ baskets. One corrupt copy beside an empty disk, and a corrupt header, had the sa
 | A second sync on the replica before each acknowledgement | Doubles the replica's part of every write for the case below. Not built. |
 | A file `committed`, written without a sync (chosen) | The replica writes it before it replies, the primary when it gets that reply, and a spare after each transfer. Maintenance syncs it within 4 s of the last write. |
 
-A corrupt or absent file is ignored, so earlier directories open unchanged, and a failed write of it fails nothing. It is deleted before a log is archived. A backup reads it too.
+An absent file, or one that is [too corrupt to name its record](bug-l34-corrupt-commit-file.md), is ignored, so earlier directories open unchanged, and a failed write of it fails nothing. It is deleted before a log is archived. A backup reads it too.
 
 **What remains.** All of these together: every disk that survives loses power within about 4 s of the last acknowledgement, the record is damaged on each although it was synced, and no
 coordinator or spare has heard of it. The disks then equal those after a torn write. Only the second sync could tell them apart.

@@ -47,7 +47,8 @@ public interface CommittedLog {
 
   /**
    * Reads the baskets of a batch from disk. Returns null if the batch has expired and its space has
-   * been reclaimed; the most recently expired batches are retained.
+   * been reclaimed; the most recently expired batches are retained. Also returns null for a corrupt
+   * batch whose baskets have all left the window.
    */
   @Nullable BasketBatch readBatch(long batchKey) throws IOException;
 

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 final class CommitFile {
   static final String NAME = "committed";
 
+  private static final int FILE_SIZE = StateFile.PREFIX_SIZE + 2 * Long.BYTES;
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitFile.class);
 
   private final StateFile file;
@@ -23,9 +24,27 @@ final class CommitFile {
     file = new StateFile(disk, NAME);
   }
 
-  /** Returns the origin if the file is absent or corrupt. */
-  RecordId readRecord() throws IOException {
-    byte[] content = file.readContent();
+  /** Returns no bytes if the file is absent, or is unreadable with {@code skipUnreadable}. */
+  byte[] readBytes(boolean skipUnreadable) throws IOException {
+    try {
+      return file.readBytes();
+    } catch (UnreadableException e) {
+      if (!skipUnreadable) {
+        throw e;
+      }
+      return new byte[0];
+    }
+  }
+
+  /** Corrects one wrong bit by the checksum. Returns the origin if {@code bytes} have more. */
+  RecordId decodeRecord(byte[] bytes) throws IOException {
+    byte[] content = file.decodeContent(bytes);
+    int bitCount = bytes.length == FILE_SIZE ? FILE_SIZE * Byte.SIZE : 0;
+    for (int bit = 0; content == null && bit < bitCount; bit++) {
+      byte[] candidate = bytes.clone();
+      candidate[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      content = file.decodeContent(candidate);
+    }
     if (content == null) {
       return RecordId.ORIGIN;
     }
@@ -33,16 +52,35 @@ final class CommitFile {
     return new RecordId(input.getLong(), input.getLong());
   }
 
+  /**
+   * Returns whether {@code bytes}, which may be corrupt, have the checksum or the chain hash of
+   * {@code id}. Neither is written before its commit, so a torn file matches no uncommitted record.
+   */
+  static boolean matchesRecord(byte[] bytes, RecordId id) {
+    if (bytes.length != FILE_SIZE) {
+      return false;
+    }
+    ByteBuffer actual = ByteBuffer.wrap(bytes);
+    ByteBuffer expected = ByteBuffer.wrap(StateFile.encodeContent(encodeRecord(id)));
+    return actual.getInt(0) == expected.getInt(0)
+        || actual.getLong(FILE_SIZE - Long.BYTES) == id.chainHash();
+  }
+
+  private static byte[] encodeRecord(RecordId id) {
+    return ByteBuffer.allocate(2 * Long.BYTES)
+        .putLong(id.sequence())
+        .putLong(id.chainHash())
+        .array();
+  }
+
   /** Returns false after a failure, which must not fail a write that is already durable. */
   boolean writeRecord(RecordId committed) {
-    ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES);
     try {
       if (hasFailed) {
         // Overwriting part of an unreadable sector fails too.
         deleteFile();
       }
-      file.overwriteWithoutSync(
-          content.putLong(committed.sequence()).putLong(committed.chainHash()).array());
+      file.overwriteWithoutSync(encodeRecord(committed));
       unsynced = true;
       hasFailed = false;
     } catch (IOException e) {

@@ -11,12 +11,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites sealed segments to reclaim old payloads and records, merge small files and remove
  * corruption.
  */
 final class Compactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+
   /** What a record without a payload takes in its segment and in the index. */
   private static final int RECORD_BYTES = 300;
 
@@ -69,20 +73,36 @@ final class Compactor {
     List<Usage> usages = List.copyOf(measureSegments(reclaimSequence).values());
     // With this much garbage tolerated, expiry in insertion order never copies a payload.
     long toleratedGarbage = Math.max(2L * settings.segmentBytes(), index.getLiveBytes() / 20);
-    if (usages.stream().mapToLong(Usage::getGarbageSize).sum() > toleratedGarbage) {
+    List<Usage> candidates = new ArrayList<>(usages);
+    while (candidates.stream().mapToLong(Usage::getGarbageSize).sum() > toleratedGarbage) {
       Comparator<Usage> byYield =
           Comparator.comparingDouble(usage -> (double) usage.getGarbageSize() / usage.retainedSize);
-      rewriteSegments(List.of(usages.stream().max(byYield).orElseThrow()), reclaimSequence);
-      return true;
+      Usage selected = candidates.stream().max(byYield).orElseThrow();
+      if (rewriteIfReadable(List.of(selected), reclaimSequence)) {
+        return true;
+      }
+      candidates.remove(selected);
     }
     for (int i = 0; i + 1 < usages.size(); i++) {
-      if (usages.get(i).size + usages.get(i + 1).size <= settings.segmentBytes() / 4) {
-        rewriteSegments(usages.subList(i, i + 2), reclaimSequence);
+      if (usages.get(i).size + usages.get(i + 1).size <= settings.segmentBytes() / 4
+          && rewriteIfReadable(usages.subList(i, i + 2), reclaimSequence)) {
         return true;
       }
     }
-    compactExtent = extent;
+    // The next write may expire the unreadable batch of a skipped segment.
+    compactExtent = candidates.size() == usages.size() ? extent : null;
     return false;
+  }
+
+  /** Returns false, and keeps the segments, if the payload of an unexpired batch is unreadable. */
+  private boolean rewriteIfReadable(List<Usage> usages, long reclaimSequence) throws IOException {
+    try {
+      rewriteSegments(usages, reclaimSequence);
+      return true;
+    } catch (UnreadableException e) {
+      LOGGER.warn("{}: compaction skips a segment: {}", files.getSite(), e.getMessage());
+      return false;
+    }
   }
 
   /** Measuring reads every index entry, which a few small writes are not worth. */

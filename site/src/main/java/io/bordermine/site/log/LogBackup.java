@@ -146,7 +146,11 @@ public final class LogBackup {
     try (LogStore store = new LogStore(disk, site, LogSettings.DEFAULT)) {
       store.recoverIndex();
       LogIndex index = store.getIndex();
-      List<Long> missing = index.getMissingPayloads();
+      List<Long> missing =
+          index.getMissingPayloads().stream()
+              .filter(
+                  insertSequence -> !index.isEmptiedAt(insertSequence, index.getTail().sequence()))
+              .toList();
       if (!index.isComplete() || !missing.isEmpty()) {
         long sequence = index.isComplete() ? missing.getFirst() : index.getTail().sequence() + 1;
         throw new IOException(

@@ -187,6 +187,13 @@ public final class LogIndex {
     return count;
   }
 
+  /** Returns whether revisions up to {@code sequence} have removed all baskets of a batch. */
+  public synchronized boolean isEmptiedAt(long insertSequence, long sequence) {
+    return isInChain(insertSequence)
+        && countRevisionsBefore(insertSequence, sequence + 1) > 0
+        && countRemainingBasketsAt(getHeader(insertSequence), sequence) == 0;
+  }
+
   /** Returns whether {@code insert} is staged and has not been activated. */
   public boolean awaitsActivation(RecordHeader insert) {
     return awaitsActivationAt(insert, Long.MAX_VALUE);

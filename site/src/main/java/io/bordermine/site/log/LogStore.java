@@ -55,14 +55,9 @@ public final class LogStore implements Closeable {
     LongSet corruptSequences = new LongOpenHashSet();
     Generation stored = generationFiles.readGeneration();
     generation = stored.number();
-    RecordId committed = stored.committed();
-    try {
-      committed = RecordId.selectLater(committed, commitFile.readRecord());
-    } catch (UnreadableException e) {
-      if (!skipUnreadable) {
-        throw e;
-      }
-    }
+    byte[] commitBytes = commitFile.readBytes(skipUnreadable);
+    RecordId committed =
+        RecordId.selectLater(stored.committed(), commitFile.decodeRecord(commitBytes));
     LogBase base = LogBase.ORIGIN;
     for (long segment : files.listSegments()) {
       SegmentFormat.Content content = files.scanSegment(segment, skipUnreadable);
@@ -70,6 +65,10 @@ public final class LogStore implements Closeable {
       for (Frame frame : content.frames()) {
         recoverFrame(segment, frame, entries, corruptSequences);
         committed = RecordId.selectLater(committed, frame.committed());
+        if (frame.header().getSequence() > committed.sequence()
+            && CommitFile.matchesRecord(commitBytes, frame.header().getId())) {
+          committed = frame.header().getId();
+        }
       }
     }
     // A committed record awaits repair. Any other may be torn, and must not count as durable.

@@ -54,6 +54,10 @@ final class SegmentFiles {
         .toList();
   }
 
+  String getSite() {
+    return site;
+  }
+
   SegmentFormat getFormat() {
     return format;
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A small file: CRC32C of the rest, format version, content. */
 public record StateFile(Disk disk, String name) {
   private static final int VERSION = 1;
-  private static final int PREFIX_SIZE = 2 * Integer.BYTES;
+  static final int PREFIX_SIZE = 2 * Integer.BYTES;
 
   public boolean exists() throws IOException {
     return disk.listFiles().contains(name);
@@ -20,27 +20,43 @@ public record StateFile(Disk disk, String name) {
    * may exist only in the page cache.
    */
   public byte @Nullable [] readContent() throws IOException {
+    return decodeContent(readBytes());
+  }
+
+  /** Syncs and reads the file without verifying it. An absent file has no bytes. */
+  byte[] readBytes() throws IOException {
     if (!exists()) {
-      return null;
+      return new byte[0];
     }
     try (Disk.File file = disk.open(name)) {
       file.sync();
       byte[] bytes = new byte[Math.toIntExact(file.size())];
-      ByteBuffer buffer = ByteBuffer.wrap(bytes);
       try {
-        file.read(0, buffer);
+        file.read(0, ByteBuffer.wrap(bytes));
       } catch (IOException e) {
         throw new UnreadableException(name, e);
       }
-      if (bytes.length < PREFIX_SIZE || buffer.getInt(0) != computeCrc(bytes)) {
-        return null;
-      }
-      int version = buffer.getInt(Integer.BYTES);
-      if (version != VERSION) {
-        throw new IOException(name + " has format version " + version + ", expected " + VERSION);
-      }
-      return Arrays.copyOfRange(bytes, PREFIX_SIZE, bytes.length);
+      return bytes;
     }
+  }
+
+  /** Returns the content of a file with {@code bytes}, or null if they are corrupt. */
+  byte @Nullable [] decodeContent(byte[] bytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    if (bytes.length < PREFIX_SIZE || buffer.getInt(0) != computeCrc(bytes)) {
+      return null;
+    }
+    int version = buffer.getInt(Integer.BYTES);
+    if (version != VERSION) {
+      throw new IOException(name + " has format version " + version + ", expected " + VERSION);
+    }
+    return Arrays.copyOfRange(bytes, PREFIX_SIZE, bytes.length);
+  }
+
+  static byte[] encodeContent(byte[] content) {
+    byte[] bytes = new byte[PREFIX_SIZE + content.length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(VERSION).put(content);
+    return buffer.putInt(0, computeCrc(bytes)).array();
   }
 
   /** Replaces the file atomically. */
@@ -69,11 +85,9 @@ public record StateFile(Disk disk, String name) {
   }
 
   private void writeFile(String fileName, byte[] content, boolean sync) throws IOException {
-    byte[] bytes = new byte[PREFIX_SIZE + content.length];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(VERSION).put(content);
-    buffer.putInt(0, computeCrc(bytes)).flip();
+    byte[] bytes = encodeContent(content);
     try (Disk.File file = disk.open(fileName)) {
-      file.write(0, buffer);
+      file.write(0, ByteBuffer.wrap(bytes));
       file.truncate(bytes.length);
       if (sync) {
         file.sync();

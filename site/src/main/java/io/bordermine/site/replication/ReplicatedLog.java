@@ -210,13 +210,17 @@ public final class ReplicatedLog implements CommittedLog {
                 CommittedLog.getRevisionCount(otherKey)));
   }
 
-  /** Returns null for a reclaimed batch, and throws for a corrupt one. */
+  /**
+   * Without {@code baskets}, returns null if a recount does not need them, and throws if it does.
+   */
   private @Nullable BasketBatch requireBaskets(long insertSequence, @Nullable BasketBatch baskets)
       throws IOException {
     if (baskets != null) {
       return baskets;
     }
-    if (index.isExpiredAt(insertSequence, index.getCommitted().sequence())) {
+    long committedSequence = index.getCommitted().sequence();
+    if (index.isExpiredAt(insertSequence, committedSequence)
+        || index.isEmptiedAt(insertSequence, committedSequence)) {
       return null;
     }
     copy.runtime().loop().execute(copy.state()::publishState);

@@ -107,6 +107,133 @@ class LogStoreTest {
   }
 
   @Test
+  void commitFileWithOneWrongBitRevealsACorruptLastHeader() throws IOException {
+    LogStore store = openStore(disk.mount());
+    byte[] commitBytes = appendAndStoreCommit(store, "a");
+    byte[] segment = readFirstSegment();
+    segment[SegmentFormat.FILE_HEADER_SIZE] ^= 1;
+    for (int bit = 0; bit < commitBytes.length * Byte.SIZE; bit++) {
+      byte[] corrupt = commitBytes.clone();
+      corrupt[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      LogIndex recovered = recoverFiles(segment, corrupt);
+      assertEquals(store.getIndex().getCommitted(), recovered.getCommitted());
+      assertFalse(recovered.isComplete());
+    }
+  }
+
+  @Test
+  void commitFileWithCorruptBytesKeepsACorruptLastPayload() throws IOException {
+    byte[] commitBytes = appendAndStoreCommit(openStore(disk.mount()), "a");
+    byte[] segment = readFirstSegment();
+    segment[segment.length - 1] ^= 1;
+    for (int offset = 0; offset + Long.BYTES <= commitBytes.length; offset++) {
+      byte[] corrupt = commitBytes.clone();
+      ByteBuffer.wrap(corrupt).putLong(offset, random.nextLong());
+      assertEquals(List.of(1L), recoverFiles(segment, corrupt).getMissingPayloads());
+    }
+  }
+
+  @Test
+  void tornCommitFileNeverCommitsATornRecord() throws IOException {
+    LogStore store = openStore(disk.mount());
+    byte[] first = appendAndStoreCommit(store, "a");
+    List<byte[]> versions =
+        List.of(new byte[first.length], first, appendAndStoreCommit(store, "b"));
+    appendInsert(store, "torn");
+    byte[] segment = readFirstSegment();
+    segment[segment.length - 1] ^= 1;
+    for (byte[] prefix : versions) {
+      for (int length = 0; length <= prefix.length; length++) {
+        List<byte[]> tornFiles = new ArrayList<>(List.of(Arrays.copyOf(prefix, length)));
+        for (byte[] suffix : versions) {
+          tornFiles.add(ByteBuffer.wrap(suffix.clone()).put(prefix, 0, length).array());
+        }
+        for (byte[] torn : tornFiles) {
+          LogIndex recovered = recoverFiles(segment, torn);
+          assertEquals(2, recovered.getTail().sequence());
+          assertTrue(recovered.isComplete());
+        }
+      }
+    }
+  }
+
+  /** Returns the bytes of the commit file. */
+  private byte[] appendAndStoreCommit(LogStore store, String batchId) throws IOException {
+    appendInsert(store, batchId);
+    store.storeCommitted();
+    return requireNonNull(disk.takeSnapshot().files().get(CommitFile.NAME));
+  }
+
+  private LogIndex recoverFiles(byte[] segment, byte[] commitBytes) throws IOException {
+    SimulatedDisk other = new SimulatedDisk(random);
+    other.restoreSnapshot(
+        new SimulatedDisk.Snapshot(Map.of(FIRST_SEGMENT, segment, CommitFile.NAME, commitBytes)));
+    return openStore(other.mount()).getIndex();
+  }
+
+  @Test
+  void unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments() throws IOException {
+    LogStore store = openStore(disk.mount());
+    LogIndex index = store.getIndex();
+    List<IndexEntry> unreadable = new ArrayList<>();
+    // The garbage of these segments alone exceeds the tolerated size.
+    for (int round = 0; round < 10; round++) {
+      appendInsert(store, "unreadable-" + round);
+      unreadable.add(index.getEntry(index.getTail().sequence()));
+      slideWindow(store, 100 * round, 100 * (round + 1), 0);
+    }
+    for (IndexEntry entry : unreadable) {
+      disk.setUnreadable(SegmentFiles.formatName(entry.segment()), entry.offset());
+    }
+    long diskBytes = store.getDiskBytes();
+    compactFully(store);
+    assertTrue(store.getDiskBytes() < diskBytes * 3 / 4, "disk usage is " + store.getDiskBytes());
+    disk.clearReadErrors();
+    LogIndex recovered = openStore(disk.mount()).getIndex();
+    assertEquals(index.getTail(), recovered.getTail());
+    assertEquals(List.of(), recovered.getMissingPayloads());
+  }
+
+  @Test
+  void unreadablePayloadPreventsOnlyTheMergeOfItsSegment() throws IOException {
+    for (int restart = 0; restart < 5; restart++) {
+      appendInsert(openStore(disk.mount()), "batch-" + restart);
+    }
+    LogStore store = new LogStore(disk.mount(), SITE, LogSettings.DEFAULT);
+    store.recoverIndex();
+    disk.setUnreadable(SegmentFiles.formatName(3), SegmentFormat.FILE_HEADER_SIZE);
+    compactFully(store);
+    assertEquals(
+        List.of(SegmentFiles.formatName(2), SegmentFiles.formatName(3), SegmentFiles.formatName(5)),
+        disk.mount().listFiles());
+  }
+
+  @Test
+  void backupNeedsNoPayloadOfAReplacedDate(@TempDir Path directory) throws IOException {
+    Path source = directory.resolve("log");
+    Path backup = directory.resolve("backup");
+    try (LogStore store = openStore(new FileDisk(source))) {
+      appendInsert(store, "a");
+      store.storeCommitted();
+      byte[] segment = Files.readAllBytes(source.resolve(FIRST_SEGMENT));
+      segment[segment.length - 1] ^= 1;
+      Files.write(source.resolve(FIRST_SEGMENT), segment);
+      assertThrows(IOException.class, () -> LogBackup.copyLog(SITE, source, backup, _ -> {}));
+
+      EncodedBatch batch = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("b"), "r"));
+      var outcome = new InsertOutcome(batch);
+      new DateReplacement(store, "b").addRevisions(batch, 0, 0, outcome);
+      BatchSummary summary = batch.applyOutcome(outcome, false).summary();
+      var header = RecordHeader.createInsert(store.getIndex().getTail(), STAMP, "b", 0, summary);
+      commitRecord(store, new LogRecord(header, batch.payload()));
+      LogBackup.copyLog(SITE, source, backup, _ -> {});
+      assertEquals(
+          new LogBackup.Restored(header.position(), true),
+          LogBackup.restoreLog(SITE, backup, directory.resolve("restored")));
+    }
+  }
+
+  @Test
   void retainsOneTenthOfTheWindow() throws IOException {
     LogStore store = openStore(disk.mount());
     slideWindow(store, 0, 2000, 1000);

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
@@ -233,6 +234,20 @@ class RecoveryTest {
     site.waitFor(primary.getService().insertBatch("a", null, batch, options));
     primary.disk.corruptFile(FIRST_SEGMENT, (int) primary.getLog().getDiskBytes() - 1);
     assertEquals(0, requireNonNull(primary.getLog().readBatch(1)).getBasketCount());
+  }
+
+  @Test
+  void corruptBatchOfAReplacedDateCountsAsReclaimed() throws IOException {
+    insertBatches(2);
+    for (Node node : List.of(primary, replica)) {
+      node.restartWith(disk -> disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET));
+    }
+    site.runSeconds(10);
+    var options = new InsertOptions(InsertOptions.Mode.REPLACE_DATES, false, 0);
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch("reloaded"));
+    site.waitFor(primary.getService().insertBatch("reloaded", null, batch, options));
+    assertNull(primary.getLog().readBatch(1));
+    assertNull(replica.getLog().readBatchDifference(1, CommittedLog.createBatchKey(1, 1)));
   }
 
   @Test
