@@ -35,6 +35,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L29 | [A save replaced a working result with one whose rules could not be read](bug-l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | L30 | [Renamed hosts got other data directories](bug-l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
 | L32, L33 | [`cluster init` chose a directory that the operator had left](bug-l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
+| L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed; a destroyed file is part of L15 | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -127,6 +128,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C27 | [A refused step blocked the warm queries of its tier](bug-c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
 | C28 | [One large plan ends a packed site process](bug-c28-large-plan-in-packed-process.md) | Open | expected to fail: `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
 | C29 | [Bulk loads discard the tier that a slow site needs](bug-c29-bulk-loads-with-slow-site.md) | Open | expected to fail: `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
+| C31 | [Reloading the date of a corrupt batch stopped exact answers](bug-c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -177,6 +179,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O45 | [A directory that was renamed to `ID.old` stopped its node](bug-o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
 | O47 | [A refused `expire` did not report the batches that it had removed](bug-o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
 | O48 | [A packed site stays down after both of its hosts are renamed](bug-o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
+| O50 | [One unreadable payload stopped the compaction of all segments](bug-o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |
