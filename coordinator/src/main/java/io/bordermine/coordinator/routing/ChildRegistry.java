@@ -48,7 +48,7 @@ public final class ChildRegistry {
   private final Function<String, Optional<SiteAssignment>> memberships;
   private final Function<String, Optional<SiteAssignment>> assignments;
   private final CommittedReports committedReports = new CommittedReports();
-  private final SupersededProcesses supersededProcesses = new SupersededProcesses();
+  private final SupersededProcesses supersededProcesses = new SupersededProcesses(committedReports);
   private @Nullable Listener listener;
 
   /** Receives the children's messages on the event loop. */

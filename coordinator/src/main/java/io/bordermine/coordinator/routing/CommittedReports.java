@@ -14,8 +14,8 @@ import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
- * The last heartbeat with a committed position of each node. It outlasts the node's restart, after
- * which only a coordinator may know of those writes.
+ * The heartbeat with the highest committed position of each node. It outlasts the node's restart,
+ * after which only a coordinator may know of those writes.
  */
 final class CommittedReports {
   /** No node has this id. */
@@ -31,7 +31,7 @@ final class CommittedReports {
     if (status.hasCommitted()) {
       reportsBySite
           .computeIfAbsent(status.getSite(), _ -> new HashMap<>())
-          .put(status.getNode(), status);
+          .merge(status.getNode(), status, BinaryOperator.maxBy(BY_PROGRESS));
     }
   }
 

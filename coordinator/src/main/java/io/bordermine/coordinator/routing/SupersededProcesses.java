@@ -12,9 +12,11 @@ final class SupersededProcesses {
   /** Each restart of a copy adds an entry. */
   private static final int CAPACITY = 1 << 16;
 
-  private final Map<Key, Boolean> processes = new RecentMap<>(CAPACITY);
+  private final Map<Key, Supersession> processes = new RecentMap<>(CAPACITY);
 
   private final Map<NodeKey, Pairing> pairings = new RecentMap<>(CAPACITY);
+
+  private final CommittedReports committedReports;
 
   private record Key(String site, long processId) {}
 
@@ -22,12 +24,41 @@ final class SupersededProcesses {
 
   private record Pairing(long processId, long peerProcessId) {}
 
+  /**
+   * The evidence that a process is superseded.
+   *
+   * @param inferred whether only the order of two heartbeats shows it, which a delay can reverse
+   */
+  private record Supersession(long epoch, boolean inferred) {}
+
+  SupersededProcesses(CommittedReports committedReports) {
+    this.committedReports = committedReports;
+  }
+
   void recordStatus(CopyStatus status) {
     supersedeFormerPeer(status);
-    processes.remove(new Key(status.getSite(), status.getPeerProcessId()));
-    if (status.getSupersededProcessId() != 0) {
-      processes.put(new Key(status.getSite(), status.getSupersededProcessId()), true);
+    var peer = new Key(status.getSite(), status.getPeerProcessId());
+    Supersession supersession = processes.get(peer);
+    if (supersession != null && status.getEpoch() >= supersession.epoch && isCurrentCopy(status)) {
+      processes.remove(peer);
     }
+    if (status.getSupersededProcessId() != 0) {
+      processes.put(
+          new Key(status.getSite(), status.getSupersededProcessId()),
+          new Supersession(status.getEpoch(), false));
+    }
+  }
+
+  /** A spare or a superseded process still names its last peer, which may have a successor. */
+  private boolean isCurrentCopy(CopyStatus status) {
+    Supersession supersession = processes.get(new Key(status.getSite(), status.getProcessId()));
+    return status.hasCommitted()
+        && (supersession == null
+            || (supersession.inferred
+                && status.getLoggedSequence()
+                    >= committedReports
+                        .findHighestPosition(status.getSite(), status.getEpoch())
+                        .sequence()));
   }
 
   /** A restarted node does not know the peer of its former process, so it cannot name it. */
@@ -43,7 +74,9 @@ final class SupersededProcesses {
     if (former != null
         && former.processId != status.getProcessId()
         && former.peerProcessId != status.getPeerProcessId()) {
-      processes.put(new Key(status.getSite(), former.peerProcessId), true);
+      processes.put(
+          new Key(status.getSite(), former.peerProcessId),
+          new Supersession(status.getEpoch(), true));
     }
   }
 
