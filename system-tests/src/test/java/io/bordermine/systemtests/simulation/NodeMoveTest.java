@@ -289,6 +289,82 @@ class NodeMoveTest {
     assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerReplicaDoesNotUndoASupersession(boolean formerReplicaPauses) throws IOException {
+    var test = new Fixture(FLAT, true);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    if (formerReplicaPauses) {
+      test.getMachine(REPLICA).pause();
+    }
+    test.replaceNode(REPLICA, null);
+    // Without this link, the former replica cannot replace the paused primary.
+    test.simulation.getNetwork().cutLink(REPLICA, "coordinator-0");
+    test.runForSeconds(10);
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    SiteNode successor = test.startNode(PRIMARY, machine);
+    List<SimulatedNode> copies = List.of(machine, test.getMachine(SPARE));
+    copies.forEach(copy -> test.simulation.getNetwork().cutLink(copy.getHost(), "coordinator-0"));
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    copies.forEach(SimulatedNode::crash);
+    test.simulation.getNetwork().clearFaults();
+    test.getMachine(PRIMARY).resume();
+    if (formerReplicaPauses) {
+      test.getMachine(REPLICA).resume();
+    }
+    test.runForSeconds(15);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedSpareDoesNotImposeItsEpoch(boolean sparePauses) {
+    var test = new Fixture(FLAT, true);
+    loseReplacementOfReplica(test, sparePauses);
+    test.replaceNode(SPARE, null);
+    test.client.insertBatch(0, "rye");
+    SiteNodes expected = test.readNodes();
+    if (sparePauses) {
+      test.getMachine(SPARE).resume();
+    }
+    test.cluster.startIfStopped(test.getMachine(SPARE));
+    test.runForSeconds(30);
+    assertEquals(expected, test.readNodes());
+    assertEquals(Map.of("tea", 1L, "rye", 1L), test.client.queryCounts("0.1"));
+
+    // The primary then surveys the spare, and the coordinator adds it from the configuration.
+    for (String host : List.of("coordinator-0", PRIMARY, REPLICA)) {
+      test.getMachine(host).losePower();
+      test.cluster.startIfStopped(test.getMachine(host));
+    }
+    test.runForSeconds(30);
+    test.client.insertBatch(0, "rye");
+    assertEquals(Map.of("tea", 1L, "rye", 2L), test.client.queryCounts("0.1"));
+  }
+
+  /** Afterwards only the silent spare has the later epoch and the batch that was written in it. */
+  private static void loseReplacementOfReplica(Fixture test, boolean sparePauses) {
+    List<SimulatedNode> machines =
+        List.of(test.getMachine("coordinator-0"), test.getMachine(PRIMARY));
+    var oldDisks = machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    test.getMachine(REPLICA).losePower();
+    test.runForSeconds(30);
+    test.client.insertBatch(0, "jam");
+    if (sparePauses) {
+      test.getMachine(SPARE).pause();
+    } else {
+      test.getMachine(SPARE).losePower();
+    }
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).losePower();
+      machines.get(index).getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    machines.forEach(test.cluster::startIfStopped);
+    test.cluster.startIfStopped(test.getMachine(REPLICA));
+    test.runForSeconds(30);
+  }
+
   /** To the leader, the old process looks like a survivor whose peer is down. */
   @Test
   void replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy() throws IOException {

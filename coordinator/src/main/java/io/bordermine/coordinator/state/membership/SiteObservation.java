@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SiteObservation(
     SiteRecord record, SiteReports reports, boolean epochVerified, SitePosition latest) {
+  /** Exceeds the epochs that a coordinator's old disk lacks. A replacement takes two. */
+  private static final long UNVERIFIED_EPOCH_INCREMENT = 10_000;
+
   /** A change of a site from {@code observed} to {@code next}, with its log line. */
   public record Reassignment(SiteRecord observed, SiteRecord next, String reason) {}
 
@@ -212,12 +215,38 @@ public record SiteObservation(
                   + " Start it, with an empty data directory if its disk is lost")
               .formatted(spare.getId()));
     }
+    List<NodeEndpoint> remaining =
+        record.getSparesList().stream().filter(node -> !node.equals(spare)).toList();
+    // While another spare is silent, the verification must still be able to find its later epoch.
+    SiteRecord.Builder next =
+        !epochVerified && remaining.stream().allMatch(this::hasReportedLog)
+            ? skipUnverifiedEpochs(remaining)
+            : record.toBuilder();
     return createReassignment(
-        record.toBuilder()
-            .clearSpares()
-            .addAllSpares(
-                record.getSparesList().stream().filter(node -> !node.equals(spare)).toList()),
+        next.clearSpares().addAllSpares(remaining),
         "removed lost node " + spare.getId() + " from the spares");
+  }
+
+  /**
+   * A removed spare may be a copy in an epoch that no other node knows, so the site continues above
+   * it and abandons its log. A loss that another node can see still needs a restore.
+   */
+  private SiteRecord.Builder skipUnverifiedEpochs(List<NodeEndpoint> remainingSpares) {
+    long epoch = getEpoch() + UNVERIFIED_EPOCH_INCREMENT;
+    SiteRecord.Builder next = createNextEpoch(getNodes());
+    next.getAssignmentBuilder().setEpoch(epoch);
+    long knownSequence =
+        remainingSpares.stream()
+            .flatMap(node -> reports.findReport(node).stream())
+            .mapToLong(CopyStatus::getKnownSequence)
+            .reduce(latest.sequence(), Math::max);
+    if (listCopies().stream()
+        .anyMatch(node ->
+            reports.hasCurrentReport(
+                node, report -> report.getLoggedSequence() >= knownSequence))) {
+      next.getAssignmentBuilder().setAcceptedLossEpoch(epoch);
+    }
+    return next;
   }
 
   private BordermineException createRefusal(String message) {
