@@ -937,12 +937,16 @@ components:
       additionalProperties: true
     SavedResults: {type: object, properties: {savedResults: {type: array, items: {$ref: "#/components/schemas/SavedResult"}}}}
     Status:
-      allOf: [{$ref: "#/components/schemas/CutFields"}]
-      required: [coordinator, coordinatorUrls, activeQueryCount, tiers, sites]
+      type: object
+      required: [cut, cutAgeMs, membership, basketCount, coordinator, coordinatorUrls, activeQueryCount, tiers, sites]
       properties:
+        cut: {type: object, additionalProperties: {type: [integer, "null"], format: int64}, description: Null at an uncertain site}
+        cutAgeMs: {type: [integer, "null"]}
+        membership: {$ref: "#/components/schemas/CutFields/properties/membership"}
+        basketCount: {type: integer, format: int64}
         coordinator: {type: string}
         coordinatorUrls: {type: object, additionalProperties: {type: string}}
-        publishedBasketCount: {type: integer, format: int64}
+        publishedBasketCount: {type: [integer, "null"], format: int64, description: Null while a site is uncertain}
         activeQueryCount: {type: integer}
         warnings: {type: array, items: {type: string}, description: Such as the refusal of nodes of another release.}
         tiers:
@@ -969,7 +973,7 @@ components:
       properties:
         site: {type: string}
         health: {enum: [healthy, slow, unreachable]}
-        publishedSequence: {type: integer, format: int64}
+        publishedSequence: {type: [integer, "null"], format: int64, description: Null while the site is uncertain}
         latestSequence: {type: integer, format: int64}
         basketCount: {type: integer, format: int64}
         blockingReason: {type: string}

@@ -48,6 +48,8 @@ public record EngineStatus(
    * @param latest the newest position that either copy has reported
    * @param blockingReason why the site delays exact answers; empty if it does not
    * @param epochVerified whether its nodes have ruled out an epoch that this coordinator has lost
+   * @param publishedPositionKnown false if a client may have seen a higher sequence of the site
+   *     than that in {@link EngineStatus#published}
    */
   public record SiteStatus(
       String site,
@@ -55,6 +57,7 @@ public record EngineStatus(
       SitePosition latest,
       String blockingReason,
       boolean epochVerified,
+      boolean publishedPositionKnown,
       List<NodeStatus> copies) {}
 
   /**

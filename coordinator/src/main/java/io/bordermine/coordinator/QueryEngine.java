@@ -89,6 +89,12 @@ public interface QueryEngine {
     default void onProgress(Progress progress) {}
 
     /**
+     * Receives, as often as a query's progress, the unreachable sites without which a watch has not
+     * even a converged answer.
+     */
+    default void onAwaitedSites(List<String> unreachableSites) {}
+
+    /**
      * Returns whether a watch may, after its first answer, deliver <em>proven sets</em>: answers
      * that are neither exact nor converged, but list exactly the frequent itemsets. They need no
      * refresh. Their intervals usually have width 0 near the threshold.

@@ -166,6 +166,7 @@ final class ReplayingEngine implements QueryEngine {
                     site.getValue(),
                     "",
                     true,
+                    true,
                     List.of()))
             .toList();
     return CompletableFuture.completedFuture(

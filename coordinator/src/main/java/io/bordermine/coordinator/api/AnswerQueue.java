@@ -5,6 +5,7 @@ import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class AnswerQueue implements QueryEngine.Listener {
   private final Semaphore events = new Semaphore(0);
   private final AtomicReference<@Nullable Answer> pendingAnswer = new AtomicReference<>();
+  private final AtomicReference<@Nullable List<String>> pendingAwaitedSites =
+      new AtomicReference<>();
   private volatile @Nullable BordermineException failure;
 
   private final boolean acceptsProvenSets;
@@ -53,8 +56,15 @@ final class AnswerQueue implements QueryEngine.Listener {
     return !acceptsProvenSets;
   }
 
+  /** Releases no event, because frequent events would suppress {@link JsonLineStream#keepAlive}. */
+  @Override
+  public void onAwaitedSites(List<String> unreachableSites) {
+    pendingAwaitedSites.set(unreachableSites);
+  }
+
   @Override
   public void onAnswer(Answer answer) {
+    pendingAwaitedSites.set(null);
     pendingAnswer.set(answer);
     events.release();
   }
@@ -83,6 +93,10 @@ final class AnswerQueue implements QueryEngine.Listener {
       }
       if (error != null) {
         throw error;
+      }
+      List<String> awaitedSites = pendingAwaitedSites.getAndSet(null);
+      if (awaitedSites != null) {
+        stream.reportAwaitedSites(awaitedSites);
       }
       try {
         if (!events.tryAcquire(stream.getPollMillis(), TimeUnit.MILLISECONDS)) {

@@ -28,7 +28,7 @@ record StatusEndpoint(
   private record SiteJson(
       String site,
       String health,
-      long publishedSequence,
+      Optional<Long> publishedSequence,
       long latestSequence,
       long basketCount,
       String blockingReason,
@@ -45,7 +45,16 @@ record StatusEndpoint(
     reply.putAll(
         ReplyFields.describeCut(status.published(), status.cutTimeMillis(), status.membership()));
     reply.put("basketCount", countLatestBaskets(status));
-    reply.put("publishedBasketCount", status.published().getBasketCount());
+    Map<String, Optional<Long>> cut = new LinkedHashMap<>();
+    status
+        .sites()
+        .forEach(site -> cut.put(site.site(), findPublishedSequence(site, status.published())));
+    reply.put("cut", cut);
+    reply.put(
+        "publishedBasketCount",
+        cut.containsValue(Optional.empty())
+            ? Optional.empty()
+            : status.published().getBasketCount());
     reply.put("activeQueryCount", status.activeQueryCount());
     reply.put("warnings", warningSource.get());
     reply.put("tiers", status.tiers());
@@ -68,6 +77,12 @@ record StatusEndpoint(
     return SitePosition.max(site.latest(), published.getPosition(site.site())).getBasketCount();
   }
 
+  private static Optional<Long> findPublishedSequence(EngineStatus.SiteStatus site, Cut published) {
+    return site.publishedPositionKnown()
+        ? Optional.of(published.getPosition(site.site()).sequence())
+        : Optional.empty();
+  }
+
   private static Map<String, Object> describeSet(EngineStatus.FrequentSetStatus set) {
     Map<String, Object> fields = new LinkedHashMap<>();
     switch (set.threshold()) {
@@ -83,7 +98,7 @@ record StatusEndpoint(
     return new SiteJson(
         site.site(),
         site.health().name().toLowerCase(Locale.ROOT),
-        published.getPosition(site.site()).sequence(),
+        findPublishedSequence(site, published),
         site.latest().sequence(),
         countLatestBaskets(site, published),
         site.blockingReason(),

@@ -56,7 +56,7 @@ final class StatusReport {
             .toList();
     String reason =
         site.isUnreachable()
-            ? describeOutage(site, copies)
+            ? describeOutage(site, copies) + describeUncertainty(sources, site)
             : sources
                 .dispatcher()
                 .describeLateRequest(site)
@@ -69,7 +69,20 @@ final class StatusReport {
             ? EngineStatus.SiteHealth.UNREACHABLE
             : reason.isEmpty() ? EngineStatus.SiteHealth.HEALTHY : EngineStatus.SiteHealth.SLOW;
     return new EngineStatus.SiteStatus(
-        site.getName(), health, site.getLatestPosition(), reason, site.isEpochVerified(), copies);
+        site.getName(),
+        health,
+        site.getLatestPosition(),
+        reason,
+        site.isEpochVerified(),
+        sources.publisher().isDurablePositionCertain(site),
+        copies);
+  }
+
+  private static String describeUncertainty(QuerySources sources, Site site) {
+    return sources.publisher().isUncertain(site)
+        ? "; the site is uncertain: the restarted coordinator has stored sequence "
+            + sources.publisher().getDurable().getPosition(site.getName()).sequence()
+        : "";
   }
 
   private static String describeOutage(Site site, List<EngineStatus.NodeStatus> copies) {

@@ -85,6 +85,8 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   /** The basket count of the site's last heartbeat. No cut is published. */
   volatile long reportedBasketCount;
 
+  volatile boolean publishedPositionKnown = true;
+
   /** For each site, the baskets of each epoch day. */
   volatile Map<String, Map<Integer, Long>> countsByDay = Map.of("site-000", Map.of(0, 30L));
 
@@ -333,6 +335,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
             new SitePosition(7, 0, reportedBasketCount, 0),
             "",
             true,
+            publishedPositionKnown,
             List.of());
     return CompletableFuture.completedFuture(
         new EngineStatus(

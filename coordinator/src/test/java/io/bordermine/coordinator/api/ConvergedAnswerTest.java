@@ -247,6 +247,16 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void watchNamesTheSitesThatItAwaitsWithoutAnAnswer() throws Exception {
+    api.onSubmit = listener -> listener.onAwaitedSites(List.of("site-000"));
+    Iterator<JsonNode> lines = api.openStream("/v1/watch", "{'minCount': 10}");
+    assertJson("{'status': 'heartbeat', 'unreachableSites': ['site-000']}", lines.next());
+    api.listeners.getFirst().onAnswer(EXACT);
+    assertJson("{'status': 'heartbeat'}", lines.next());
+    assertEquals("snapshot", lines.next().get("status").asString());
+  }
+
+  @Test
   void unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced() throws Exception {
     LongFunction<Answer> createWithEstimate =
         estimate ->

@@ -160,6 +160,16 @@ class QueryApiTest {
   }
 
   @Test
+  void statusHasNoPublishedSequenceOfAnUncertainSite() throws Exception {
+    api.publishedPositionKnown = false;
+    var status = (ObjectNode) parseLines(api.sendGet("/v1/status")).getFirst();
+    assertTrue(status.at("/sites/0/publishedSequence").isNull());
+    assertJson(
+        "{'cut': {'site-000': null}, 'publishedBasketCount': null}",
+        status.retain("cut", "publishedBasketCount"));
+  }
+
+  @Test
   void rejectsOversizedBody() throws Exception {
     assertEquals(413, api.sendRequest("POST", "/v1/queries", " ".repeat(1048577)).statusCode());
   }

@@ -249,6 +249,34 @@ class MonotonicCutTest extends SimulatedClusterTest {
     assertEquals(2, getPublishedSequence(SOUTH_INDEX));
   }
 
+  @Test
+  void statusAndWatchNameTheUncertainSite() {
+    startCluster(3);
+    insertAtEverySite("milk");
+    client.queryCounts("0.1");
+    restoreOutdatedDisk();
+    stopSite(SOUTH_INDEX);
+    runSeconds(15);
+    assertEquals(List.of("site-001"), listSitesWithoutPublishedPosition());
+    String reason = client.getStatus().sites().get(SOUTH_INDEX).blockingReason();
+    assertTrue(reason.contains("uncertain"), reason);
+    var watch = client.startWatch(cluster.getLeader().getEngine(), Threshold.parseSupport("0.1"));
+    runSeconds(1);
+    assertEquals(List.of("site-001"), watch.awaitedSites);
+    startSite(SOUTH_INDEX);
+    runSeconds(15);
+    assertEquals(List.of(), watch.awaitedSites);
+    assertEquals(List.of(), listSitesWithoutPublishedPosition());
+    assertEquals(2, getPublishedSequence(SOUTH_INDEX));
+  }
+
+  private List<String> listSitesWithoutPublishedPosition() {
+    return client.getStatus().sites().stream()
+        .filter(site -> !site.publishedPositionKnown())
+        .map(site -> site.site())
+        .toList();
+  }
+
   private void restartNorth() {
     stopSite(0);
     startSite(0);

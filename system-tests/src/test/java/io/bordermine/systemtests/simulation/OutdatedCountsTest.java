@@ -147,6 +147,27 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
+  void watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits() {
+    startSites(2);
+    client.insertBatch(0, "99x jam tea / " + BUNDLE);
+    client.insertBatch(1, "10000x milk tea");
+    runQuery("1%", ALL).getExactAnswer();
+    applyToSecondSite(SimulatedNode::crash);
+    runSeconds(12);
+    QueryEngine engine = cluster.getLeader().getEngine();
+    Threshold threshold = Threshold.parseSupport("1%");
+    AnswerStream waiting = client.startWatch(engine, threshold, AllowLag.SLOW, DATES);
+    AnswerStream converging = client.startWatch(engine, threshold, AllowLag.UNREACHABLE, DATES);
+    runSeconds(20);
+    assertEquals(SECOND_SITE, waiting.awaitedSites);
+    assertError(ErrorCode.RESULT_TOO_LARGE, converging);
+    applyToSecondSite(cluster::startIfStopped);
+    runSeconds(20);
+    assertEquals(List.of(), waiting.awaitedSites);
+    assertEquals(3, waiting.getCounts().size());
+  }
+
+  @Test
   void refusalEndsWithTheExpiryOfADenseBatch() {
     startSites(1);
     client.insertBatch(0, "30000x tea / 30000x jam");

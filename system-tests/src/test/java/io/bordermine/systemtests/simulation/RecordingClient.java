@@ -237,6 +237,7 @@ final class RecordingClient {
     @Nullable BordermineException error;
     Cancellable subscription = () -> {};
     boolean acceptsProvenSets;
+    List<String> awaitedSites = List.of();
     final List<Progress> progress = new ArrayList<>();
     private final QueryEngine engine;
     private Query query;
@@ -317,6 +318,11 @@ final class RecordingClient {
     @Override
     public boolean acceptsProvenSets() {
       return acceptsProvenSets;
+    }
+
+    @Override
+    public void onAwaitedSites(List<String> unreachableSites) {
+      awaitedSites = unreachableSites;
     }
 
     @Override

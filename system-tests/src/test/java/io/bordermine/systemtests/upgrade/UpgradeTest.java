@@ -52,7 +52,17 @@ final class UpgradeTest {
       cluster.launchProcess("coordinator-0");
       assertMembershipUnchanged(client);
       // No site runs yet, so this cut can only come from the coordinator's disk.
-      assertEquals(readExpectedCut(), fetchJson(client, "/v1/status").get("cut"));
+      JsonNode status = fetchJson(client, "/v1/status");
+      assertEquals(readExpectedCut().size(), status.get("sites").size());
+      for (JsonNode site : status.get("sites")) {
+        String name = site.get("site").asString();
+        assertTrue(status.get("cut").get(name).isNull(), status::toString);
+        assertTrue(
+            site.get("blockingReason")
+                .asString()
+                .endsWith("has stored sequence " + readExpectedCut().get(name)),
+            status::toString);
+      }
 
       cluster.startProcesses();
       assertAnswerUnchanged(client);

@@ -198,9 +198,12 @@ public abstract class Execution {
     reportNanos = context.nanoTime();
     int siteCount =
         stage == Progress.Stage.CONFIRMING ? sources.directory().getSites().size() : sites.size();
-    request.onProgress.accept(
-        new Progress(stage, siteCount - listAwaitedSites(stage).size(), siteCount));
+    List<Site> awaited = listAwaitedSites(stage);
+    request.onProgress.accept(new Progress(stage, siteCount - awaited.size(), siteCount));
+    onStageReported(stage, awaited);
   }
+
+  void onStageReported(Progress.Stage stage, List<Site> awaited) {}
 
   public final void failIfTimedOut() {
     if (!isCutCertain()) {

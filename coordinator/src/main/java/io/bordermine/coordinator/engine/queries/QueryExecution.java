@@ -129,7 +129,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   /** A support in a date range has no {@code minCount} until every site has counted its baskets. */
   @Override
   public void refuseDemand(BordermineException error) {
-    boolean acceptsUncountedSites = query.stopWhenConverged() && !(this instanceof WatchExecution);
+    boolean acceptsUncountedSites =
+        this instanceof WatchExecution
+            ? query.allowLag() == QueryEngine.AllowLag.UNREACHABLE
+                && uncountedSites.stream().allMatch(Site::isUnreachable)
+            : query.stopWhenConverged();
     if (error.getCode() == ErrorCode.RESULT_TOO_LARGE
         && demand.threshold() instanceof Threshold.MinSupport
         && !uncountedSites.isEmpty()
@@ -139,6 +143,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     } else {
       super.refuseDemand(error);
     }
+  }
+
+  final boolean isAwaitingBasketCount() {
+    return awaitsBasketCount;
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class ThresholdWatch {
   private List<String> answeredWithout = List.of();
   private boolean followsConvergedAnswer;
   private boolean sendingProvenSet;
+  private boolean awaitingSites;
   private boolean cancelled;
 
   public ThresholdWatch(
@@ -151,7 +152,16 @@ public final class ThresholdWatch {
     answeredSet = set;
   }
 
+  /** An empty list only ends a reported wait, so it does not clear the sites of the last answer. */
+  void reportAwaitedSites(List<String> unreachableSites) {
+    if (awaitingSites || !unreachableSites.isEmpty()) {
+      listener.onAwaitedSites(unreachableSites);
+    }
+    awaitingSites = !unreachableSites.isEmpty();
+  }
+
   void deliverAnswer(Answer answer) {
+    reportAwaitedSites(List.of());
     runningRequest = null;
     answeredWithout = answer.unreachableSites();
     // A converged listing depends on estimates and lower bounds, which no monitored set reflects.

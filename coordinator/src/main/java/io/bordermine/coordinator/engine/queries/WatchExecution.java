@@ -1,8 +1,12 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.monitor.FrequentSet;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One query of a watch. It refreshes only the tier that it needs. */
@@ -18,6 +22,15 @@ final class WatchExecution extends QueryExecution {
   @Override
   public boolean isInteractive() {
     return false;
+  }
+
+  /** In the other stages, a converged answer names the unreachable sites. */
+  @Override
+  void onStageReported(Progress.Stage stage, List<Site> awaited) {
+    watch.reportAwaitedSites(
+        stage == Progress.Stage.CONFIRMING || isAwaitingBasketCount()
+            ? SiteDirectory.listNames(awaited, Site::isUnreachable)
+            : List.of());
   }
 
   @Override

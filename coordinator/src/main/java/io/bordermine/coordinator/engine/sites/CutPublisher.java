@@ -81,6 +81,14 @@ public final class CutPublisher {
     return durable;
   }
 
+  /**
+   * Returns whether {@link #getDurable} includes every sequence of {@code site} that a client has
+   * seen.
+   */
+  public boolean isDurablePositionCertain(Site site) {
+    return !uncertainSites.contains(site) && !unconfirmedSites.contains(site);
+  }
+
   /** Returns a cut that includes every cut that a client has seen. Valid once it is certain. */
   public Cut getPublished() {
     return published;
