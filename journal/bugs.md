@@ -85,6 +85,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W49 | [A directory of small files counted twice](bug-w49-directory-of-small-files.md) | Fixed | `IngestCommandTest.renamedDirectoryOfSmallFilesIsRecognized` |
 | W50 | [A loaded prefix counted twice beside its appended version](bug-w50-loaded-prefix.md) | Fixed | `IngestCommandTest.loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion` |
 | W51 | [Removed files returned with `--additional`](bug-w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
+| W52 | [A former copy made a superseded process serve again](bug-w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
+| W53 | [`status` showed a lower cut while a site was uncertain](bug-w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -128,6 +130,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C27 | [A refused step blocked the warm queries of its tier](bug-c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
 | C28 | [One large plan ends a packed site process](bug-c28-large-plan-in-packed-process.md) | Open | expected to fail: `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
 | C29 | [Bulk loads discard the tier that a slow site needs](bug-c29-bulk-loads-with-slow-site.md) | Open | expected to fail: `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
+| C30 | [A removed spare undid its removal and stopped the site](bug-c30-removed-spare-epoch.md) | Fixed | `NodeMoveTest.removedSpareDoesNotImposeItsEpoch` |
 | C31 | [Reloading the date of a corrupt batch stopped exact answers](bug-c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
@@ -177,6 +180,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O43 | [Files that `--replace-dates` loaded together are refused afterwards](bug-o43-replaced-tables-refused.md) | Fixed | `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
 | O44 | [A node that moves to a removed spare's host gets the spare's id](bug-o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](bug-o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
+| O46 | [A watch waited for a site without naming it](bug-o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
 | O47 | [A refused `expire` did not report the batches that it had removed](bug-o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
 | O48 | [A packed site stays down after both of its hosts are renamed](bug-o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
 | O50 | [One unreadable payload stopped the compaction of all segments](bug-o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |
