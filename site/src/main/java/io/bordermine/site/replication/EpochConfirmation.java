@@ -99,7 +99,7 @@ final class EpochConfirmation implements Cancellable {
                 .formatted(silentNodes)
             : ", because no copy that kept running answers; restore the uplink";
     if (current.isEmpty() && !silentNodes.isEmpty() && holdsCopy) {
-      cause += "; " + CopyState.LOST_PEER_REMEDY;
+      cause += ", or start nodes " + silentNodes + "; " + CopyState.LOST_PEER_REMEDY;
     }
     copy.state().setStage(CopyHealth.STARTING, PROBLEM + cause);
     timer = copy.runtime().loop().schedule(SURVEY_INTERVAL, this::startSurvey);

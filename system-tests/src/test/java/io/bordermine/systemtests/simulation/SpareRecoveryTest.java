@@ -154,6 +154,36 @@ class SpareRecoveryTest extends SpareSiteTest {
     assertTrue(site.isHealthy(), first::toString);
   }
 
+  @Test
+  void restoredSiteNamesTheLostSpareThatItWaitsFor() {
+    String lostNode = second.machine.getHost();
+    Runnable replaceNode =
+        () ->
+            simulation.waitFor(
+                cluster.getLeader().getMembership().replaceNode(site.id(), lostNode, null),
+                SimulatedCluster.TIMEOUT);
+    replaceNode.run();
+    client.queryCounts("0.1");
+    SimulatedDisk.Snapshot backup = first.machine.getDisk().takeSnapshot();
+    backup.files().keySet().removeIf(name -> !name.endsWith(".log"));
+    simulation.getNodes().forEach(SimulatedNode::losePower);
+    site.nodes().forEach(node -> node.machine.getDisk().wipe());
+    first.machine.getDisk().restoreSnapshot(backup);
+    simulation.getNodes().stream()
+        .filter(machine -> !machine.getHost().equals(lostNode))
+        .forEach(cluster::startIfStopped);
+    runSeconds(30);
+
+    String expected = "spare " + lostNode + " has not reported its epoch. Start it";
+    String message = assertThrows(CompletionException.class, replaceNode::run).toString();
+    assertTrue(message.contains(expected), message);
+    assertRestoreRefused(expected);
+    assertTrue(first.toString().contains("nodes [" + lostNode + "]"), first::toString);
+    cluster.startIfStopped(second.machine);
+    runSeconds(10);
+    assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
+  }
+
   /** The spare's last heartbeat promises a log that it no longer has. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1000, 2000, 4000, 6000})

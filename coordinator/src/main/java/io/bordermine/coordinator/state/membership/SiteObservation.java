@@ -311,6 +311,17 @@ public record SiteObservation(
             .flatMap(node -> reports.findRunningHost(node, acceptOtherAddress).stream())
             .toList();
     if (isRecordOutdated() || found.size() < nodes.size()) {
+      // No node is told the epoch before it is verified, and a restored or empty disk lacks it.
+      boolean awaitsVerification =
+          !epochVerified && !isRecordOutdated() && nodes.stream().allMatch(reports::isLive);
+      for (NodeEndpoint spare : record.getSparesList()) {
+        if (awaitsVerification && !reports.isLive(spare)) {
+          throw createRefusal(
+              ("the copies cannot be given epoch %d, because spare %s has not reported its epoch."
+                      + " Start it, with an empty data directory if its disk is lost")
+                  .formatted(getEpoch(), spare.getId()));
+        }
+      }
       throw createRefusal(
           "nodes %s must be running at epoch %d"
               .formatted(nodes.stream().map(NodeEndpoint::getId).toList(), getEpoch()));
