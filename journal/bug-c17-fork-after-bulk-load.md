@@ -8,6 +8,7 @@ refresh, and the next decision forked the same parent again.
 
 `BuildHistory` now remembers the backlog with which a tier went into service. Only what is added later can discard it, since a new build
 could start with the same backlog. This holds for every kind of fork and build.
+[C29](bug-c29-bulk-loads-with-slow-site.md) has since removed the rule, and this record with it.
 
 Cost: such a fork is refreshed over the whole load.
 

@@ -20,9 +20,7 @@ The second tier that covers a query is refreshed after 1.8 s. Before, its wait f
 
 ## What remains
 
-Two slow sites whose backlogs each exceed 100,000 baskets and twice the tier's baskets still make it be discarded. Queries then wait for
-the new build, as they do whenever a slow site must count new itemsets. One slow site and a bulk load at a healthy one do so too
-([C29](bug-c29-bulk-loads-with-slow-site.md)).
+Bulk loads at two sites still discarded the tier, until [C29](bug-c29-bulk-loads-with-slow-site.md) removed that rule.
 
 Cost: a default query that comes over 10 s (17 s for large tiers) after the start of a bulk refresh may list that site as lagging, where it
 waited before. A bulk load at one site is refreshed, which can take longer than a new build.

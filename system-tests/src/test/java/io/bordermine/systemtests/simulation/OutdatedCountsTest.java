@@ -339,7 +339,6 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     runSeconds(130);
     insertAtEverySite("7000x tea jam");
     runSeconds(6);
-    AnswerStream stream = runQuery("10%", ALL);
-    expectFailure("C29", () -> assertNull(stream.error));
+    assertEquals(SECOND_SITE, runQuery("10%", ALL).getExactAnswer().laggingSites());
   }
 }

@@ -46,9 +46,6 @@ public final class BuildHistory {
   /** By tier id, the time before which a rebuild would cost more than its share. */
   private final Map<Long, Long> rebuildNanos = new HashMap<>();
 
-  /** By tier id, what remains of the backlog with which a tier went into service. */
-  private Map<Long, Long> initialBacklogs = Map.of();
-
   private long decisionCount;
 
   private record Build(long startNanos, boolean alwaysAwaited) {}
@@ -94,8 +91,6 @@ public final class BuildHistory {
     rebuildNanos.values().removeIf(nanos -> hasElapsed(nanos, Duration.ZERO));
     Map<Long, Build> previous = builds;
     builds = new HashMap<>();
-    Map<Long, Long> previousBacklogs = initialBacklogs;
-    initialBacklogs = new HashMap<>();
     for (TierView tier : tiers) {
       boolean isAwaited = tier.wasUsedWithin(ABANDONMENT_DELAY);
       if (!tier.isServing()) {
@@ -109,9 +104,6 @@ public final class BuildHistory {
         long now = clock.getAsLong();
         rebuildNanos.put(tier.id(), now + REBUILD_PAUSE_RATIO * (now - finished.startNanos()));
       }
-      long initialBacklog =
-          finished != null ? tier.backlog() : previousBacklogs.getOrDefault(tier.id(), 0L);
-      initialBacklogs.put(tier.id(), Math.min(initialBacklog, tier.backlog()));
       if (tier.failure() != null && tier.statistics() != null) {
         addSizeFailure(
             new SizeFailure(
@@ -127,11 +119,6 @@ public final class BuildHistory {
                 tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE ? null : last);
       }
     }
-  }
-
-  /** Returns the backlog that has arisen in service. A new build might have the rest again. */
-  long getAddedBacklog(TierView tier) {
-    return tier.backlog() - initialBacklogs.getOrDefault(tier.id(), 0L);
   }
 
   /** Returns the baskets that have expired in {@code space} and that {@code curve} may include. */

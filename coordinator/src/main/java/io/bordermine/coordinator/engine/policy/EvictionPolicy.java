@@ -57,29 +57,6 @@ final class EvictionPolicy {
     this.tuning = settings.tuning();
   }
 
-  /**
-   * Discards the tiers that are cheaper to build again than to refresh, as after a bulk load. The
-   * backlog of one site among several is no reason: if it is slow, only these tiers can answer.
-   */
-  static List<TierAction> discardOutdatedTiers(
-      List<TierView> tiers, ClusterView cluster, EngineTuning tuning) {
-    return tiers.stream()
-        .filter(tier ->
-            tier.absentSequenceSum() == 0
-                && tier.statistics() != null
-                && cluster.history().getAddedBacklog(tier)
-                        - (cluster.siteCount() > 1 ? tier.maxSiteBacklog() : 0)
-                    > Math.max(
-                        5L * tuning.bulkChangeCount(),
-                        2
-                            * Math.min(
-                                tier.basketCount(), tier.statistics().curve().getBasketCount()))
-                && tier.isServing()
-                && !tier.space().scope().limitsDates())
-        .<TierAction>map(tier -> new TierAction.Discard(tier.id(), "most baskets have changed"))
-        .toList();
-  }
-
   List<TierAction> selectEvictions() {
     Map<SearchSpace, List<TierView>> tiersBySpace =
         remaining.stream().collect(Collectors.groupingBy(TierView::space));

@@ -71,11 +71,6 @@ public final class TierPolicy {
       ClusterView cluster,
       EngineSettings settings) {
     cluster.history().observeTiers(tiers);
-    List<TierAction> outdated =
-        EvictionPolicy.discardOutdatedTiers(tiers, cluster, settings.tuning());
-    if (!outdated.isEmpty()) {
-      return outdated;
-    }
     TierPolicy policy = new TierPolicy(tiers, cluster, settings);
     demands.forEach(policy::serveDemand);
     List<TierAction> actions = policy.actions;

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param countedAhead whether it was started without a query, and is thus built without one
  * @param basketCount the current number of baskets in its scope
  * @param backlog the inserted and expired baskets that reachable sites have yet to count
- * @param maxSiteBacklog the largest part of a bulk {@code backlog} at one site; otherwise 0
  * @param complete whether every reachable site has its settled version
  * @param absentSequenceSum the sum of its sequences at the unreachable sites
  * @param omitsAbsentSite whether it has no counts of an unreachable site
@@ -36,7 +35,6 @@ public record TierView(
     int deltaCount,
     long basketCount,
     long backlog,
-    long maxSiteBacklog,
     boolean complete,
     long absentSequenceSum,
     boolean omitsAbsentSite,

@@ -318,9 +318,6 @@ public final class Tier {
         newest.ordinal(),
         counts.getSpace().scope().limitsDates() ? totals.countedBaskets() : totals.windowSize(),
         totals.backlog(),
-        totals.backlog() > context.tuning().bulkChangeCount()
-            ? totalsBySite.values().stream().mapToLong(SiteTotals::backlog).max().orElse(0)
-            : 0,
         totals.incompleteCount() == 0,
         totals.absentSequenceSum(),
         totals.omittedCount() > 0,
