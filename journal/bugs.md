@@ -34,6 +34,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L28 | [A write that only a follower had heard of was lost without a stop](bug-l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
 | L29 | [A save replaced a working result with one whose rules could not be read](bug-l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | L30 | [Renamed hosts got other data directories](bug-l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
+| L31 | [The expiry of one file removed the other files of its directory](bug-l31-source-of-another-file.md) | Fixed | `IngestCommandTest.newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile` |
 | L32, L33 | [`cluster init` chose a directory that the operator had left](bug-l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed; a destroyed file is part of L15 | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
@@ -87,6 +88,12 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W51 | [Removed files returned with `--additional`](bug-w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
 | W52 | [A former copy made a superseded process serve again](bug-w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
 | W53 | [`status` showed a lower cut while a site was uncertain](bug-w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
+| W54 | [Small files counted twice if new ones sorted between them](bug-w54-interleaved-small-files.md) | Fixed | `IngestCommandTest.interleavedSmallFilesCountOnce` |
+| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](bug-w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile` |
+| W63 | [A loaded file counted twice below a date directory](bug-w63-file-below-date-directory.md) | Fixed | `IngestCommandTest.loadedFileIsRefusedBelowADateDirectory` |
+| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused` |
+| W65 | [Appended baskets joined another file's source and counted twice](bug-w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
+| W66 | [Removed files returned when their directory gained a file](bug-w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |

@@ -167,15 +167,40 @@ final class CommandIngester {
           repeated,
           (site, part) -> partsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(part));
     });
+    List<FileIngester> compared =
+        inputs.stream()
+            .filter(input -> !input.hasIds() && input.getInput().datedByDirectories())
+            .toList();
+    Map<String, List<StoredBatch>> listings =
+        compared.isEmpty()
+            ? Map.of()
+            : requests.collectReplies(
+                partsBySite.keySet(), COMPARISON_TIMEOUT, StoredBatch::listPrefixedBatches);
+    listings.values().forEach(listing -> checkReplacement(compared, listing));
     requests.runRequests(
         partsBySite.keySet(),
         site -> {
+          if (!compared.isEmpty() && !listings.containsKey(site)) {
+            checkReplacement(compared, StoredBatch.listPrefixedBatches(client, site));
+          }
           awaitPrimary(site);
           String batchId = batchIds.createId(source);
           List<DatedBody> parts = requireNonNull(partsBySite.get(site));
           return List.of(
               siteClient -> uploader.countInsert(siteClient.replaceDates(site, batchId, parts)));
         });
+  }
+
+  /** An earlier release has stored the files of date directories under their day of arrival. */
+  private static void checkReplacement(List<FileIngester> compared, List<StoredBatch> listing) {
+    List<StoredBatch> batches =
+        listing.stream()
+            .filter(batch ->
+                batch.earlierRelease()
+                    && !batch.entry().staged()
+                    && batch.entry().basketCount() > 0)
+            .toList();
+    compared.forEach(input -> input.checkReplacement(batches));
   }
 
   private Set<String> findTargetSites() {
@@ -217,7 +242,7 @@ final class CommandIngester {
             (siteClient, site) ->
                 findReceipts(siteClient, site, requireNonNull(listings.get(site)), resolutions));
     Map<FileIngester, List<BatchPlanner.Batch>> plan = planBatches(resolutions, lookups);
-    resolutions.forEach((input, resolution) -> input.setSource(resolution.source()));
+    resolutions.forEach(FileIngester::setSources);
     if (settings.spread() && sites.size() > 1) {
       fenceOtherLoads(plan, listings);
       if (!outdatedSites.isEmpty()) {
@@ -291,7 +316,7 @@ final class CommandIngester {
     Set<String> combinedParts = splitCombinedSource(batches);
     Set<StoredBatch> unmatched = new LinkedHashSet<>(batches);
     Map<StoredBatch, FileIngester> owners = findOwners(batches);
-    Map<Target, ContentSum> commandSums = new HashMap<>();
+    Map<Target, List<ContentSum>> commandSums = new HashMap<>();
     inputs.forEach(input -> input.addContentSums(commandSums));
     Map<FileIngester, Resolution> resolutions = new LinkedHashMap<>();
     List<StoredBatch> withPlanned = new ArrayList<>(batches);

@@ -64,6 +64,9 @@ final class FileIngester {
   private BitSet repeatedReceipts = new BitSet();
   private volatile String source;
 
+  /** The further sources that hold baskets of an input with several files. */
+  private final Set<String> otherSources = new TreeSet<>();
+
   /** The options of {@code ingest} that have these names. */
   record Settings(
       @Nullable String site,
@@ -205,6 +208,20 @@ final class FileIngester {
     source = newSource;
   }
 
+  void setSources(Resolution resolution) {
+    source = resolution.source();
+    if (input.hasSeveralFiles()) {
+      resolution.matchedBatches().forEach(batch -> otherSources.add(batch.source()));
+      otherSources.remove(source);
+    }
+  }
+
+  String formatSources() {
+    return otherSources.isEmpty()
+        ? source
+        : source + "; other baskets are in " + String.join(", ", otherSources);
+  }
+
   /** Returns a copy of the receipts that an earlier input of the command has too. */
   BitSet getRepeatedReceipts() {
     return (BitSet) repeatedReceipts.clone();
@@ -295,10 +312,11 @@ final class FileIngester {
   }
 
   /** Adds the baskets without ids to the sums of their targets. */
-  void addContentSums(Map<Target, ContentSum> sums) {
+  void addContentSums(Map<Target, List<ContentSum>> sums) {
     if (!input.hasIds() && delegated.isEmpty()) {
       partitions.forEach(partition ->
-          sums.merge(partition.getTarget(), ContentSum.of(input, partition), ContentSum::add));
+          sums.computeIfAbsent(partition.getTarget(), _ -> new ArrayList<>())
+              .add(ContentSum.of(input, partition)));
     }
   }
 
@@ -308,7 +326,7 @@ final class FileIngester {
   }
 
   /** See {@link SourceResolver#resolveInput}. */
-  Resolution resolveInput(List<StoredBatch> stored, Map<Target, ContentSum> commandSums) {
+  Resolution resolveInput(List<StoredBatch> stored, Map<Target, List<ContentSum>> commandSums) {
     return nameFileInErrors(
         file, () -> createResolver().resolveInput(selectBatches(stored), delegated, commandSums));
   }
@@ -324,6 +342,16 @@ final class FileIngester {
         });
   }
 
+  /** See {@link SourceResolver#checkReplacement}. */
+  void checkReplacement(List<StoredBatch> stored) {
+    nameFileInErrors(
+        file,
+        () -> {
+          createResolver().checkReplacement(stored);
+          return stored;
+        });
+  }
+
   private SourceResolver createResolver() {
     return new SourceResolver(input, partitions, settings, source, sites.size());
   }
@@ -332,8 +360,9 @@ final class FileIngester {
   private List<StoredBatch> selectBatches(List<StoredBatch> stored) {
     Set<@Nullable LocalDate> dates = new HashSet<>();
     partitions.forEach(partition -> dates.add(partition.date()));
-    // Without ids, the same baskets under another --date are a mistake.
-    boolean comparesAllDates = !isDated() || (!input.hasIds() && settings.date != null);
+    // Without ids, the same baskets under another --date or date directory are a mistake.
+    boolean comparesAllDates =
+        !isDated() || (!input.hasIds() && (settings.date != null || input.datedByDirectories()));
     boolean comparesOtherClients = needsBatchesOfOtherClients();
     return stored.stream()
         .filter(batch -> batch.hasSource() || comparesOtherClients)
@@ -348,7 +377,12 @@ final class FileIngester {
     var planner = new BatchPlanner(input, sites, resolution.getSkippedBaskets());
     return partitions.stream()
         .flatMap(partition -> planner.planBatches(partition).stream())
-        .map(batch -> StoredBatch.describeBatch(input, batch, resolution.source(), settings.spread))
+        .map(batch ->
+            StoredBatch.describeBatch(
+                input,
+                batch,
+                selectSource(batch, resolution, resolution.source()),
+                settings.spread))
         .toList();
   }
 
@@ -466,7 +500,7 @@ final class FileIngester {
     List<Consumer<BordermineClient>> siteRequests = new ArrayList<>();
     for (BatchPlanner.Batch batch : batches) {
       if (batch.site().equals(site)) {
-        String batchId = batchIds.createId(source);
+        String batchId = batchIds.createId(selectSource(batch, resolution, source));
         boolean additional =
             input.hasIds() && (settings.additional || additionalDates.contains(batch.date()));
         siteRequests.add(siteClient -> {
@@ -488,6 +522,15 @@ final class FileIngester {
       }
     }
     return siteRequests;
+  }
+
+  private String selectSource(
+      BatchPlanner.Batch batch, Resolution resolution, String defaultSource) {
+    return input.hasSeveralFiles()
+        ? resolution
+            .sourcesByFile()
+            .getOrDefault(input.getFile(batch.baskets().getInt(0)), defaultSource)
+        : defaultSource;
   }
 
   /** If so, the other receipts of {@code target} are additional. */
@@ -525,6 +568,10 @@ final class FileIngester {
       return "stdin-"
           + HexFormat.of().toHexDigits(input.sumColumn(SpooledInput.CONTENT_HASH, 0, end));
     }
+    return derivePathSource(file);
+  }
+
+  static String derivePathSource(Path file) {
     String name = String.valueOf(file.getFileName()).replaceAll("[^\\w.-]", "_");
     return name.substring(0, Math.min(name.length(), MAX_FILE_NAME_LENGTH))
         + "-"

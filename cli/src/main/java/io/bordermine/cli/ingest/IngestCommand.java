@@ -192,7 +192,7 @@ public final class IngestCommand implements Runnable {
                   new Summary(
                       table.getFile().toString(),
                       table.getUploader(),
-                      () -> formatReference(List.of(table), table.getSource())))
+                      () -> formatReference(List.of(table), table.formatSources())))
               .toList(),
           ingester::ingestInputs);
     }

@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -45,6 +47,7 @@ final class InputSpool implements Closeable {
   private final boolean qualifiesIds;
   private final List<Partition> partitions = new ArrayList<>();
   private final BitSet fileStarts = new BitSet();
+  private final NavigableMap<Integer, Path> filesByStart = new TreeMap<>();
 
   /** The running sums that form a row of {@link SpooledInput}. */
   private final long[] sums = new long[SpooledInput.COLUMN_COUNT];
@@ -78,6 +81,9 @@ final class InputSpool implements Closeable {
   private void addChunk(BasketChunk chunk, @Nullable Path file) {
     if (chunk.basketIds() == null && !Objects.equals(file, lastFile)) {
       fileStarts.set(basketCount);
+      if (file != null) {
+        filesByStart.put(basketCount, file);
+      }
       lastFile = file;
     }
     int chunkSize = chunk.baskets().getBasketCount();
@@ -119,6 +125,7 @@ final class InputSpool implements Closeable {
         hasIds,
         hasIds || needsJson,
         fileStarts,
+        filesByStart,
         reader.isDatedByDirectories(),
         reader.isBelowDateDirectories(),
         false);

@@ -4,10 +4,12 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +30,9 @@ final class SourceResolver {
   /** Fewer equal baskets than this in two inputs can be a coincidence. */
   static final int MIN_IDENTIFYING_BASKETS = 100;
 
+  /** An equal file with fewer baskets than this in two directories can be a coincidence. */
+  private static final int MIN_EQUAL_FILE_BASKETS = 20;
+
   /** Of more sources or batches than this, only consecutive ones are combined. */
   private static final int MAX_COMBINED_SUMS = 16;
 
@@ -44,6 +49,10 @@ final class SourceResolver {
   private final BitSet outdated = new BitSet();
   private final Set<StoredBatch> matchedBatches = new HashSet<>();
   private final Set<StoredBatch> ownedBatches = new HashSet<>();
+  private final Map<Path, String> sourcesByFile = new HashMap<>();
+
+  /** The batches that {@link #compareContent} has found so far. */
+  private final Map<Target, List<StoredBatch>> foundBatches = new HashMap<>();
 
   /** The partitions that are wholly present or outdated, whatever other batches hold. */
   private final Set<Target> settledTargets = new HashSet<>();
@@ -54,6 +63,7 @@ final class SourceResolver {
   /**
    * The source of the new batches, and the baskets that are in the window already.
    *
+   * @param sourcesByFile the other sources that files of the input continue
    * @param presentWithoutIds those of {@code present} that batches without ids hold
    * @param outdated the other baskets that an unexpired replacement of their date has removed
    * @param matchedBatches the batches whose baskets the command's inputs are known to contain
@@ -61,6 +71,7 @@ final class SourceResolver {
    */
   record Resolution(
       String source,
+      Map<Path, String> sourcesByFile,
       BitSet present,
       BitSet presentWithoutIds,
       BitSet outdated,
@@ -68,7 +79,13 @@ final class SourceResolver {
       Set<StoredBatch> ownedBatches) {
     Resolution withSource(String newSource) {
       return new Resolution(
-          newSource, present, presentWithoutIds, outdated, matchedBatches, ownedBatches);
+          newSource,
+          sourcesByFile,
+          present,
+          presentWithoutIds,
+          outdated,
+          matchedBatches,
+          ownedBatches);
     }
 
     BitSet getSkippedBaskets() {
@@ -111,10 +128,10 @@ final class SourceResolver {
    * #checkUnmatchedBatches}.
    *
    * @param delegated the baskets that another input of the command loads
-   * @param commandSums the baskets without ids of all inputs of the command
+   * @param commandSums the baskets without ids of each input of the command
    */
   Resolution resolveInput(
-      List<StoredBatch> stored, BitSet delegated, Map<Target, ContentSum> commandSums) {
+      List<StoredBatch> stored, BitSet delegated, Map<Target, List<ContentSum>> commandSums) {
     present.or(delegated);
     List<StoredBatch> compared =
         stored.stream()
@@ -141,6 +158,10 @@ final class SourceResolver {
     Collection<List<StoredBatch>> sources =
         groupBatches(current, batch -> List.of(batch.source(), batch.hasIds()));
     sources.forEach(batches -> compareContent(batches.getFirst().source(), batches));
+    groupByPartition(current)
+        .forEach((partition, group) ->
+            compareInputSubsets(
+                partition, group, commandSums.getOrDefault(partition.getTarget(), List.of())));
     outdated.andNot(present);
     // The site compares these with the input's receipts, whichever of them it still has.
     compared.stream()
@@ -153,15 +174,63 @@ final class SourceResolver {
     }
     var resolution =
         new Resolution(
-            continuedSource, present, presentWithoutIds, outdated, matchedBatches, ownedBatches);
+            selectSource(),
+            sourcesByFile,
+            present,
+            presentWithoutIds,
+            outdated,
+            matchedBatches,
+            ownedBatches);
     BitSet skipped = resolution.getSkippedBaskets();
     if (skipped.cardinality() < wholeInput.size()) {
       sources.forEach(batches -> checkEqualSource(batches, skipped));
       checkReplacedSources(replaced, current, skipped);
+      checkFileSources(current, skipped);
       checkEarlierDates(current);
       checkLaterArrivals(current, skipped);
     }
     return resolution;
+  }
+
+  /** The expiry of another source must not remove the files that it never had. */
+  private String selectSource() {
+    return input.hasSeveralFiles()
+            && (present.cardinality() + outdated.cardinality() < wholeInput.size()
+                || matchedBatches.stream().anyMatch(batch -> batch.source().equals(ownSource)))
+        ? ownSource
+        : continuedSource;
+  }
+
+  /** Refuses a file or subdirectory that was loaded by itself, and has been edited since. */
+  private void checkFileSources(List<StoredBatch> batches, BitSet skipped) {
+    if (!input.hasSeveralFiles()) {
+      return;
+    }
+    Path root = input.getFile(0);
+    for (Path file : input.filesByStart().values()) {
+      while (root != null && !file.startsWith(root)) {
+        root = root.getParent();
+      }
+    }
+    List<StoredBatch> unmatched =
+        batches.stream().filter(batch -> !matchedBatches.contains(batch)).toList();
+    for (Map.Entry<Partition, List<StoredBatch>> group : groupByPartition(unmatched).entrySet()) {
+      Set<String> sources =
+          group.getValue().stream().map(StoredBatch::source).collect(Collectors.toSet());
+      for (Partition file : input.splitByFile(group.getKey())) {
+        if (file.countBaskets(skipped) == file.size()) {
+          continue;
+        }
+        for (Path path = input.getFile(file.start());
+            path != null && !path.equals(root);
+            path = path.getParent()) {
+          String source = FileIngester.derivePathSource(path);
+          if (sources.contains(source)) {
+            throw createConflictError(path + " differs from", source);
+          }
+        }
+      }
+    }
   }
 
   private void compareReceipts(String source, List<StoredBatch> batches) {
@@ -339,7 +408,7 @@ final class SourceResolver {
 
   /** Finds the same baskets in any order, however they are divided among inputs and sources. */
   private void compareSums(
-      Partition partition, List<StoredBatch> batches, Map<Target, ContentSum> commandSums) {
+      Partition partition, List<StoredBatch> batches, Map<Target, List<ContentSum>> commandSums) {
     List<List<StoredBatch>> sources =
         groupBatches(batches, StoredBatch::source).stream()
             .filter(source -> source.stream().allMatch(StoredBatch::isWhole))
@@ -352,7 +421,11 @@ final class SourceResolver {
             .toList();
     ContentSum ownSum = ContentSum.of(input, partition);
     ContentSum commandSum =
-        input.hasIds() ? ownSum : commandSums.getOrDefault(partition.getTarget(), ownSum);
+        input.hasIds()
+            ? ownSum
+            : commandSums.getOrDefault(partition.getTarget(), List.of()).stream()
+                .reduce(ContentSum::add)
+                .orElse(ownSum);
     for (List<List<StoredBatch>> units : List.of(sources, otherBatches)) {
       List<ContentSum> sums = units.stream().map(ContentSum::of).toList();
       for (ContentSum sum : Stream.of(ownSum, commandSum).distinct().toList()) {
@@ -368,6 +441,60 @@ final class SourceResolver {
         }
       }
     }
+  }
+
+  /**
+   * Finds a source that equals this input together with some other inputs of the command. The
+   * batches of a concatenation, or of a directory of an earlier release, do not end with a file.
+   */
+  private void compareInputSubsets(
+      Partition partition, List<StoredBatch> batches, List<ContentSum> inputSums) {
+    if (input.hasIds()
+        || inputSums.size() < 2
+        || partition.countBaskets(present) + partition.countBaskets(outdated) > 0) {
+      return;
+    }
+    ContentSum ownSum = ContentSum.of(input, partition);
+    for (List<StoredBatch> source : groupBatches(batches, StoredBatch::source)) {
+      ContentSum sourceSum = ContentSum.of(source);
+      if (sourceSum.basketCount() <= partition.size()
+          || sourceSum.basketCount() < MIN_EQUAL_FILE_BASKETS
+          || !source.stream().allMatch(StoredBatch::isWhole)) {
+        continue;
+      }
+      long equalCount =
+          findSubsetOrComplement(inputSums, sourceSum).stream()
+              .mapToObj(inputSums::get)
+              .filter(ownSum::equals)
+              .count();
+      if (equalCount > 0) {
+        // Of several equal separate tables, nothing tells which are in the source.
+        if (sourceSum.basketCount() < MIN_IDENTIFYING_BASKETS
+            || equalCount < Collections.frequency(inputSums, ownSum)) {
+          throw createConflictError(
+              "with other files of the command, the input has the same baskets as",
+              source.getFirst().source());
+        }
+        markPartition(partition, source);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Like {@link #findSubset}, but of many {@code sums}, the omitted ones may be the consecutive
+   * ones.
+   */
+  private static BitSet findSubsetOrComplement(List<ContentSum> sums, ContentSum total) {
+    BitSet subset = findSubset(sums, total);
+    if (subset.isEmpty() && sums.size() > MAX_COMBINED_SUMS) {
+      ContentSum omitted = sums.stream().reduce(ContentSum.EMPTY, ContentSum::add).subtract(total);
+      if (omitted.basketCount() > 0) {
+        subset = findSubset(sums, omitted);
+        subset.flip(0, subset.isEmpty() ? 0 : sums.size());
+      }
+    }
+    return subset;
   }
 
   /** Returns the indexes of some {@code sums} that add up to {@code total}, or none. */
@@ -435,8 +562,8 @@ final class SourceResolver {
         if (!present.get(partition.start(), partition.end()).intersects(match.baskets())) {
           ownedBatches.addAll(match.batches());
         }
-        markBaskets(present, partition, match);
-        markBaskets(presentWithoutIds, partition, match);
+        recordFileSources(source, partition, match.baskets());
+        markMatch(partition, match);
         matchedBatches.addAll(match.batches());
         continuedSource = source;
       } else if (related && !settledTargets.contains(partition.getTarget())) {
@@ -445,9 +572,42 @@ final class SourceResolver {
     });
   }
 
+  /** The new baskets of a file continue the source that has its other baskets. */
+  private void recordFileSources(String source, Partition partition, BitSet offsets) {
+    if (!input.hasSeveralFiles() || source.equals(ownSource)) {
+      return;
+    }
+    for (Partition file : input.splitByFile(partition)) {
+      BitSet matched =
+          offsets.get(file.start() - partition.start(), file.end() - partition.start());
+      if (matched.get(0) || matched.cardinality() >= MIN_IDENTIFYING_BASKETS) {
+        sourcesByFile.putIfAbsent(input.getFile(file.start()), source);
+      }
+    }
+  }
+
+  /** If two sources match the same baskets and a directory has them twice, both are present. */
+  private void markMatch(Partition partition, BatchMatcher.Match match) {
+    List<StoredBatch> found =
+        foundBatches.computeIfAbsent(partition.getTarget(), _ -> new ArrayList<>());
+    found.addAll(match.batches());
+    BatchMatcher.Match marked = match;
+    if (input.hasSeveralFiles()
+        && present.get(partition.start(), partition.end()).intersects(match.baskets())) {
+      BatchMatcher.Match joint = contentMatcher.findBatches(found, partition, 1);
+      BitSet uncovered = present.get(partition.start(), partition.end());
+      uncovered.andNot(joint.baskets());
+      if (joint.batches().size() == found.size() && uncovered.isEmpty()) {
+        marked = joint;
+      }
+    }
+    markBaskets(present, partition, marked);
+    markBaskets(presentWithoutIds, partition, marked);
+  }
+
   /**
-   * Refuses an input that equals a source or some of its batches, or has a file that equals the
-   * source, but was too small to be recognized.
+   * Refuses an input that equals a source or some of its batches, or has such a file, but was too
+   * small to be recognized.
    */
   private void checkEqualSource(List<StoredBatch> batches, BitSet skipped) {
     List<StoredBatch> sameTargets =
@@ -472,9 +632,48 @@ final class SourceResolver {
       throw createConflictError(
           "a file or date of the input has the same baskets as", batches.getFirst().source());
     }
+    groupByPartition(sameTargets.stream().filter(batch -> !matchedBatches.contains(batch)).toList())
+        .forEach((partition, group) -> {
+          for (Partition file : findEqualFiles(group, partition)) {
+            if (file.countBaskets(skipped) == 0) {
+              throw createConflictError(
+                  input.getFile(file.start()) + " has the same baskets as a part of",
+                  batches.getFirst().source());
+            }
+          }
+        });
   }
 
-  /** Counts the baskets of the equal partitions, large batches and runs of batches. */
+  /**
+   * Returns the files of a directory, or their prefixes, that consist of some {@code batches},
+   * unless that can be a coincidence.
+   */
+  private List<Partition> findEqualFiles(List<StoredBatch> batches, Partition partition) {
+    long storedCount = StoredBatch.countBaskets(batches);
+    if (!input.hasSeveralFiles() || storedCount < MIN_EQUAL_FILE_BASKETS) {
+      return List.of();
+    }
+    BitSet baskets = new BitSet();
+    markBaskets(
+        baskets, partition, contentMatcher.findBatches(batches, partition, partition.size()));
+    List<Partition> files =
+        input.splitByFile(partition).stream()
+            .filter(file -> file.countBaskets(baskets) == file.size())
+            .toList();
+    return files.stream().mapToLong(Partition::size).sum() == storedCount
+        ? files
+        : input.splitByFile(partition).stream()
+            .map(file ->
+                new Partition(
+                    file.site(),
+                    file.date(),
+                    file.start(),
+                    Math.min(file.end(), baskets.nextClearBit(file.start()))))
+            .filter(prefix -> prefix.size() >= MIN_EQUAL_FILE_BASKETS)
+            .toList();
+  }
+
+  /** Counts the baskets of the equal partitions and files, large batches and runs of batches. */
   private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups) {
     long count = 0;
     for (Map.Entry<Partition, List<StoredBatch>> group : groups.entrySet()) {
@@ -487,8 +686,12 @@ final class SourceResolver {
           contentMatcher.equalsPartition(group.getValue(), partition)
               ? partition.size()
               : Math.max(
-                  countLargeBatches(large, partition),
-                  countAdjacentBatches(group.getValue(), partition));
+                  Math.max(
+                      countLargeBatches(large, partition),
+                      countAdjacentBatches(group.getValue(), partition)),
+                  findEqualFiles(group.getValue(), partition).stream()
+                      .mapToInt(Partition::size)
+                      .sum());
     }
     return count;
   }
@@ -564,9 +767,29 @@ final class SourceResolver {
         || countEqualBaskets(Map.of(wholeInput, others)) > 0
         || others.stream().anyMatch(this::startsAtSomeDate)
         || groups.stream().anyMatch(group -> contentMatcher.equalsPartition(group, wholeInput))) {
-      throw createConflictError(
-          "with another --site, --spread or --date, the input repeats", source);
+      // --replace-dates is no remedy, because it leaves the other sites and dates unchanged.
+      throw Validation.createError(
+          """
+          with another --site, --spread or --date, the input repeats the source %1$s.
+            To replace that source, first run: bordermine expire --source %1$s [--date DATE]
+            To count this input in addition, pass --source with a new name%2$s\
+          """
+              .formatted(
+                  source,
+                  input.datedByDirectories()
+                      ? "\n  The input's directories state its dates. To ignore them, as releases before 0.4.0 did, pass --date-column none"
+                      : ""));
     }
+  }
+
+  /**
+   * Refuses a replacement whose baskets would also stay at another site or date of {@code stored}.
+   */
+  void checkReplacement(List<StoredBatch> stored) {
+    groupBatches(stored, StoredBatch::source).stream()
+        .filter(
+            batches -> settings.source() == null || batches.getFirst().source().equals(ownSource))
+        .forEach(batches -> checkOtherTargets(batches.getFirst().source(), batches, false));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.bordermine.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
@@ -9,10 +10,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.regex.Pattern;
 
 /**
@@ -22,6 +25,7 @@ import java.util.regex.Pattern;
  * @param rows for each index up to the basket count, each column's sum over the earlier baskets
  * @param partitions by the values of the input's own site and date columns
  * @param fileStarts without ids, the first basket of each file
+ * @param filesByStart the file of each of {@code fileStarts}
  * @param datedByDirectories whether it has dates that the releases before 0.4.0 ignored
  * @param belowDateDirectories whether its directories state a date in parts, or an unread one
  * @param hasDroppedIds whether {@code lines} have ids that must not be sent
@@ -33,6 +37,7 @@ record SpooledInput(
     boolean hasIds,
     boolean needsJson,
     BitSet fileStarts,
+    NavigableMap<Integer, Path> filesByStart,
     boolean datedByDirectories,
     boolean belowDateDirectories,
     boolean hasDroppedIds) {
@@ -75,9 +80,19 @@ record SpooledInput(
         false,
         needsJson,
         fileStarts,
+        filesByStart,
         datedByDirectories,
         belowDateDirectories,
         hasIds);
+  }
+
+  boolean hasSeveralFiles() {
+    return !hasIds && !hasDroppedIds && filesByStart.size() > 1;
+  }
+
+  /** Requires {@link #hasSeveralFiles}. */
+  Path getFile(int basket) {
+    return requireNonNull(filesByStart.floorEntry(basket)).getValue();
   }
 
   /** Returns the index of the first file that starts after {@code basket}, or {@code end}. */

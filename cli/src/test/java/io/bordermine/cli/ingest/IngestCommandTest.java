@@ -660,6 +660,169 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 300));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"day/early/000.dat day/early/001.dat", "day/early/"})
+  void newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile(String firstLoad) throws IOException {
+    writeFiles("day/early", 2, 150);
+    String firstOutput = runIngest(firstLoad + " " + DATED);
+    writeFile("day/late.dat", formatBaskets(300, 500));
+    for (int round = 0; round < 2; round++) {
+      String output = runIngest("day/ " + DATED);
+      assertContains("(source day-", output);
+      assertContains("other baskets are in ", output);
+    }
+    runIngest(firstLoad + " day/late.dat " + DATED);
+    assertBaskets(formatBaskets(0, 500));
+    expirePrintedSources(firstOutput);
+    assertBaskets(formatBaskets(300, 500));
+  }
+
+  @Test
+  void appendedFileOfADirectoryContinuesItsSource() throws IOException {
+    writeFile("day/1.jsonl", formatDatedBaskets(0, 150));
+    String firstOutput = runIngest("day/1.jsonl --site=a");
+    writeFile(
+        "day/1.jsonl",
+        formatDatedBaskets(0, 155) + formatDatedBaskets(155, 160).replace("03-01", "03-02"));
+    writeFile("day/2.jsonl", formatDatedBaskets(160, 170));
+    runIngest("day/ --site=a");
+    runIngest("day/1.jsonl --site=a --additional");
+    runIngest("day/ --site=a");
+    assertBaskets(formatBaskets(0, 170));
+    expirePrintedSources(firstOutput);
+    assertBaskets(formatBaskets(160, 170));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150})
+  void twoSourcesDoNotMatchTheSameBasketsOfADirectory(int basketCount) throws IOException {
+    writeFile("day/1.dat", formatBaskets(0, 150));
+    runIngest("day/1.dat " + DATED);
+    writeFile("day/2.dat", formatBaskets(0, basketCount));
+    runIngest("day/ " + DATED);
+    writeFile("day/3.dat", "900\n");
+    runIngest("day/ " + DATED);
+    assertBaskets(formatBaskets(0, 150) + formatBaskets(0, basketCount) + "900");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day/early/1.dat", "day/early/"})
+  void additionalRefusesADirectoryWithAnEditedFileOfAnotherSource(String firstLoad)
+      throws IOException {
+    writeFile("day/early/1.dat", formatBaskets(0, 150));
+    runIngest(firstLoad + " " + DATED);
+    writeFile("day/2.dat", formatBaskets(150, 300));
+    runIngest("day/ " + DATED);
+    writeFile("day/early/1.dat", formatBaskets(1, 150));
+    assertRefused("differs from", () -> runIngest("day/ --additional " + DATED));
+    assertBaskets(formatBaskets(0, 300));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 60})
+  void interleavedSmallFilesCountOnce(int basketCount) throws IOException {
+    int fileCount = 120 / basketCount;
+    writeFiles("day", fileCount, basketCount);
+    runIngest("day/ " + DATED);
+    for (int index = 0; index < fileCount; index++) {
+      writeFile("day/%03d_next.dat".formatted(index), formatBaskets(120 + index, 121 + index));
+    }
+    assertRefused("with another --site", () -> runIngest("day/ " + DATED.replace("-01", "-02")));
+    Files.move(directory.resolve("day"), directory.resolve("renamed"));
+    runIngest("renamed/ --additional " + DATED);
+    assertBaskets(formatBaskets(0, 120 + fileCount));
+  }
+
+  @Test
+  void directoryWithOneSmallFileOfALoadedDirectoryIsRefused() throws IOException {
+    writeFiles("day", 3, 60);
+    runIngest("day/ " + DATED);
+    writeFile("other/1.dat", formatBaskets(900, 930));
+    writeFile("other/2.dat", formatBaskets(60, 120));
+    assertRefused("same baskets", () -> runIngest("other/ --additional " + DATED));
+    assertRefused("with another --site", () -> runIngest("other/ " + DATED.replace("-01", "-02")));
+    runIngest("other/1.dat --additional " + DATED);
+    assertBaskets(formatBaskets(0, 180) + formatBaskets(900, 930));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void filesOfOneBatchAreRecognizedBesideANewFile(int fileCount) throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 50 * fileCount).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE, body);
+    writeFiles("day", fileCount + 1, 50);
+    List<String> files =
+        new ArrayList<>(
+            IntStream.rangeClosed(0, fileCount).mapToObj("day/%03d.dat"::formatted).toList());
+    files.add(1, files.removeLast());
+    for (String option : List.of(" --additional ", " --additional ", " ")) {
+      runIngest(String.join(" ", files) + option + DATED);
+      assertBaskets(formatBaskets(0, 50 * fileCount + 50));
+    }
+  }
+
+  @Test
+  void filesOfOneSmallBatchAreRefusedBesideANewFile() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 60).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE, body);
+    writeFiles("day", 3, 30);
+    assertRefused(
+        "same baskets",
+        () -> runIngest("day/000.dat day/001.dat day/002.dat --additional " + DATED));
+    assertBaskets(formatBaskets(0, 60));
+  }
+
+  @Test
+  void appendedBasketsDoNotJoinTheSourceOfALaterFile() throws IOException {
+    writeFiles("day", 2, 150);
+    runIngest("day/000.dat day/001.dat " + DATED);
+    writeFile("day/000.dat", formatBaskets(0, 150) + formatBaskets(300, 380));
+    runIngest("day/ " + DATED);
+    runIngest("day/000.dat --additional " + DATED);
+    assertBaskets(formatBaskets(0, 380));
+  }
+
+  @Test
+  void removedFilesOfADirectoryDoNotReturnWithANewFile() throws IOException {
+    writeFiles("day", 3, 150);
+    runIngest("day/ " + DATED);
+    runIngest("day/000.dat --replace-dates " + DATED);
+    writeFiles("day", 4, 150);
+    assertRefused("001.dat has the same baskets", () -> runIngest("day/ " + DATED));
+    runIngest("day/000.dat day/003.dat " + DATED);
+    assertBaskets(formatBaskets(0, 150) + formatBaskets(450, 600));
+  }
+
+  @Test
+  void loadedFileIsRefusedBelowADateDirectory() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 150));
+    runIngest("x.dat --site=a --input-format=fimi");
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(150, 160));
+    runIngest("days/ --site=a --input-format=fimi");
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(0, 150));
+    assertRefused("the input repeats", () -> runIngest("days/ --site=a --input-format=fimi"));
+    assertBaskets(formatBaskets(0, 160));
+  }
+
+  @Test
+  void replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 300).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
+    for (int day = 1; day <= 3; day++) {
+      writeFile(
+          "days/date=2024-03-0%d/x.dat".formatted(day), formatBaskets(150 * day - 150, 150 * day));
+    }
+    String arguments = "days/ --site=a --input-format=fimi";
+    assertRefused("--date-column none", () -> runIngest(arguments));
+    assertRefused("expire --source old", () -> runIngest(arguments + " --replace-dates"));
+    assertBaskets(formatBaskets(0, 300));
+    runIngest(arguments + " --date-column=none --source=old");
+    assertBaskets(formatBaskets(0, 450));
+    runExpire("--source=old --all-dates");
+    runIngest(arguments + " --replace-dates");
+    assertBaskets(formatBaskets(0, 450));
+  }
+
   @Test
   void scatteredEqualBasketsOfSmallFilesAreNoRepeat() throws IOException {
     writeFiles("monday", 110, 1);
@@ -917,6 +1080,13 @@ final class IngestCommandTest {
 
   private void runExpire(String arguments) {
     runCommand(new ExpireCommand(), arguments, clusterFile);
+  }
+
+  private void expirePrintedSources(String output) {
+    output
+        .lines()
+        .forEach(line ->
+            runExpire(line.replaceAll(".*\\(source (.*?)\\).*", "--source=$1 --all-dates")));
   }
 
   /** Returns the standard output. A word with a dot or a slash is a file. */
