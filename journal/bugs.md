@@ -135,7 +135,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C25 | [An unreadable `identity.json` stopped every start](bug-c25-unreadable-identity.md) | Fixed | `DirectoryIdentityTest` |
 | C26 | [A past disk error prevented the replacement of a dead copy](bug-c26-survivor-disk.md) | Fixed | `CopyFailoverTest.deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered` |
 | C27 | [A refused step blocked the warm queries of its tier](bug-c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
-| C28 | [One large plan ends a packed site process](bug-c28-large-plan-in-packed-process.md) | Open | expected to fail: `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
+| C28 | [One large plan ends a packed site process](bug-c28-large-plan-in-packed-process.md) | Fixed | `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
 | C29 | [Bulk loads discard the tier that a slow site needs](bug-c29-bulk-loads-with-slow-site.md) | Fixed | `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
 | C30 | [A removed spare undid its removal and stopped the site](bug-c30-removed-spare-epoch.md) | Fixed | `NodeMoveTest.removedSpareDoesNotImposeItsEpoch` |
 | C31 | [Reloading the date of a corrupt batch stopped exact answers](bug-c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |

@@ -28,6 +28,9 @@ final class BorderCounts {
   private final ImplicitBounds implicit;
   private long quota;
 
+  /** The same object for counters that derive from one scan, and therefore share their pages. */
+  private Object origin = new Object();
+
   /** The number of explicit candidates after the last {@link #raiseWatermark}. */
   private long retainedCount;
 
@@ -51,6 +54,10 @@ final class BorderCounts {
     this.untrackedItems = untrackedItems;
     this.explicit = explicit;
     this.implicit = implicit;
+  }
+
+  Object getOrigin() {
+    return origin;
   }
 
   long getQuota() {
@@ -311,6 +318,7 @@ final class BorderCounts {
         new BorderCounts(
             quota, tracked.copy(), untrackedItems.copy(), explicit.copy(), implicit.copy());
     copy.retainedCount = retainedCount;
+    copy.origin = origin;
     return copy;
   }
 

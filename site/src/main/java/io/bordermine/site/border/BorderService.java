@@ -125,6 +125,7 @@ public final class BorderService {
   }
 
   private void updateBudgetShare() {
+    settings.shared().memory.observeCopyCount(settings.shared().budgetShares.getCopyCount());
     runner.budget.setShare(
         settings
             .shared()

@@ -14,7 +14,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the counts of one plan version at {@code position}, from the cheapest source. */
-record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition position, Job job) {
+record CountBuilder(
+    CopyContext copy,
+    PreparedPlan prepared,
+    SitePosition position,
+    Job job,
+    BuildReservation reservation) {
   /** About the time of a scan for each itemset of a step; see journal/small-steps.md. */
   private static final Duration SCAN_TIME_PER_ITEMSET = Duration.ofNanos(100_000);
 
@@ -37,7 +42,8 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
                 ? job.submitStep(
                     prepared.plan().size(), 0, context -> beginStep(null, null, context))
                 : submitStep(predecessor.get(), countedSlots))
-        .thenCompose(step -> step.map(this::submitScan).orElseGet(this::submitRecount));
+        .thenCompose(step -> step.map(this::submitScan).orElseGet(this::submitRecount))
+        .whenCompleteAsync((_, _) -> reservation.release(), copy.getLoop());
   }
 
   private Optional<PlanSlot> findPredecessor(List<PlanSlot> countedSlots) {
@@ -119,6 +125,7 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
     if (source == null) {
       return Optional.empty();
     }
+    source.setGrowthListener(reservation::chargeCounts);
     LocalCounts.Step step =
         source.beginStep(
             prepared, deeper == null ? position : deeper.getPosition(), deeper, context);
@@ -136,6 +143,7 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
         context -> {
           counts.finishStep(started.step, context);
           counts.moveTo(position, true, context);
+          counts.finishGrowth();
           return counts;
         };
     int itemsetCount = started.step.listIndexes().cardinality();
@@ -153,7 +161,9 @@ record CountBuilder(CopyContext copy, PreparedPlan prepared, SitePosition positi
         prepared.plan().size(),
         context -> {
           LocalCounts counts = new LocalCounts(prepared, copy);
+          counts.setGrowthListener(reservation::chargeCounts);
           counts.recount(position, context);
+          counts.finishGrowth();
           return counts;
         });
   }

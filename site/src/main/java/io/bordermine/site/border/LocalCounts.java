@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ final class LocalCounts {
 
   /** Shared with the forks and the later versions of the tier. */
   private AtomicReference<@Nullable ExpiryCounts> nextExpiry = new AtomicReference<>();
+
+  /** Sees the counters as they grow, and may throw a {@link RefusalException}. */
+  private Consumer<BorderCounts> growthListener = _ -> {};
 
   /** The tracked itemsets without a count, and the expansions whose joins have no bound. */
   record Step(BitSet unknownIndexes, BitSet expansions) {
@@ -119,6 +123,24 @@ final class LocalCounts {
     counts = BorderCounts.readFrom(input, window.getDictionary());
     position = storedPosition;
     return true;
+  }
+
+  void setGrowthListener(Consumer<BorderCounts> listener) {
+    growthListener = listener;
+  }
+
+  /** Passes the final size to the growth listener, and removes it. */
+  void finishGrowth() {
+    growthListener.accept(counts);
+    growthListener = _ -> {};
+  }
+
+  long getExplicitCount() {
+    return counts.getExplicitCount();
+  }
+
+  Object getOrigin() {
+    return counts.getOrigin();
   }
 
   Plan getPlan() {
@@ -192,6 +214,9 @@ final class LocalCounts {
 
   /** Makes all excesses exact at {@code target}. Returns false as {@link #refresh} returns null. */
   boolean moveTo(SitePosition target, boolean longRunning, ScanContext context) {
+    if (target.insertedBaskets() > position.insertedBaskets()) {
+      copy.shared().memory.checkLimit(getPlan().size(), ProcessMemory.Purpose.MOVE);
+    }
     if (updateTo(target, longRunning, context)) {
       return true;
     }
@@ -451,6 +476,7 @@ final class LocalCounts {
       source.copyTrackedCounts(step.unknownIndexes);
       source.copyJoins(step.expansions, sink, context);
     }
+    growthListener.accept(counts);
     return step;
   }
 
@@ -558,10 +584,14 @@ final class LocalCounts {
     budget.prepareScan(target, prepared.joinCount(), basketCount, chargedBytes);
     return new ScanSink(
         target::getWatermark,
-        target::addTracked,
+        tracked -> {
+          target.addTracked(tracked);
+          growthListener.accept(target);
+        },
         candidates -> {
           target.addCandidates(candidates);
           budget.enforceLimit(target, chargedBytes);
+          growthListener.accept(target);
         });
   }
 }

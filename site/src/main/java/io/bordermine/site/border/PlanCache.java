@@ -16,8 +16,10 @@ final class PlanCache {
 
   private final Map<Long, Reference> references = new HashMap<>();
   private final Function<Plan, PreparedPlan> preparer;
+  private final ProcessMemory memory;
 
-  PlanCache(Function<Plan, PreparedPlan> preparer) {
+  PlanCache(ProcessMemory memory, Function<Plan, PreparedPlan> preparer) {
+    this.memory = memory;
     this.preparer = preparer;
   }
 
@@ -31,6 +33,14 @@ final class PlanCache {
   synchronized void releaseReference(Reference reference) {
     if (--reference.holderCount == 0) {
       references.remove(reference.version);
+      memory.addPlanItemsets(-reference.chargedItemsetCount);
+    }
+  }
+
+  private synchronized void chargePlan(Reference reference, int itemsetCount) {
+    if (reference.holderCount > 0) {
+      memory.addPlanItemsets(itemsetCount - reference.chargedItemsetCount);
+      reference.chargedItemsetCount = itemsetCount;
     }
   }
 
@@ -38,6 +48,7 @@ final class PlanCache {
   final class Reference {
     private final long version;
     private int holderCount;
+    private int chargedItemsetCount;
     private CompletableFuture<PreparedPlan> plan = new CompletableFuture<>();
     private boolean decoding;
     private int fetchCount;
@@ -84,6 +95,7 @@ final class PlanCache {
           throw new IllegalArgumentException(
               "the plan has version %x, expected %x".formatted(decoded.getVersion(), version));
         }
+        chargePlan(this, decoded.size());
         attempt.complete(preparer.apply(decoded));
       } catch (RuntimeException e) {
         startAttempt();

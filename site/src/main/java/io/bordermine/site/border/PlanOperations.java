@@ -6,6 +6,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.site.border.ProcessMemory.ReportPermit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +54,9 @@ final class PlanOperations {
         });
   }
 
+  /** The caller releases {@code permit} once it has encoded the report. */
   CompletableFuture<Advance> advancePlan(
-      AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+      AdvanceTask task, SitePosition from, SitePosition to, Job job, ReportPermit permit) {
     if (task.getBaseVersion() == task.getPlanVersion() && !task.getPrepareOnly()) {
       return refreshPlan(task.getPlanVersion(), from, to, job);
     }
@@ -65,12 +67,14 @@ final class PlanOperations {
                 task.getPlanVersion(),
                 slot -> {
                   slot.usage.recordBase(base.version);
-                  if (!task.getPrepareOnly()) {
+                  if (task.getPrepareOnly()) {
+                    registry.dropReplacedSteps(base, slot);
+                  } else {
                     base.usage.markReached();
                   }
                   registry.dropSupersededSlots();
                   return countVersions(base, slot, task, from, to, job)
-                      .thenCompose(_ -> compareVersions(base, slot, task, from, to, job));
+                      .thenCompose(_ -> compareVersions(base, slot, task, from, to, job, permit));
                 }));
   }
 
@@ -99,7 +103,14 @@ final class PlanOperations {
 
   /** The base stays at its position, so that its refreshes and a repeat cost no further move. */
   private CompletableFuture<Advance> compareVersions(
-      PlanSlot base, PlanSlot slot, AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+      PlanSlot base,
+      PlanSlot slot,
+      AdvanceTask task,
+      SitePosition from,
+      SitePosition to,
+      Job job,
+      ReportPermit permit) {
+    long comparisonSize = estimateComparisonSize(base.getPlan(), slot.getPlan(), from, to);
     CompletableFuture<Optional<LocalCounts>> baseCounts =
         task.getPrepareOnly() || isEmpty(base)
             ? completedFuture(Optional.empty())
@@ -113,8 +124,13 @@ final class PlanOperations {
                 counts ->
                     moveCounts(counts, to, job)
                         .thenCompose(_ ->
+                            permit.acquire(
+                                task.getPrepareOnly()
+                                    ? 0
+                                    : comparisonSize + countAddedCandidates(counts, earlier)))
+                        .thenCompose(_ ->
                             job.submitPass(
-                                estimateComparisonSize(base.getPlan(), counts.getPlan(), from, to),
+                                comparisonSize,
                                 () -> {
                                   counts.checkExcessCount(
                                       base.getPlan(),
@@ -127,6 +143,11 @@ final class PlanOperations {
                                   return new Advance(report, counts.getBasketCount());
                                 }))),
         copy.getLoop());
+  }
+
+  private static long countAddedCandidates(LocalCounts counts, Optional<LocalCounts> base) {
+    return Math.max(
+        0, counts.getExplicitCount() - base.map(LocalCounts::getExplicitCount).orElse(0L));
   }
 
   /** Two versions share the pages of counters that neither the step nor a basket has changed. */
@@ -170,7 +191,16 @@ final class PlanOperations {
             slot.awaitCounts(
                 job,
                 builder ->
-                    new CountBuilder(copy, plan, position, builder)
+                    new CountBuilder(
+                            copy,
+                            plan,
+                            position,
+                            builder,
+                            new BuildReservation(
+                                copy.shared().memory,
+                                plan.plan(),
+                                builder,
+                                registry.computeDistinctBytes()))
                         .buildCounts(registry.listCountedSlots())))
         .thenApply(_ -> true);
   }

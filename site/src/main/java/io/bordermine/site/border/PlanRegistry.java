@@ -31,6 +31,7 @@ final class PlanRegistry {
 
   private final CopyContext copy;
   private final LongConsumer chainRequester;
+  private final ProcessMemory.Reservation reservation;
   private final Map<Long, PlanSlot> slots = new LinkedHashMap<>();
 
   /** For each slot with a running fetch timer, the attempt that it waits for. */
@@ -39,6 +40,7 @@ final class PlanRegistry {
   PlanRegistry(CopyContext copy, LongConsumer chainRequester) {
     this.copy = copy;
     this.chainRequester = chainRequester;
+    this.reservation = copy.shared().memory.createReservation();
   }
 
   /** Keeps the slot of {@code version} until {@code operation} has completed. */
@@ -107,6 +109,26 @@ final class PlanRegistry {
     dropObsoleteSlotsIfLarge();
   }
 
+  /**
+   * If memory is scarce, drops the other unreached steps from {@code base} within its tier. After
+   * one copy's refusal the coordinator tries smaller steps, whose plans would accumulate here.
+   */
+  void dropReplacedSteps(PlanSlot base, PlanSlot step) {
+    if (base.findPlan() == null || copy.shared().memory.hasCapacityFor(base.getPlan().size())) {
+      return;
+    }
+    for (PlanSlot slot : listSlots()) {
+      if (slot.version != step.version
+          && !slot.usage.isReached()
+          && !slot.usage.isActive()
+          && slot.findPlan() != null
+          && slot.getPlan().getTierId() == base.getPlan().getTierId()
+          && slot.getPlan().getDeltaCount() == base.getPlan().getDeltaCount() + 1) {
+        dropSlot(slot);
+      }
+    }
+  }
+
   private void dropInactiveSlots(Predicate<PlanSlot> condition) {
     for (PlanSlot slot : listSlots()) {
       if (!slot.usage.isActive() && !slot.usage.isInUse() && condition.test(slot)) {
@@ -151,6 +173,16 @@ final class PlanRegistry {
     }
     long retainedBytes = tierBytes.values().stream().mapToLong(Long::longValue).sum();
     copy.budget().setUsedBytes(usedBytes, usedBytes - retainedBytes);
+    reservation.setByteCount(
+        computeDistinctBytes().values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Returns the size of each group of counts that share their pages. */
+  Map<PlanSlot.SharingKey, Long> computeDistinctBytes() {
+    Map<PlanSlot.SharingKey, Long> byteCounts = new HashMap<>();
+    listCountedSlots()
+        .forEach(slot -> byteCounts.merge(slot.getSharingKey(), slot.getByteSize(), Math::max));
+    return byteCounts;
   }
 
   /** Returns the tiers of all versions, or nothing while the plan of an active one is missing. */
@@ -219,9 +251,9 @@ final class PlanRegistry {
     Plan plan = base;
     for (ByteString bytes : deltas) {
       PlanDelta delta = PlanCodec.decode(plan, bytes);
-      copy.budget()
-          .checkPlanSize(
-              (long) plan.size() + delta.itemNames().size() + delta.candidateKeys().length);
+      long planSize = (long) plan.size() + delta.itemNames().size() + delta.candidateKeys().length;
+      copy.budget().checkPlanSize(planSize);
+      copy.shared().memory.checkPlanSize(planSize);
       plan = plan.extend(delta);
     }
     return plan;

@@ -25,15 +25,18 @@ final class PlanSlot {
   /** The job belongs to the slot, so it outlasts the requests that wait for it. */
   private record Counting(Job job, CompletableFuture<?> completion) implements State {}
 
-  private record Counted(LocalCounts counts, long byteSize) implements State {
+  private record Counted(LocalCounts counts, long byteSize, Object origin) implements State {
     Counted(LocalCounts counts) {
-      this(counts, counts.getByteSize());
+      this(counts, counts.getByteSize(), counts.getOrigin());
     }
   }
 
   private record Dropped() implements State {}
 
   private record Operation(Job job, CompletableFuture<?> completion) {}
+
+  /** Counts with equal keys share most of their pages. Those of two tiers diverge over time. */
+  record SharingKey(long tierId, Object origin) {}
 
   final long version;
   final PlanCache.Reference reference;
@@ -77,6 +80,11 @@ final class PlanSlot {
 
   long getByteSize() {
     return state instanceof Counted counted ? counted.byteSize : 0;
+  }
+
+  /** Returns the key of a counted slot. */
+  SharingKey getSharingKey() {
+    return new SharingKey(getPlan().getTierId(), ((Counted) state).origin);
   }
 
   /** Returns the counts for reading on the loop, or null if they are absent or in use. */

@@ -17,10 +17,9 @@ public final class SharedResources {
 
   final ItemDictionary dictionary = new ItemDictionary();
   final ScopeFilters filters = new ScopeFilters(dictionary);
-  final PlanCache plans =
-      new PlanCache(
-          plan -> PreparedPlan.create(plan, dictionary, filters.getFilter(plan.getScope())));
+  final PlanCache plans;
   final BudgetShares budgetShares = new BudgetShares();
+  final ProcessMemory memory;
   final BorderTuning tuning;
   final ScanScheduler scans;
   final ScanScheduler updates;
@@ -33,7 +32,16 @@ public final class SharedResources {
   }
 
   public SharedResources(BorderTuning tuning) {
+    this(tuning, new ProcessMemory(Runtime.getRuntime().maxMemory()));
+  }
+
+  SharedResources(BorderTuning tuning, ProcessMemory memory) {
     this.tuning = tuning;
+    this.memory = memory;
+    plans =
+        new PlanCache(
+            memory,
+            plan -> PreparedPlan.create(plan, dictionary, filters.getFilter(plan.getScope())));
     scans = new ScanScheduler(NodeRuntime::backgroundWorkers, true, tuning);
     updates = new ScanScheduler(NodeRuntime::workers, false, tuning);
   }

@@ -24,6 +24,7 @@ final class TaskRunner {
 
   final long startMillis;
   private final PlanOperations operations;
+  private final ProcessMemory memory;
   private final Lookups lookups;
   private final ScopeFilters filters;
   private final Forecasts forecasts;
@@ -42,6 +43,7 @@ final class TaskRunner {
     operations = new PlanOperations(copy, registry);
     maintenance = new PlanMaintenance(copy, registry, operations);
     filters = shared.filters;
+    memory = shared.memory;
     lookups = new Lookups(copy, registry);
     forecasts = new Forecasts(copy);
     startMillis = runtime.loop().currentTimeMillis();
@@ -88,10 +90,13 @@ final class TaskRunner {
   }
 
   private CompletableFuture<Reply.Builder> advancePlan(AdvanceTask task, SiteRange range, Job job) {
+    ProcessMemory.ReportPermit permit = memory.createReportPermit();
     return operations
-        .advancePlan(task, Positions.decode(range.getFrom()), Positions.decode(range.getTo()), job)
+        .advancePlan(
+            task, Positions.decode(range.getFrom()), Positions.decode(range.getTo()), job, permit)
         .thenCompose(advance ->
-            job.submitPass(advance.report().size(), () -> encodeAdvance(task, advance, range)));
+            job.submitPass(advance.report().size(), () -> encodeAdvance(task, advance, range)))
+        .whenComplete((_, _) -> permit.release());
   }
 
   private Reply.Builder encodeAdvance(AdvanceTask task, Advance advance, SiteRange range) {

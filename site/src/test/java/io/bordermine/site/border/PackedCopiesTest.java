@@ -1,31 +1,52 @@
 package io.bordermine.site.border;
 
+import static io.bordermine.protocol.wire.RefusalReason.TOO_MANY_CANDIDATES;
 import static java.util.Collections.nCopies;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.protocol.wire.UpstreamMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One of many equal copies in a process stands for all of them. */
+/** Equal copies share the heap of one process. Their counts of all pairs take 1 MB each. */
 class PackedCopiesTest {
+  /** The counts of the first 59 copies, which the test does not run. */
+  private static final long OTHER_COPIES_BYTES = 59_700_000;
+
+  private static final int MAX_RUNNING_COPIES = 6;
   private static final long HEAP_BYTES = 256 << 20;
   private static final int COPY_COUNT = 400;
   private static final int BASKET_COUNT = 300;
   private static final int ITEM_COUNT = 1000;
+  private static final List<String> ITEMS =
+      IntStream.range(0, ITEM_COUNT).mapToObj(item -> "i" + item).toList();
 
-  @Test
-  void countsOfAllCopiesFitInTheHeap() {
-    var coordinator = new TestCoordinator(1, HEAP_BYTES / 4 / COPY_COUNT);
-    coordinator.registerCopies(COPY_COUNT - 1, BASKET_COUNT);
-    List<String> items = IntStream.range(0, ITEM_COUNT).mapToObj(item -> "i" + item).toList();
-    coordinator.log.insertBatch(nCopies(BASKET_COUNT, Set.copyOf(items)));
-    coordinator.simulation.runFor(Duration.ofSeconds(5));
+  private final ProcessMemory memory = new ProcessMemory(HEAP_BYTES);
+  private final List<TestCoordinator> copies = new ArrayList<>();
+  private final ProcessMemory.Reservation otherCopies = memory.createReservation();
+
+  PackedCopiesTest() {
+    otherCopies.setByteCount(OTHER_COPIES_BYTES);
+  }
+
+  private TestCoordinator addCopy(int basketCount) {
+    var copy = new TestCoordinator(1, HEAP_BYTES / 4 / COPY_COUNT, BorderTuning.DEFAULT, memory);
+    copy.registerCopies(COPY_COUNT - 1, basketCount);
+    copy.log.insertBatch(nCopies(basketCount, Set.copyOf(ITEMS)));
+    copy.simulation.runFor(Duration.ofSeconds(5));
+    copies.add(copy);
+    return copy;
+  }
+
+  private static TestCoordinator.Step createPairStep(TestCoordinator copy) {
     long[] pairKeys =
         IntStream.range(0, ITEM_COUNT)
             .boxed()
@@ -33,16 +54,61 @@ class PackedCopiesTest {
                 IntStream.range(0, item).mapToLong(other -> Plan.createKey(item + 1, other)))
             .toArray();
     int[] itemIndexes = IntStream.rangeClosed(1, ITEM_COUNT).toArray();
-    TestCoordinator.Step step =
-        coordinator.extendPlan(Plan.EMPTY, new PlanDelta(0.05, items, pairKeys, itemIndexes));
+    return copy.extendPlan(Plan.EMPTY, new PlanDelta(0.05, ITEMS, pairKeys, itemIndexes));
+  }
 
-    coordinator.requestOutcome(coordinator.createExpansion(step, coordinator.log.getHead()));
-    coordinator.simulation.runFor(Duration.ofSeconds(2));
-    long processBytes =
-        COPY_COUNT
-            * (long) coordinator.meters.get("bordermine.border.memory.bytes").gauge().value();
-    assertTrue(processBytes > HEAP_BYTES, "C28 no longer shows: update the README");
-    abort(
-        "known bug C28: counts take %d bytes in a heap of %d".formatted(processBytes, HEAP_BYTES));
+  private static UpstreamMessage countPairs(TestCoordinator copy) {
+    return copy.requestOutcome(copy.createExpansion(createPairStep(copy), copy.log.getHead()));
+  }
+
+  private void addCopiesUntilRefusal() {
+    UpstreamMessage outcome;
+    do {
+      outcome = countPairs(addCopy(BASKET_COUNT));
+    } while (outcome.hasReply() && copies.size() < MAX_RUNNING_COPIES);
+    assertEquals(TOO_MANY_CANDIDATES, outcome.getRefusal().getReason());
+  }
+
+  @Test
+  void countsOfAllCopiesFitInTheHeap() {
+    addCopiesUntilRefusal();
+    double processBytes =
+        OTHER_COPIES_BYTES
+            + copies.stream()
+                .mapToDouble(
+                    copy -> copy.meters.get("bordermine.border.memory.bytes").gauge().value())
+                .sum();
+    assertTrue(processBytes > OTHER_COPIES_BYTES, "accepted bytes: " + processBytes);
+    assertTrue(processBytes < HEAP_BYTES / 4.0, "accepted bytes: " + processBytes);
+  }
+
+  @Test
+  void refusedBuildsAndDroppedPlansReleaseTheirReservations() {
+    addCopiesUntilRefusal();
+    assertTrue(countPairs(copies.getLast()).hasRefusal());
+    TestCoordinator first = copies.getFirst();
+    for (int round = 0; round < 2; round++) {
+      first.sendActivePlans(List.of());
+      first.simulation.runFor(BorderTuning.DEFAULT.gracePeriod().plusSeconds(1));
+    }
+    assertTrue(countPairs(copies.getLast()).hasReply());
+  }
+
+  @Test
+  void refreshesThatWidenTheCountersAreRefused() {
+    for (int index = 0; index < 2; index++) {
+      assertTrue(countPairs(addCopy(250)).hasReply());
+    }
+    List<UpstreamMessage> outcomes = new ArrayList<>();
+    for (TestCoordinator copy : copies) {
+      SitePosition from = copy.log.getHead();
+      copy.log.insertBatch(nCopies(10, Set.copyOf(ITEMS)));
+      outcomes.add(
+          copy.requestOutcome(
+              copy.createRefresh(createPairStep(copy).plan(), from, copy.log.getHead())));
+      otherCopies.setByteCount(2 * OTHER_COPIES_BYTES);
+    }
+    assertTrue(outcomes.getFirst().hasReply());
+    assertEquals(TOO_MANY_CANDIDATES, outcomes.getLast().getRefusal().getReason());
   }
 }

@@ -60,6 +60,7 @@ final class TestCoordinator implements Connection.Handler {
 
   private final long budgetBytes;
   private final BorderTuning tuning;
+  private final ProcessMemory memory;
   private @Nullable Connection connection;
   private long lastRequestId;
   private CompletableFuture<Boolean> scanGate = completedFuture(true);
@@ -74,6 +75,11 @@ final class TestCoordinator implements Connection.Handler {
   }
 
   TestCoordinator(long seed, long budgetBytes, BorderTuning tuning) {
+    this(seed, budgetBytes, tuning, new ProcessMemory(Long.MAX_VALUE));
+  }
+
+  TestCoordinator(long seed, long budgetBytes, BorderTuning tuning, ProcessMemory memory) {
+    this.memory = memory;
     this.tuning = tuning;
     this.budgetBytes = budgetBytes;
     simulation = new Simulation(seed);
@@ -117,7 +123,7 @@ final class TestCoordinator implements Connection.Handler {
     Connection previous = connection;
     meters = new SimpleMeterRegistry();
     var parents = new Uplink.Parents(List.of(new Address("coordinator", 1, Uplink.SERVICE)), true);
-    shared = new SharedResources(tuning);
+    shared = new SharedResources(tuning, memory);
     var settings = new BorderService.Settings(SITE, "node-1", parents, budgetBytes, shared);
     NodeRuntime node = siteNode.start();
     Executor scanPool =
