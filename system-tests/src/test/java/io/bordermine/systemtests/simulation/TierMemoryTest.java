@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All tiers together stay within the memory of the coordinator and of each site. */
 class TierMemoryTest extends SimulatedClusterTest {
@@ -46,6 +48,11 @@ class TierMemoryTest extends SimulatedClusterTest {
 
   /** Returns {@link #EXACT} or the error code. The oracle would take long for these results. */
   private CompletableFuture<String> sendQuery(long minCount, Set<String> sites) {
+    return sendQuery(minCount, sites, QueryEngine.AllowLag.NONE);
+  }
+
+  private CompletableFuture<String> sendQuery(
+      long minCount, Set<String> sites, QueryEngine.AllowLag allowLag) {
     var outcome = new CompletableFuture<String>();
     cluster
         .getLeader()
@@ -53,7 +60,7 @@ class TierMemoryTest extends SimulatedClusterTest {
         .submitQuery(
             new QueryEngine.Query(
                 new Threshold.MinCount(minCount),
-                QueryEngine.AllowLag.NONE,
+                allowLag,
                 Duration.ofMinutes(1),
                 true,
                 false,
@@ -148,6 +155,63 @@ class TierMemoryTest extends SimulatedClusterTest {
     client.expireBatch(0, batchId);
     client.insertBatch(0, "600x oat tea");
     assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
+  }
+
+  @Test
+  void deniedStepDoesNotBlockAHigherThreshold() {
+    startWatchOfLargeTier();
+    client.insertBatch(0, "600x " + SALE);
+    var largeOutcomes = List.of(sendQuery(500, Set.of()), sendQuery(550, Set.of()));
+    runSeconds(2);
+    client.insertBatch(0, "900x jam");
+    assertEquals(EXACT, awaitOutcome(sendQuery(880, Set.of())));
+    assertFalse(largeOutcomes.stream().anyMatch(CompletableFuture::isDone));
+    largeOutcomes.forEach(
+        outcome -> assertEquals(ErrorCode.OVERLOADED.name(), awaitOutcome(outcome)));
+  }
+
+  @Test
+  void deniedBuildDoesNotRefuseAHigherThreshold() {
+    startWatchOfLargeTier();
+    client.insertBatch(0, "100x " + SALE);
+    CompletableFuture<String> largeOutcome = sendQuery(80, Set.of());
+    runSeconds(2);
+    assertEquals(EXACT, awaitOutcome(sendQuery(200, Set.of())));
+    assertEquals(ErrorCode.OVERLOADED.name(), awaitOutcome(largeOutcome));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 50})
+  void obsoleteItemsetsDoNotRefuseAQuery(long minCount) {
+    startSites(2, 6 << 20, "10000x tea");
+    String batchId = client.insertBatch(0, "300x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(200, Set.of())));
+    client.expireBatch(0, batchId);
+    client.insertBatch(1, "300x " + SALE);
+    assertEquals(EXACT, awaitOutcome(sendQuery(minCount, Set.of())));
+  }
+
+  @Test
+  void newBuildRefusesWhatDoesNotFitWithoutObsoleteItemsets() {
+    startSites(2, 6 << 20, "10000x tea");
+    String batchId = client.insertBatch(0, "300x " + SALE);
+    assertEquals(EXACT, awaitOutcome(sendQuery(200, Set.of())));
+    client.expireBatch(0, batchId);
+    client.insertBatch(1, "300x " + createBundle(16));
+    assertEquals(ErrorCode.RESULT_TOO_LARGE.name(), awaitOutcome(sendQuery(200, Set.of())));
+  }
+
+  @Test
+  void scopedQueryDoesNotEvictTheOnlyVectorOfAnAbsentSite() {
+    startSites(2, 4 << 20, "1000x tea");
+    client.insertBatch(0, "30x " + SALE);
+    client.insertBatch(1, "600x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
+    cluster.sites.get(1).nodes().forEach(copy -> copy.machine.crash());
+    runSeconds(12);
+    String scopedOutcome = awaitOutcome(sendQuery(20, Set.of("site-000")));
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of(), QueryEngine.AllowLag.UNREACHABLE)));
+    assertEquals(ErrorCode.OVERLOADED.name(), scopedOutcome);
   }
 
   @Test

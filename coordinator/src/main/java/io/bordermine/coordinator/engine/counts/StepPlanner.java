@@ -70,6 +70,7 @@ public final class StepPlanner {
    * @param maxExpansions the most itemsets that one step expands
    * @param siteCapacity the plan size up to which the sites have memory for a margin
    * @param itemRanks the order of the items that another tier of the same scope tracks
+   * @param inheritedSize the itemsets below this plan index were polled for earlier goals
    */
   public record Goal(
       long tierId,
@@ -82,7 +83,8 @@ public final class StepPlanner {
       int maxMarginPolls,
       int maxExpansions,
       long siteCapacity,
-      Map<String, Integer> itemRanks) {}
+      Map<String, Integer> itemRanks,
+      int inheritedSize) {}
 
   /** The outcome of planning. */
   public sealed interface Decision {}
@@ -112,9 +114,16 @@ public final class StepPlanner {
    * @param fittingCount a higher threshold that probably fits
    * @param expiredCount the baskets that the sites had expired, in all their history, at the cut
    * @param basketCount the baskets in scope from which {@code minCount} was computed
+   * @param needsRebuild whether the step would fit without the plan's obsolete itemsets, so that
+   *     only a build from the empty plan can rule out the goal
    */
   public record TooLarge(
-      long minCount, String reason, long fittingCount, long expiredCount, long basketCount)
+      long minCount,
+      String reason,
+      long fittingCount,
+      long expiredCount,
+      long basketCount,
+      boolean needsRebuild)
       implements Decision {}
 
   /** Plans for {@code sums}, of which {@code snapshot} was taken while no step was in progress. */
@@ -185,7 +194,26 @@ public final class StepPlanner {
   }
 
   private TooLarge describeFailure(String reason, long fittingCount) {
-    return new TooLarge(minCount, reason, fittingCount, layout.countExpiredBaskets(), basketCount);
+    return new TooLarge(
+        minCount, reason, fittingCount, layout.countExpiredBaskets(), basketCount, false);
+  }
+
+  /** Returns whether a plan of {@code planSize} exceeds a limit only by its obsolete itemsets. */
+  private boolean needsRebuild(long planSize, long marginBound) {
+    double capacityRatio =
+        Math.max(
+            (double) planSize / settings.maxTrackedItemsets(),
+            (double) estimateByteSize(sums, planSize) / settings.tuning().memoryBytes());
+    if (capacityRatio <= 1) {
+      return false;
+    }
+    // A candidate's bound exceeds its count by at most the quotas.
+    long minPolledCount = Math.max(1, marginBound - layout.getPresentQuotaSum());
+    long obsoleteCount =
+        IntStream.range(1, Math.min(goal.inheritedSize(), layout.settled().size()))
+            .filter(index -> snapshot.getLowerBound(index) < minPolledCount)
+            .count();
+    return capacityRatio * (planSize - obsoleteCount) <= planSize;
   }
 
   private PlanDelta createQuotaDelta(double highestSupport) {
@@ -247,9 +275,19 @@ public final class StepPlanner {
             + countAtLeast(joins.values(), minCount + layout.getPresentQuotaSum());
     long requiredSize = plan.size() + countAtLeast(joins.values(), requiredBound);
     SizeBounds bounds = new SizeBounds(snapshot, settings.maxResultItemsets());
-    if (frequentCount > settings.maxResultItemsets()
-        || requiredSize > settings.maxTrackedItemsets()
-        || (requiredSize > BOUNDED_GROWTH_RATIO * plan.size() && bounds.provesExcess(minCount))) {
+    boolean exceedsResultLimit =
+        frequentCount > settings.maxResultItemsets()
+            || (requiredSize > BOUNDED_GROWTH_RATIO * plan.size() && bounds.provesExcess(minCount));
+    if (!exceedsResultLimit && needsRebuild(requiredSize, marginBound)) {
+      return new TooLarge(
+          minCount,
+          "does not fit beside the obsolete itemsets",
+          Long.MAX_VALUE,
+          layout.countExpiredBaskets(),
+          basketCount,
+          true);
+    }
+    if (exceedsResultLimit || requiredSize > settings.maxTrackedItemsets()) {
       return refineOrRefuse(bounds, joins, early);
     }
     if (estimateByteSize(sums, requiredSize) > settings.tuning().memoryBytes()) {

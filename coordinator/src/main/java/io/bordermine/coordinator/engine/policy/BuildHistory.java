@@ -60,7 +60,11 @@ public final class BuildHistory {
       StepPlanner.TooLarge limit,
       SizeCurve curve,
       long awaitedDecision,
-      long timeNanos) {}
+      long timeNanos) {
+    boolean needsRebuild(SearchSpace otherSpace) {
+      return limit.needsRebuild() && space.equals(otherSpace);
+    }
+  }
 
   /**
    * The tiers of one space that have been discarded in a row.
@@ -103,6 +107,7 @@ public final class BuildHistory {
       if (tier.isServing() && finished != null) {
         long now = clock.getAsLong();
         rebuildNanos.put(tier.id(), now + REBUILD_PAUSE_RATIO * (now - finished.startNanos()));
+        sizeFailures.removeIf(failure -> failure.needsRebuild(tier.space()));
       }
       if (tier.failure() != null && tier.statistics() != null) {
         addSizeFailure(
@@ -171,6 +176,7 @@ public final class BuildHistory {
     return sizeFailures.reversed().stream()
         .filter(failure ->
             failure.space().equals(demand.space())
+                && !failure.limit().needsRebuild()
                 && getMinCount(demand, failure)
                     <= failure.limit().minCount() * TierView.SUPPORT_TOLERANCE
                 && (failure.awaitedDecision() == decisionCount
@@ -231,7 +237,14 @@ public final class BuildHistory {
   }
 
   boolean allowsFork(SearchSpace space) {
-    return findDefects(space).map(Defects::allowsFork).orElse(true);
+    return !needsRebuild(space) && findDefects(space).map(Defects::allowsFork).orElse(true);
+  }
+
+  /**
+   * Returns whether obsolete itemsets have stopped a tier since the last build in {@code space}.
+   */
+  boolean needsRebuild(SearchSpace space) {
+    return sizeFailures.stream().anyMatch(failure -> failure.needsRebuild(space));
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

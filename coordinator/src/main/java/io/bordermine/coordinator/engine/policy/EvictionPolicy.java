@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -106,10 +107,16 @@ final class EvictionPolicy {
    * A tier that has failed only below its support goes on serving, and is rebuilt if it is bloated.
    */
   private static boolean hasOutgrownLimit(TierView tier) {
-    return tier.failure() != null
-        && (!tier.isServing()
-            || tier.isWarmFor(
-                new Demand(tier.space(), new Threshold.MinCount(tier.failure().minCount()))));
+    StepPlanner.TooLarge failure = tier.failure();
+    if (failure == null) {
+      return false;
+    }
+    Demand demand = new Demand(tier.space(), new Threshold.MinCount(failure.minCount()));
+    return !tier.isServing()
+        || tier.isWarmFor(demand)
+        // A query that is not refused takes this basket count, and must not select the tier again.
+        || (failure.needsRebuild()
+            && tier.isWarmFor(demand.withBasketCount(OptionalLong.of(failure.basketCount()))));
   }
 
   /** If this support fails too, it is raised again. */
@@ -167,6 +174,7 @@ final class EvictionPolicy {
       Optional<TierView> victim =
           group.stream()
               .filter(tier -> isIdle(tier) && !deepest.equals(Optional.of(tier)))
+              .filter(tier -> !tier.hasIrreplaceableVector(group))
               .filter(tier ->
                   (group.size() > tuning.maxTierCount() && tier.getRole() == TierRole.LOWERED)
                       || (tooLarge && tier.size() > tuning.largePlanSize()))
@@ -182,7 +190,11 @@ final class EvictionPolicy {
     return !awaitedIds.contains(tier.id()) && !tier.wasUsedWithin(MIN_IDLE_TIME);
   }
 
-  /** Evicts the tier that has held the most memory for the longest time without being used. */
+  /**
+   * Evicts the tier that has held the most memory for the longest time without being used. Those
+   * with the vector of an unreachable site come last; exempting them would leave their number
+   * unbounded.
+   */
   private void enforceScopedBudget() {
     double usedShare = sumScopedShares(remaining, cluster, tuning);
     if (usedShare <= 1) {
@@ -192,8 +204,9 @@ final class EvictionPolicy {
         remaining.stream()
             .filter(tier -> tier.getRole() == TierRole.SCOPED && isIdle(tier))
             .sorted(
-                Comparator.comparingDouble(tier ->
-                    -tier.unusedTime().toMillis() * computeScopedShare(tier, cluster, tuning)))
+                Comparator.comparing((TierView tier) -> tier.absentSequenceSum() > 0)
+                    .thenComparingDouble(tier ->
+                        -tier.unusedTime().toMillis() * computeScopedShare(tier, cluster, tuning)))
             .toList();
     for (int index = 0; index < victims.size() && usedShare > 1; index++) {
       usedShare -= computeScopedShare(victims.get(index), cluster, tuning);

@@ -29,7 +29,7 @@ public record MemoryPolicy(
 
   /**
    * Returns the idle tiers without which {@code tier} may grow to {@code planSize}, or nothing if
-   * the tiers in use leave too little memory.
+   * the tiers in use and those with an irreplaceable vector leave too little memory.
    */
   public Optional<List<TierView>> selectVictims(TierView tier, int planSize) {
     List<TierView> others = new ArrayList<>(tiers);
@@ -44,14 +44,19 @@ public record MemoryPolicy(
                     .thenComparing(TierView::unusedTime)
                     .reversed())
             .toList();
-    int victimCount = 0;
+    List<TierView> victims = new ArrayList<>();
+    int candidateIndex = 0;
     while (!fitsAtCoordinator(tier, planSize, others) || !fitsAtSites(tier, planSize, others)) {
-      if (victimCount == candidates.size()) {
+      if (candidateIndex == candidates.size()) {
         return Optional.empty();
       }
-      others.remove(candidates.get(victimCount++));
+      TierView candidate = candidates.get(candidateIndex++);
+      if (!candidate.hasIrreplaceableVector(others)) {
+        others.remove(candidate);
+        victims.add(candidate);
+      }
     }
-    return Optional.of(candidates.subList(0, victimCount));
+    return Optional.of(victims);
   }
 
   private int getSize(TierView tier) {

@@ -92,14 +92,15 @@ public final class TierPolicy {
   }
 
   /** Returns the tiers in service that can answer {@code demand}, the cheapest first. */
-  public static List<TierView> selectServingTiers(List<TierView> tiers, Demand demand) {
+  public static List<TierView> selectServingTiers(
+      List<TierView> tiers, Demand demand, BuildHistory history) {
     List<TierView> eligible = tiers.stream().filter(tier -> tier.canServe(demand)).toList();
     List<TierView> warm =
         eligible.stream()
             .filter(tier -> tier.isWarmFor(demand))
             .sorted(Comparator.comparingInt(TierView::size))
             .toList();
-    if (!warm.isEmpty()) {
+    if (!warm.isEmpty() || history.needsRebuild(demand.space())) {
       return warm;
     }
     return eligible.stream()
@@ -149,7 +150,8 @@ public final class TierPolicy {
   }
 
   private void serveDemand(Demand demand) {
-    Optional<TierView> serving = selectServingTiers(tiers, demand).stream().findFirst();
+    Optional<TierView> serving =
+        selectServingTiers(tiers, demand, cluster.history()).stream().findFirst();
     Optional<BordermineException> refusal =
         refusals
             .findSizeFailure(demand)
@@ -159,18 +161,37 @@ public final class TierPolicy {
                     : refusals.predictSizeFailure(demand));
     if (refusal.isPresent()) {
       actions.add(new TierAction.Refuse(demand, refusal.get()));
-    } else if (serving.filter(TierPolicy::isOutOfMemory).isPresent()) {
+    } else if (serving.filter(tier -> isOutOfMemoryFor(tier, demand.threshold())).isPresent()) {
       actions.add(new TierAction.Refuse(demand, createMemoryError()));
     } else if (serving.isPresent()) {
-      long basketCount = serving.get().basketCount();
       awaitedTiers.merge(
           serving.get().id(),
           demand.threshold(),
           BinaryOperator.minBy(
-              Comparator.comparingLong(threshold -> threshold.getMinCount(basketCount))));
+              Comparator.comparingLong(threshold -> rankThreshold(serving.get(), threshold))));
     } else {
       awaitBuild(demand);
     }
+  }
+
+  /**
+   * Returns a rank, of which {@code tier} grows for the lowest. The lowest threshold covers all
+   * others. After a denied step the highest incomplete one comes first, because it needs least.
+   */
+  private static long rankThreshold(TierView tier, Threshold threshold) {
+    long minCount = threshold.getMinCount(tier.basketCount());
+    return tier.deniedThreshold() != null
+            && tier.statistics() != null
+            && minCount < tier.statistics().curve().getLowestCompleteCount()
+        ? -minCount
+        : minCount;
+  }
+
+  private static boolean isOutOfMemoryFor(TierView tier, Threshold threshold) {
+    return isOutOfMemory(tier)
+        && tier.deniedThreshold() != null
+        && threshold.getMinCount(tier.basketCount())
+            <= tier.deniedThreshold().getMinCount(tier.basketCount());
   }
 
   private static boolean isOutOfMemory(TierView tier) {
@@ -180,8 +201,8 @@ public final class TierPolicy {
   private static BordermineException createMemoryError() {
     return new BordermineException(
         ErrorCode.OVERLOADED,
-        "other queries and watches use the memory that the counts for this threshold need; retry"
-            + " later, or raise the threshold");
+        "other queries and watches, or the last counts of an unreachable site, use the memory that"
+            + " the counts for this threshold need; retry later, or raise the threshold");
   }
 
   private Stream<TierView> streamTiers(SearchSpace space) {
@@ -211,7 +232,10 @@ public final class TierPolicy {
                 Comparator.comparing((TierView tier) -> tier.isWarmFor(support))
                     .thenComparingDouble(TierView::support));
     if (building.filter(TierPolicy::isOutOfMemory).isPresent()) {
-      actions.add(new TierAction.Refuse(demand, createMemoryError()));
+      // The build is discarded after this decision, and a higher threshold then gets its own.
+      if (finalSupport <= building.get().support() * TierView.SUPPORT_TOLERANCE) {
+        actions.add(new TierAction.Refuse(demand, createMemoryError()));
+      }
       return;
     }
     if (building.isPresent()) {

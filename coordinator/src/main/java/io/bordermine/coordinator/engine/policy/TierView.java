@@ -5,7 +5,9 @@ import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.core.Threshold;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param freshSizeRatio its itemsets for each frequent one when it was new
  * @param statistics null until they have been computed
  * @param failure the limit that its last growth met
+ * @param deniedThreshold the threshold of the last query whose step was recently denied its memory
  */
 public record TierView(
     long id,
@@ -41,7 +44,8 @@ public record TierView(
     Duration unusedTime,
     double freshSizeRatio,
     @Nullable TierStatistics statistics,
-    StepPlanner.@Nullable TooLarge failure) {
+    StepPlanner.@Nullable TooLarge failure,
+    @Nullable Threshold deniedThreshold) {
   /** Supports within this factor count as equal, because a {@code minCount} drifts as a support. */
   public static final double SUPPORT_TOLERANCE = 1.01;
 
@@ -95,6 +99,22 @@ public record TierView(
         && !(omitsAbsentSite
             && space.scope().filtersBaskets()
             && !space.scope().equals(demand.space().scope()));
+  }
+
+  /**
+   * Returns whether it serves with a vector of an unreachable site, which cannot be counted again,
+   * and no other of {@code tiers} could answer its queries.
+   */
+  boolean hasIrreplaceableVector(List<TierView> tiers) {
+    return isServing()
+        && absentSequenceSum > 0
+        && tiers.stream()
+            .noneMatch(other ->
+                other.id != id
+                    && other.isServing()
+                    && other.space.equals(space)
+                    && other.support <= support
+                    && other.absentSequenceSum >= absentSequenceSum);
   }
 
   boolean isServing() {

@@ -76,6 +76,7 @@ public final class Tier {
   final Growth growth;
   final ExpiryForecasts forecasts;
   private final int firstOrdinal;
+  private final int firstPlanSize;
   private final Map<Site, SiteTotals> totalsBySite = new HashMap<>();
   private SiteTotals totals = SiteTotals.ZERO;
   private TierState state;
@@ -92,6 +93,7 @@ public final class Tier {
   private boolean marginPending;
   private boolean repeated;
   private @Nullable Threshold awaitedThreshold;
+  private @Nullable Threshold deniedThreshold;
   private int maxMarginPolls = FIRST_MARGIN_POLLS;
   private int lastLevel;
   private int repeatedLevelCount;
@@ -137,6 +139,7 @@ public final class Tier {
     advancer = new SiteAdvancer(context, dispatcher, vectors, id, counts, forecasts);
     growth = new Growth(context, dispatcher, counts, advancer, new GrowthListener());
     firstOrdinal = counts.getPlan().getVersion().ordinal();
+    firstPlanSize = counts.getPlan().getVersion().size();
 
     lastUseNanos = context.nanoTime();
     nextStatisticsNanos = lastUseNanos;
@@ -209,6 +212,11 @@ public final class Tier {
     stalled = isDenied && !isWaiting && !isServing();
     if (isDenied && !isWaiting && isServing()) {
       cancelStep();
+    }
+    if (isWaiting) {
+      deniedThreshold = awaitedThreshold;
+    } else if (context.nanoTime() >= memoryRetryNanos) {
+      deniedThreshold = null;
     }
     memoryWaitStartNanos =
         isWaiting
@@ -324,7 +332,8 @@ public final class Tier {
         Duration.ofNanos(context.nanoTime() - lastUseNanos),
         freshSizeRatio,
         statistics,
-        limitFailure);
+        limitFailure,
+        deniedThreshold);
   }
 
   /**
@@ -375,7 +384,8 @@ public final class Tier {
             isServing() && !marginPending ? maxMarginPolls : Integer.MAX_VALUE,
             growth.getMaxExpansions(),
             inputs.getSiteCapacity(this),
-            isServing() ? Map.of() : inputs.getItemRanks(this)),
+            isServing() ? Map.of() : inputs.getItemRanks(this),
+            isServing() ? Integer.MAX_VALUE : firstPlanSize),
         getTrend(),
         inputs.selectStrategy(this));
   }

@@ -183,7 +183,7 @@ public final class TierManager {
 
   /** Returns the tiers in service that can answer {@code demand}, the cheapest first. */
   public List<Tier> findServingTiers(Demand demand) {
-    return TierPolicy.selectServingTiers(views, demand).stream()
+    return TierPolicy.selectServingTiers(views, demand, history).stream()
         .flatMap(view -> Stream.ofNullable(tiers.get(view.id())))
         .toList();
   }

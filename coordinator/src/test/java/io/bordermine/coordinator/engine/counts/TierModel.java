@@ -275,7 +275,8 @@ final class TierModel {
             Integer.MAX_VALUE,
             1000,
             Long.MAX_VALUE,
-            itemRanks);
+            itemRanks,
+            0);
     if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep(ItemTrend.UNKNOWN)
         instanceof StepPlanner.Step step) {
       startVersion(step.delta());

@@ -78,6 +78,7 @@ class TierPolicyTest {
             unusedTime,
             2,
             statistics,
+            null,
             null));
   }
 
@@ -155,7 +156,8 @@ class TierPolicyTest {
             "exceeds the limit",
             Long.MAX_VALUE,
             0,
-            BASKET_COUNT);
+            BASKET_COUNT,
+            false);
     changeLastTier(TierState.BUILDING, countedAhead, insertedCount, expiredCount, failure);
   }
 
@@ -185,7 +187,8 @@ class TierPolicyTest {
             Duration.ZERO,
             2,
             build.statistics(),
-            failure));
+            failure,
+            null));
   }
 
   @Test
