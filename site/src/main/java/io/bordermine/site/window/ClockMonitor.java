@@ -10,6 +10,7 @@ import io.bordermine.site.replication.ClockReadings.Source;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,11 +27,13 @@ final class ClockMonitor {
   /** Limits what expires if the site and the coordinator start with the same wrong clock. */
   private static final long MAX_SHUTDOWN_MILLIS = 31 * DAY_MILLIS;
 
+  private static final byte FORMAT_VERSION = 2;
   private static final Duration PERSIST_INTERVAL = Duration.ofMinutes(10);
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockMonitor.class);
 
   private final EventLoop loop;
   private final ClockReadings clocks;
+  private final BooleanSupplier isPrimary;
   private final StateFile file;
 
   /** The trusted reading minus the uptime. It tells a restart after a jump from a shutdown. */
@@ -67,7 +70,9 @@ final class ClockMonitor {
     JUMPED
   }
 
-  ClockMonitor(NodeRuntime runtime, @Nullable Disk memory, ClockReadings clocks) {
+  ClockMonitor(
+      NodeRuntime runtime, @Nullable Disk memory, ClockReadings clocks, BooleanSupplier isPrimary) {
+    this.isPrimary = isPrimary;
     this.clocks = clocks;
     loop = runtime.loop();
     file = new StateFile(runtime.disk(), "clock");
@@ -98,18 +103,19 @@ final class ClockMonitor {
     if (readings.disk != null) {
       ByteBuffer content = ByteBuffer.wrap(readings.disk);
       setTrustedMillis(content.getLong());
-      corroborated = true;
       if (content.hasRemaining() && content.get() != 0) {
         state = State.JUMPED;
         predatesRestart = false;
       }
+      // Format 1 has no version, and may hold a reading that no other clock has confirmed.
+      corroborated = content.hasRemaining();
     }
     if (readings.memory != null) {
       setTrustedMillis(ByteBuffer.wrap(readings.memory).getLong() + loop.getUptimeMillis());
       corroborated = true;
       shutdownExcluded = true;
     }
-    if (shutdownExcluded || state == State.JUMPED) {
+    if (shutdownExcluded || (corroborated && state == State.JUMPED)) {
       clocks.recordTime(Source.TRUSTED, getTrustedMillis());
     }
   }
@@ -164,6 +170,9 @@ final class ClockMonitor {
         return "the node was off, and waits for a coordinator's clock";
       }
       if (state != State.RESTARTED || shutdownExcluded) {
+        // The coordinator's clock may have arrived only after the last accepted reading.
+        corroborated |=
+            state == State.TRUSTED && agreesWith(Source.COORDINATOR, getTrustedMillis());
         enterState(State.JUMPED);
       }
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
@@ -278,16 +287,18 @@ final class ClockMonitor {
   private void enterState(State next) {
     long trustedMillis = getTrustedMillis();
     state = next;
-    // A jump that the coordinator's clock lacks cannot pass for a shutdown, so it is not stored.
-    boolean sharedJump = next == State.JUMPED && !agreesWith(Source.COORDINATOR, trustedMillis);
-    State stored = sharedJump ? State.JUMPED : State.TRUSTED;
+    // The primary would adopt a jump of the replica's clock alone after the next shutdown.
+    boolean storesJump =
+        next == State.JUMPED
+            && (isPrimary.getAsBoolean() || !agreesWith(Source.COORDINATOR, trustedMillis));
+    State stored = storesJump ? State.JUMPED : State.TRUSTED;
     if (corroborated
         && (stored != persistedState
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
       persistedState = stored;
       persistedMillis = trustedMillis;
-      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 1).putLong(trustedMillis);
-      content.put((byte) (sharedJump ? 1 : 0));
+      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 2).putLong(trustedMillis);
+      content.put((byte) (storesJump ? 1 : 0)).put(FORMAT_VERSION);
       long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
           () -> {

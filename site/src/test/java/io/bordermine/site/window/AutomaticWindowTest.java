@@ -13,7 +13,10 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.StateFile;
 import io.bordermine.site.replication.WriteResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -21,6 +24,8 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AutomaticWindowTest {
   private static final LocalDate DAY_ZERO =
@@ -429,6 +434,48 @@ class AutomaticWindowTest {
     restartSiteAfterHours(72);
     setClocks(72, 72);
     assertEquals(List.of("oldest"), getExpiredIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing(int secondsBeforeJump) {
+    site.waitFor(insertBatch("oldest", -90));
+    site.runSeconds(12);
+    long nowMillis = site.primary.machine.getCurrentTimeMillis();
+    for (Node node : List.of(site.primary, site.replica)) {
+      node.runOnLoop(log -> log.observeCoordinatorTime(nowMillis));
+    }
+    site.runSeconds(secondsBeforeJump);
+    site.replica.machine.setClockSkew(Duration.ofDays(20));
+    setClocks(480, 0);
+    restartSiteAfterHours(480);
+    setClocks(480, 480);
+    assertEquals(List.of(), getExpiredIds());
+  }
+
+  @Test
+  void wrongReadingOfAnEarlierReleaseMisdatesNoBatch() throws IOException {
+    restartWithEarlierReleaseReading(Duration.ofDays(300), 0);
+    assertDatedToday("undated");
+  }
+
+  @Test
+  void readingOfAnEarlierReleaseStillDetectsAJump() throws IOException {
+    site.waitFor(insertBatch("oldest", -90));
+    restartWithEarlierReleaseReading(Duration.ZERO, 300 * 24);
+    assertEquals(List.of(), getExpiredIds());
+    assertTrue(site.primary.getProblem().contains("300 days"), site.primary.getProblem());
+  }
+
+  private void restartWithEarlierReleaseReading(Duration readingSkew, int clockSkewHours)
+      throws IOException {
+    site.primary.machine.crash();
+    site.replica.machine.crash();
+    long millis = SimulatedNode.START_TIME.plus(readingSkew).toEpochMilli();
+    new StateFile(site.primary.disk.mount(), "clock")
+        .writeContent(ByteBuffer.allocate(Long.BYTES + 1).putLong(millis).array());
+    restartSiteAfterHours(clockSkewHours);
+    setClocks(clockSkewHours, clockSkewHours);
   }
 
   private void restartSiteAfterHours(int hours) {

@@ -1,0 +1,16 @@
+# L35: rebooted copies forgot a jump of their clocks
+
+**Found by** the independent test of the clients, as a regression of [O42](bug-l27-reboot-during-clock-jump.md).
+
+**How it showed.** Both copies' clocks jumped 20 days, and expiry was suspended. They rebooted, the coordinator's clock followed the same time server meanwhile, and all 700 baskets expired.
+
+**Cause.** O42's fix stored no jump while the coordinator's clock was right, on the wrong guess that such a jump cannot pass for a shutdown.
+
+**Fix.** The primary stores every jump, as in 0.3.0. Only the replica omits one that the coordinator's clock lacks.
+
+**A second cause.** With that fix, the script's control failed once in seven runs, on a loaded machine. A simulation then showed a way: if the coordinator's time arrives between the last
+accepted reading and the jump, the reading is unconfirmed and nothing is stored. A jump now also compares that reading with the coordinator's clock. The failed run left no evidence that this was its cause.
+
+**Cost.** A primary that is shut down for over a day while its clock is wrong needs `clock/confirm`.
+
+**Test.** `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` has one case for each cause.
