@@ -39,10 +39,15 @@ function signOut() {
   else location.replace(`${getLeader().url}/?${parameters}${location.hash}`);
 }
 
-/** Returns whether the tab's previous page had this origin. Without the Navigation API, only a reload is known to. */
+/** Another page of this origin, such as /health/ready, cannot notice that the tab leaves. @param {{url: string | null} | null | undefined} entry */
+function isConsoleEntry(entry) {
+  return Boolean(entry?.url && new URL(entry.url).pathname === location.pathname);
+}
+
+/** Returns whether the tab's previous page was this console. Without the Navigation API, only a reload is known to. */
 function continuesVisit() {
   const { activation } = Reflect.get(window, "navigation") ?? {};
-  if (activation) return Boolean(activation.from);
+  if (activation) return isConsoleEntry(activation.from);
   const [entry] = performance.getEntriesByType("navigation");
   return /** @type {PerformanceNavigationTiming} */ (entry)?.type === "reload";
 }
@@ -54,7 +59,7 @@ function continuesVisit() {
 function limitTokenToVisit() {
   if (!continuesVisit()) sessionStorage.removeItem("token");
   window.addEventListener("pageswap", (event) => {
-    if (!event.activation) sessionStorage.removeItem("token");
+    if (!isConsoleEntry(event.activation?.entry)) sessionStorage.removeItem("token");
   });
   // A page from the back/forward cache still shows its data.
   window.addEventListener("pageshow", (event) => {

@@ -107,7 +107,9 @@ abstract class CredentialCommands implements Callable<Integer> {
                 .map(CertificateAuthority.Issued::serial)
                 .toList();
         checkArgument(!matches.isEmpty(), "no credential has the name or serial number " + name);
-        serials.addAll(matches.subList(0, matches.size() - (keepNewest ? 1 : 0)));
+        boolean isSerialNumber = matches.getLast().toString(16).equals(name);
+        serials.addAll(
+            matches.subList(0, matches.size() - (keepNewest && !isSerialNumber ? 1 : 0)));
       }
       deployment.getAuthority().revokeSerials(serials);
       System.out.println(deployment.publishRevocations());

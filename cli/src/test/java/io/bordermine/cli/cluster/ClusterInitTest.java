@@ -388,6 +388,21 @@ final class ClusterInitTest {
   }
 
   @Test
+  void keepNewestRevokesAGivenSerialNumber() throws Exception {
+    runInit(HOST_LIST);
+    var node = new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "a-primary");
+    var serial = node.getCertificate().getSerialNumber();
+    CommandLine.populateCommand(
+            new CredentialCommands.Revoke(),
+            "--deployment-dir=" + directory,
+            "--keep-newest",
+            serial.toString(16))
+        .call();
+    node.reloadFiles();
+    assertTrue(node.getRevocations().contains(serial));
+  }
+
+  @Test
   void processThatReturnsToAHostHasTheNewestCertificate() throws Exception {
     runInit(HOST_LIST);
     runInit(HOST_LIST.replace("a1.invalid", "a3.invalid"));

@@ -71,15 +71,23 @@ public final class Credentials {
 
   /** Adopts a replaced key or revocation file, and stores a newer list that a peer has sent. */
   public void reloadFiles() throws IOException, GeneralSecurityException {
+    try {
+      reloadKey();
+    } finally {
+      // A partly copied key file must not delay a revocation.
+      if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
+        FileDisk.replaceFile(revocationsFile, revocations.formatPem());
+      }
+    }
+  }
+
+  private void reloadKey() throws IOException, GeneralSecurityException {
     String keyText = Files.readString(keyFile);
     if (!Pem.parseCertificate(keyText).equals(getCertificate())) {
       installKey(keyText);
       sslContext = createSslContext(true);
       acceptingSslContext = createSslContext(false);
       LOGGER.info("loaded certificate {}", getCertificate().getSerialNumber().toString(16));
-    }
-    if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
-      FileDisk.replaceFile(revocationsFile, revocations.formatPem());
     }
   }
 

@@ -3,6 +3,7 @@ package io.bordermine.runtime.transport;
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.runtime.Address;
@@ -170,6 +171,13 @@ final class MutualTlsTest {
         new Credentials(directory.resolve("coordinator"), "coordinator")
             .getRevocations()
             .serials());
+  }
+
+  @Test
+  void partlyCopiedKeyFileDelaysNoRevocation() throws Exception {
+    Files.writeString(Credentials.getKeyFile(directory.resolve("coordinator"), "coordinator"), "");
+    assertThrows(Exception.class, () -> revokeAtCoordinator(List.of(BigInteger.TEN)));
+    assertTrue(coordinator.getRevocations().contains(BigInteger.TEN));
   }
 
   private void revokeAtCoordinator(List<BigInteger> serials) throws Exception {
