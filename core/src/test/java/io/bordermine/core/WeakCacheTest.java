@@ -3,6 +3,8 @@ package io.bordermine.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -37,5 +39,20 @@ class WeakCacheTest {
     second.join();
     assertEquals(3, cache.getValue("tea"));
     assertEquals(1, loadCount.get());
+  }
+
+  @Test
+  void releasesTheValueOfACollectedKeyWithoutAnotherCall() throws InterruptedException {
+    var cache = new WeakCache<Object, Object>(_ -> new Object());
+    var value = new WeakReference<>(cache.getValue(new Object()));
+    try {
+      for (int attempt = 0; attempt < 200 && !value.refersTo(null); attempt++) {
+        System.gc();
+        Thread.sleep(50);
+      }
+      assertTrue(value.refersTo(null));
+    } finally {
+      Reference.reachabilityFence(cache);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static io.bordermine.coordinator.api.ApiFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -59,8 +60,12 @@ class RequestMemoryTest {
     return "{'minCount': 1, 'exclude': %s}".formatted(formatCodes(0, codeCount));
   }
 
-  private static long measureLiveHeapBytes() {
-    System.gc();
+  private static long measureLiveHeapBytes() throws InterruptedException {
+    // The value of a weak key is released only after the collection that finds the key unreachable.
+    for (int round = 0; round < 5; round++) {
+      Thread.sleep(100);
+      System.gc();
+    }
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
@@ -83,6 +88,19 @@ class RequestMemoryTest {
         }
       }
       waitUntil(() -> api.sendRequest("POST", "/v1/queries", query).statusCode() == 200);
+    }
+  }
+
+  @Test
+  void largeWatchesOfOneClientDoNotRefuseAnother() throws Exception {
+    try (var api = ApiFixture.startSecured(directory, createLimits(256))) {
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+      for (int index = 0; index < 2; index++) {
+        api.openStream("/v1/watch", formatQuery(100_000)).next();
+      }
+      api.role = Token.Role.ADMINISTRATOR;
+      assertOverloaded(api.sendRequest("POST", "/v1/queries", formatQuery(15_000)));
+      abort("known bug O49: two watches of one client hold the memory of all large requests");
     }
   }
 
