@@ -37,6 +37,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L31 | [The expiry of one file removed the other files of its directory](bug-l31-source-of-another-file.md) | Fixed | `IngestCommandTest.newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile` |
 | L32, L33 | [`cluster init` chose a directory that the operator had left](bug-l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed; a destroyed file is part of L15 | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
+| L35 | [Rebooted copies forgot a jump of their clocks](bug-l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -90,6 +91,10 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W53 | [`status` showed a lower cut while a site was uncertain](bug-w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
 | W54 | [Small files counted twice if new ones sorted between them](bug-w54-interleaved-small-files.md) | Fixed | `IngestCommandTest.interleavedSmallFilesCountOnce` |
 | W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](bug-w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile` |
+| W56 | [A clock reading of 0.3.0 misdated batches after the upgrade](bug-w56-earlier-clock-reading.md) | Fixed | `AutomaticWindowTest.wrongReadingOfAnEarlierReleaseMisdatesNoBatch` |
+| W57 | [Other names of numeric dates were ignored](bug-w57-other-numeric-dates.md) | Fixed | `InputOptionsTest.numericDateWithoutRoleNeedsAnOption` |
+| W58 | [`--saved` read a list of items as one item](bug-w58-saved-item-lists.md) | Fixed | `CommandArgumentsTest.refusesAmbiguousArguments` |
+| W59 | [Python stripped a line separator that `ingest` keeps](bug-w59-python-line-separators.md) | Partly fixed | `test_line_separator_that_ingest_keeps_is_refused`; expected to fail: `test_line_separator_is_read_as_by_ingest` |
 | W63 | [A loaded file counted twice below a date directory](bug-w63-file-below-date-directory.md) | Fixed | `IngestCommandTest.loadedFileIsRefusedBelowADateDirectory` |
 | W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused` |
 | W65 | [Appended baskets joined another file's source and counted twice](bug-w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
@@ -105,6 +110,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S10 | [An upper bound revealed a masked count](bug-s10-upper-bound.md) | Partly fixed | `ResultLabelsTest.boundsOfAnAbsentSiteRevealNoSmallCount`; expected to fail: `DifferencingTest` |
 | S11 | [`revoke --keep-newest` revoked the certificate in use](bug-s11-keep-newest-after-return.md) | Fixed | `ClusterInitTest.processThatReturnsToAHostHasTheNewestCertificate` |
 | S12 | [A restored deployment directory undid a revocation](bug-s12-restored-authority.md) | Fixed | `MutualTlsTest.listOfARestoredAuthorityUndoesNoRevocation` |
+| S14 | [A bad key file blocked revocations](bug-s14-bad-key-file.md) | Fixed | `MutualTlsTest.partlyCopiedKeyFileDelaysNoRevocation` |
+| S15 | [`revoke --keep-newest` ignored a serial number](bug-s15-keep-newest-serial.md) | Fixed | `ClusterInitTest.keepNewestRevokesAGivenSerialNumber` |
+| S16 | [Back restored the token through a page without the console](bug-s16-token-after-other-page.md) | Fixed | `sign-out.test.js` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
@@ -140,6 +148,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C30 | [A removed spare undid its removal and stopped the site](bug-c30-removed-spare-epoch.md) | Fixed | `NodeMoveTest.removedSpareDoesNotImposeItsEpoch` |
 | C31 | [Reloading the date of a corrupt batch stopped exact answers](bug-c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |
 | C32 | [The itemsets of expired baskets refused a query](bug-c32-obsolete-itemsets.md) | Fixed | `TierMemoryTest.obsoleteItemsetsDoNotRefuseAQuery` |
+| C33 | [A Python program aborted at its exit](bug-c33-python-abort-at-exit.md) | Fixed | `test_parquet_threads.py` |
+| C34 | [A cache held the values of collected keys](bug-c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -191,6 +201,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O46 | [A watch waited for a site without naming it](bug-o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
 | O47 | [A refused `expire` did not report the batches that it had removed](bug-o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
 | O48 | [A packed site stays down after both of its hosts are renamed](bug-o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
+| O49 | [One client's large watches refuse other large requests](bug-o49-large-watches.md) | Open | expected to fail: `RequestMemoryTest.largeWatchesOfOneClientDoNotRefuseAnother` |
 | O50 | [One unreadable payload stopped the compaction of all segments](bug-o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |
 | O51 | [A restored site waited for its lost spare, and no message said so](bug-o51-hidden-wait-for-lost-spare.md) | Fixed | `SpareRecoveryTest.restoredSiteNamesTheLostSpareThatItWaitsFor` |
 | O58 | [One query's denied step refused other thresholds](bug-o58-denied-step-refuses-others.md) | Fixed | `TierMemoryTest.deniedStepDoesNotBlockAHigherThreshold` |

@@ -90,7 +90,14 @@ def test_quantity_column_applies_by_default(name: str) -> None:
 
 @pytest.mark.parametrize(
     "columns",
-    [{"year": 2025, "month": "06", "day": 1}, {"Y": 2025, "M": 6, "D": 1}, {"dt": 20250601}],
+    [
+        {"year": 2025, "month": "06", "day": 1},
+        {"Y": 2025, "M": 6, "D": 1},
+        {"dt": 20250601},
+        {"update": 7, "DateKey": 20250601},
+        {"month": "2025-06", "day": 1},
+        {"sale_year": 25, "sale_month": 6, "sale_day": 1},
+    ],
 )
 def test_numeric_date_without_role_needs_a_parameter(columns: dict[str, object]) -> None:
     frame = pd.DataFrame({"Bill": 1, "SKU": ["egg", "ham"], **columns})
@@ -121,6 +128,18 @@ def test_item_that_an_earlier_release_stored_differently_needs_a_parameter(
             read_item(item, value)
     assert read_item(item, "keep") == item
     assert read_item(item, "remove") == "4011"
+
+
+@pytest.mark.parametrize("column", ["Bill", "SKU"])
+@pytest.mark.parametrize("text", ["a\x85", "\u2028a", "a\u2029\u200b "])
+def test_line_separator_that_ingest_keeps_is_refused(column, text):
+    with pytest.raises(InvalidInputError, match="ingest keeps"):
+        format_receipts(pd.DataFrame({"Bill": ["1"], "SKU": ["egg"]} | {column: [text]}))
+
+
+@pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="known bug W59")
+def test_line_separator_is_read_as_by_ingest():
+    assert format_receipts(pd.DataFrame({"Bill": ["1"], "SKU": ["egg\x85"]})) == "egg\x85"
 
 
 def test_columns_that_form_no_date_need_no_parameter() -> None:

@@ -123,7 +123,9 @@ class Answer:
             json=fields | {"format": "parquet"},
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
-        table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body)).read()
+        # A thread of Arrow that releases ``body`` while Python exits would abort the process.
+        file = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body), pre_buffer=False)
+        table = file.read(use_threads=False)
         frame = pd.DataFrame(
             {_convert_name(name): _convert_column(table[name]) for name in table.column_names}
         )

@@ -19,6 +19,7 @@ MISSING_VALUE = re.compile(
 _NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
 _INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
 _SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
+_LINE_SEPARATORS = "\x85\u2028\u2029"
 _ZERO_FRACTION = re.compile(r"\d+[.,](00?|0{4,})")
 _EXPONENT = re.compile(r"\d(?:[.,]\d+)?([eE])\+(\d{1,3})")
 _MARKS = "\u034f\u061c\u180e\u202a-\u202e\u2061-\u2064\u2066-\u206f"
@@ -77,7 +78,13 @@ def format_item(value: Any, item_formatting: ItemFormatting | None) -> str:
 def format_code(value: Any) -> str:
     """Return the text of an item or an id. Refuse a value that has no exact text."""
     if isinstance(value, str):
-        return normalize_text(value)
+        text = normalize_text(value)
+        if not value.isascii() and any(value.count(c) != text.count(c) for c in _LINE_SEPARATORS):
+            raise create_input_error(
+                f"the item or id {value!r} begins or ends with a line separator that ingest keeps;"
+                " remove it with str.strip(), or use ingest if that has loaded such rows"
+            )
+        return text
     if pd.api.types.is_bool(value):
         raise create_input_error(
             "an item is a Boolean value; for a one-hot table, pass insert_baskets a DataFrame"

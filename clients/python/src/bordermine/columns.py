@@ -4,7 +4,7 @@ import logging
 import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterable, Sequence
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import Any
 
 import pandas as pd
@@ -22,8 +22,13 @@ _USUAL_NAMES = {
     r"(date|datetime|timestamp)",
     "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
 }
-_NUMERIC_DATE_NAMES = (("year|yr|yyyy|y", "month|mm|m", "day|dayofmonth|dd|d"), ("dt|ds|day",))
-_NUMERIC_DATE = re.compile(r"((?:19|20)\d\d)(?:-(\d\d?)-(\d\d?)|(\d\d)(\d\d))")
+_NUMERIC_DATE_NAMES = (
+    (".*year|yr|yyyy|y", ".*month|mm|m", ".*day|dayofmonth|dd|d"),
+    (".*month|ym", ".*day|dayofmonth|dd|d"),
+    ("dt|ds|.*(day|date)(key|id|sk)?",),
+)
+_MAX_COLUMNS_PER_PATTERN = 8
+_NUMERIC_DATE = re.compile(r"((?:19|20)\d\d|\d\d(?=-))(?:-(\d\d?)-(\d\d?)|(\d\d)(\d\d))")
 _TILL_NAME = r"(till|register|lane|terminal)(id|no|nr|number)?|(pos|checkout)(id|no|nr|number)"
 _TYPE_NAME = (
     r"(transaction|trans|txn|line|record|sales?|order|receipt|doc|document|invoice)?"
@@ -57,19 +62,26 @@ def find_usual_columns(names: Iterable[str], parameter: str) -> list[str]:
 
 def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -> None:
     """Refuse columns that state a date as numbers, such as the partitions year, month and day."""
-    for patterns in _NUMERIC_DATE_NAMES:
-        names = [
-            next(
-                (name for name in frame.columns if re.fullmatch(pattern, normalize_name(name))), ""
-            )
-            for pattern in patterns
-        ]
-        if "" in names or not any(name in unused_names for name in names):
+
+    def find_columns(pattern: str) -> list[str]:
+        matches = [name for name in frame.columns if re.fullmatch(pattern, normalize_name(name))]
+        return matches[:_MAX_COLUMNS_PER_PATTERN]
+
+    groups = [
+        list(group)
+        for patterns in _NUMERIC_DATE_NAMES
+        for group in product(*map(find_columns, patterns))
+    ]
+    for names in groups:
+        if not any(name in unused_names for name in names):
             continue
         for row in frame[names].itertuples(index=False):
             cells = (format_value(cell) if isinstance(cell, float) else str(cell) for cell in row)
             match = _NUMERIC_DATE.fullmatch("-".join(cells))
-            if match and is_date(date := "-".join(filter(None, match.groups()))):
+            if not match:
+                continue
+            date = ("20" if len(match[1]) == 2 else "") + "-".join(filter(None, match.groups()))
+            if is_date(date):
                 raise create_input_error(
                     f"the columns {names} state the date {date}, but the receipts would get none;"
                     " pass a date_column (if the frame has been loaded, expire its batches first),"

@@ -17,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class NumericDateCheck {
   private static final List<List<String>> NAME_PATTERNS =
-      List.of(List.of("year|yr|yyyy|y", "month|mm|m", "day|dayofmonth|dd|d"), List.of("dt|ds|day"));
+      List.of(
+          List.of(".*year|yr|yyyy|y", ".*month|mm|m", ".*day|dayofmonth|dd|d"),
+          List.of(".*month|ym", ".*day|dayofmonth|dd|d"),
+          List.of("dt|ds|.*(day|date)(key|id|sk)?"));
   private static final Pattern NUMERIC_DATE =
-      Pattern.compile("((?:19|20)\\d\\d)(?:-(\\d\\d?)-(\\d\\d?)|(\\d\\d)(\\d\\d))");
+      Pattern.compile("((?:19|20)\\d\\d|\\d\\d(?=-))(?:-(\\d\\d?)-(\\d\\d?)|(\\d\\d)(\\d\\d))");
+
+  /** Bounds the groups that each row is checked for. */
+  private static final int MAX_COLUMNS_PER_PATTERN = 8;
 
   private final List<String> header;
   private final List<int[]> columnGroups;
@@ -35,10 +41,8 @@ final class NumericDateCheck {
     this.header = header;
     columnGroups =
         NAME_PATTERNS.stream()
-            .map(patterns -> patterns.stream().mapToInt(this::findColumn).toArray())
-            .filter(columns ->
-                IntStream.of(columns).allMatch(column -> column >= 0)
-                    && IntStream.of(columns).anyMatch(unusedColumns::contains))
+            .flatMap(this::findColumnGroups)
+            .filter(columns -> IntStream.of(columns).anyMatch(unusedColumns::contains))
             .toList();
   }
 
@@ -67,7 +71,7 @@ final class NumericDateCheck {
                     statedDate == null ? "none" : statedDate,
                     columns.length == 1
                         ? ""
-                        : " if all three are directories, or else export one date column"));
+                        : " if these are three directories, or else export one date column"));
       }
     }
   }
@@ -81,11 +85,20 @@ final class NumericDateCheck {
     return columns.length == 1 && text.toString().contains("-") ? null : parseDate(text.toString());
   }
 
-  private int findColumn(String namePattern) {
+  /** Returns each choice of one column for each of {@code namePatterns}. */
+  private Stream<int[]> findColumnGroups(List<String> namePatterns) {
+    if (namePatterns.isEmpty()) {
+      return Stream.of(new int[0]);
+    }
+    List<int[]> rests = findColumnGroups(namePatterns.subList(1, namePatterns.size())).toList();
     return IntStream.range(0, header.size())
-        .filter(index -> ColumnRole.normalizeName(header.get(index)).matches(namePattern))
-        .findFirst()
-        .orElse(-1);
+        .filter(
+            index -> ColumnRole.normalizeName(header.get(index)).matches(namePatterns.getFirst()))
+        .limit(MAX_COLUMNS_PER_PATTERN)
+        .boxed()
+        .flatMap(index ->
+            rests.stream()
+                .map(rest -> IntStream.concat(IntStream.of(index), IntStream.of(rest)).toArray()));
   }
 
   private static @Nullable LocalDate parseDate(String text) {
@@ -100,7 +113,8 @@ final class NumericDateCheck {
             .mapToInt(Integer::parseInt)
             .toArray();
     try {
-      return LocalDate.of(numbers[0], numbers[1], numbers[2]);
+      return LocalDate.of(
+          numbers[0] < 100 ? 2000 + numbers[0] : numbers[0], numbers[1], numbers[2]);
     } catch (DateTimeException e) {
       return null;
     }

@@ -41,6 +41,9 @@ final class CommandArgumentsTest {
             site, "batch", null, RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
       }
     }
+    runCommand("query --min-count 3 --save report").assertSuccess();
+    runCommand("compare --min-count 3 --base-sites site-000 --save change").assertSuccess();
+    runCommand("substitutes rye --save others").assertSuccess();
   }
 
   /** An underscore stands for a space within an argument. */
@@ -69,6 +72,12 @@ final class CommandArgumentsTest {
           rules --min-count 2 --consequent tea,jam                     | not a known item
           watch --min-count 2 --include tea,jam                        | not a known item
           compare --min-count 2 --base-all-sites --base-sites site-000 | --base-all-sites
+          query --saved report --exclude tea,jam                       | not a known item
+          query --saved report --exclude tea,rye                       | not a known item
+          query --include  --saved report                              | an item is empty
+          rules --saved report --consequent tea,jam                    | not a known item
+          compare --saved change --exclude tea,jam                     | not a known item
+          substitutes --saved others --exclude tea,jam                 | not a known item
           mine --min-count 1 --exclude tea,jam                         | not a known item
           mine --min-count 1 --sites ,                                 | names no site
           """)

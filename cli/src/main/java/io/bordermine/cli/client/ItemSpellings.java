@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -68,6 +69,25 @@ final class ItemSpellings {
     }
     ITEM_FIELDS.forEach(
         name -> checkValue(connection, fields.getOrDefault(name, List.of()), siteScope));
+  }
+
+  /**
+   * Does the same for the filters of a saved result. It needs no site unless an argument that is in
+   * no row lists an item that is in one.
+   */
+  static void checkSavedItems(
+      ConnectionOptions connection, Map<String, Object> fields, Predicate<String> isInRows) {
+    for (String name : ITEM_FIELDS) {
+      Object value = fields.getOrDefault(name, List.of());
+      for (Object element : value instanceof List<?> values ? values : List.of(value)) {
+        String argument = element.toString();
+        if (argument.isEmpty()
+            || (ItemArguments.splitList(argument).stream().anyMatch(isInRows)
+                && !isInRows.test(argument))) {
+          checkValue(connection, argument, Map.of());
+        }
+      }
+    }
   }
 
   private static void checkValue(ConnectionOptions connection, Object value, Map<?, ?> siteScope) {

@@ -221,6 +221,11 @@ final class ResultExport {
                 savedName,
                 answer.has("base") ? "compare" : answer.has("item") ? "substitutes" : "query"));
     QueryAnswer parsed = QueryAnswer.parseJson(answer);
+    // The server itself refuses a value that a level lacks.
+    if (savedName != null && !answer.path("scope").has("level")) {
+      ItemSpellings.checkSavedItems(
+          connection, downloadFields, item -> hasItem(client, parsed.resultId(), item));
+    }
     reportedExact = parsed.isExact();
     System.err.println(
         AnswerSummary.formatAnswer(parsed)
@@ -243,6 +248,12 @@ final class ResultExport {
                   AnswerSummary.formatCount(answer.path("itemBasketCount"))));
     }
     return answer.path("resultId").asString();
+  }
+
+  private static boolean hasItem(BordermineClient client, String resultId, String item) {
+    Map<String, Object> parameters =
+        Map.of("include", List.of(item), "limit", 1, "format", "ndjson", "metadata", false);
+    return downloadBlocks(client, "/v1/results/" + resultId, parameters).getFirst().length > 0;
   }
 
   /** Returns the id of the saved copy, or else {@code resultId}. */

@@ -243,6 +243,11 @@ final class InputOptionsTest {
           Year=2025/Month=6/Day=1/hour=7/a.csv | Bill,SKU~1,egg~1,ham
           y=2025/m=06/d=01/a.jsonl | ["egg","ham"]
           dt=20250601/a.dat | egg ham
+          event_date=20250601/a.dat | egg ham
+          update=7/date_key=20250601/a.dat | egg ham
+          month=2025-06/day=01/a.dat | egg ham
+          year=25/month=06/day=01/a.dat | egg ham
+          weekday=Sun/sale_year=2025/sale_month=06/sale_day=01/a.dat | egg ham
           year=2025/a.csv | Month,Day,Bill,SKU~6,1,1,egg~6,1,1,ham
           """)
   void numericDateWithoutRoleNeedsAnOption(String name, String lines) throws IOException {
