@@ -89,14 +89,14 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W51 | [Removed files returned with `--additional`](bug-w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
 | W52 | [A former copy made a superseded process serve again](bug-w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
 | W53 | [`status` showed a lower cut while a site was uncertain](bug-w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
-| W54 | [Small files counted twice if new ones sorted between them](bug-w54-interleaved-small-files.md) | Fixed | `IngestCommandTest.interleavedSmallFilesCountOnce` |
-| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](bug-w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile` |
+| W54 | [Small files counted twice if new ones sorted between them](bug-w54-interleaved-small-files.md) | Partly fixed | `IngestCommandTest.interleavedSmallFilesCountOnce`; expected to fail: `IngestCommandTest.tinyFileOfALoadedDirectoryCountsOnce` |
+| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](bug-w55-listed-files-of-one-batch.md) | Partly fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`; expected to fail: `IngestCommandTest.manyInterleavedFilesOfOneBatchCountOnce` |
 | W56 | [A clock reading of 0.3.0 misdated batches after the upgrade](bug-w56-earlier-clock-reading.md) | Fixed | `AutomaticWindowTest.wrongReadingOfAnEarlierReleaseMisdatesNoBatch` |
 | W57 | [Other names of numeric dates were ignored](bug-w57-other-numeric-dates.md) | Fixed | `InputOptionsTest.numericDateWithoutRoleNeedsAnOption` |
 | W58 | [`--saved` read a list of items as one item](bug-w58-saved-item-lists.md) | Fixed | `CommandArgumentsTest.refusesAmbiguousArguments` |
 | W59 | [Python stripped a line separator that `ingest` keeps](bug-w59-python-line-separators.md) | Partly fixed | `test_line_separator_that_ingest_keeps_is_refused`; expected to fail: `test_line_separator_is_read_as_by_ingest` |
 | W63 | [A loaded file counted twice below a date directory](bug-w63-file-below-date-directory.md) | Fixed | `IngestCommandTest.loadedFileIsRefusedBelowADateDirectory` |
-| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused` |
+| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Partly fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`; expected to fail: `IngestCommandTest.replacementByAPartOfAnEarlierBatchIsRefused` |
 | W65 | [Appended baskets joined another file's source and counted twice](bug-w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
 | W66 | [Removed files returned when their directory gained a file](bug-w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |

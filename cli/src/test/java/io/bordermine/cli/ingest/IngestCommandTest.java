@@ -823,6 +823,44 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 450));
   }
 
+  /** Expected to fail: such files may also be equal by coincidence. */
+  @Test
+  void tinyFileOfALoadedDirectoryCountsOnce() throws IOException {
+    writeFiles("day", 12, 10);
+    runIngest("day/ " + DATED);
+    writeFile("other/1.dat", formatBaskets(900, 930));
+    writeFile("other/2.dat", formatBaskets(10, 20));
+    runIngest("other/ --additional " + DATED);
+    assertBaskets(formatBaskets(0, 120) + formatBaskets(900, 930) + formatBaskets(10, 20));
+    abort("known bug W54: 10 baskets count twice");
+  }
+
+  /** Expected to fail: above 16 inputs, only consecutive ones are combined. */
+  @Test
+  void manyInterleavedFilesOfOneBatchCountOnce() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 500).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE, body);
+    writeFiles("day", 20, 50);
+    String files =
+        IntStream.range(0, 10)
+            .mapToObj(index -> "day/%03d.dat day/%03d.dat".formatted(index, index + 10))
+            .collect(Collectors.joining(" "));
+    runIngest(files + " --additional " + DATED);
+    assertBaskets(formatBaskets(0, 1000) + formatBaskets(0, 500));
+    abort("known bug W55: 500 baskets count twice");
+  }
+
+  /** Expected to fail: a part of a batch shares no hash with it. */
+  @Test
+  void replacementByAPartOfAnEarlierBatchIsRefused() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
+    writeFile("date=2024-03-01/x.dat", formatBaskets(180, 400));
+    runIngest("date=2024-03-01/x.dat --replace-dates " + DATED);
+    assertBaskets(formatBaskets(0, 400) + formatBaskets(180, 400));
+    abort("known bug W64: 220 baskets count twice");
+  }
+
   @Test
   void scatteredEqualBasketsOfSmallFilesAreNoRepeat() throws IOException {
     writeFiles("monday", 110, 1);
