@@ -13,7 +13,7 @@ A copy also sends a reading that it has from shared memory, or that predates a s
 **A wrong first version** delayed the first check of every start. A new site then had no stored reading for 10 s, and two scripts of L13, which move the clocks after 7 s, lost their windows.
 
 **A regression (O42),** found by the next independent test: a replica whose clock alone was wrong stored a jump, and after a real shutdown the primary adopted that reading and suspended
-expiry. A jump is now stored unless the coordinator's clock still agrees with the trusted reading. `wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown` shows it.
+expiry. It is open: two fixes [lost data](bug-l35-forgotten-clock-jump.md) and were undone. `wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown` is expected to fail.
 
 **Cost.** Expiry resumes 5 s later after a reboot. The uptime omits a suspend, so a machine that slept for over a day needs `clock/confirm`.
 

@@ -44,7 +44,7 @@ public final class AutomaticWindow {
     this.settings = settings;
     this.log = log;
     loop = runtime.loop();
-    clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks(), log::isPrimary);
+    clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks());
   }
 
   public void start() {

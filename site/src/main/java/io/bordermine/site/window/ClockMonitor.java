@@ -10,7 +10,6 @@ import io.bordermine.site.replication.ClockReadings.Source;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +32,6 @@ final class ClockMonitor {
 
   private final EventLoop loop;
   private final ClockReadings clocks;
-  private final BooleanSupplier isPrimary;
   private final StateFile file;
 
   /** The trusted reading minus the uptime. It tells a restart after a jump from a shutdown. */
@@ -70,9 +68,7 @@ final class ClockMonitor {
     JUMPED
   }
 
-  ClockMonitor(
-      NodeRuntime runtime, @Nullable Disk memory, ClockReadings clocks, BooleanSupplier isPrimary) {
-    this.isPrimary = isPrimary;
+  ClockMonitor(NodeRuntime runtime, @Nullable Disk memory, ClockReadings clocks) {
     this.clocks = clocks;
     loop = runtime.loop();
     file = new StateFile(runtime.disk(), "clock");
@@ -287,18 +283,13 @@ final class ClockMonitor {
   private void enterState(State next) {
     long trustedMillis = getTrustedMillis();
     state = next;
-    // The primary would adopt a jump of the replica's clock alone after the next shutdown.
-    boolean storesJump =
-        next == State.JUMPED
-            && (isPrimary.getAsBoolean() || !agreesWith(Source.COORDINATOR, trustedMillis));
-    State stored = storesJump ? State.JUMPED : State.TRUSTED;
     if (corroborated
-        && (stored != persistedState
+        && (next != persistedState
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
-      persistedState = stored;
+      persistedState = next;
       persistedMillis = trustedMillis;
       ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 2).putLong(trustedMillis);
-      content.put((byte) (storesJump ? 1 : 0)).put(FORMAT_VERSION);
+      content.put((byte) (next == State.JUMPED ? 1 : 0)).put(FORMAT_VERSION);
       long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
           () -> {
