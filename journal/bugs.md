@@ -30,7 +30,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L24 | [Renamed hosts exchanged their process ids](bug-l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
 | L25 | [Hosts that returned to the list got other ids](bug-l25-returning-hosts.md) | Fixed | `ClusterInitTest.returningHostsGetTheirFormerProcesses` |
 | L26 | [`restore-site` trusted the last report of a stopped spare](bug-l26-outdated-spare-report.md) | Fixed | `SpareRecoveryTest` |
-| L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](bug-l27-reboot-during-clock-jump.md) | Fixed | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown` |
+| L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](bug-l27-reboot-during-clock-jump.md) | Fixed; O42 open | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown`; expected to fail: `AutomaticWindowTest.wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown` |
 | L28 | [A write that only a follower had heard of was lost without a stop](bug-l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
 | L29 | [A save replaced a working result with one whose rules could not be read](bug-l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | L30 | [Renamed hosts got other data directories](bug-l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
@@ -206,6 +206,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O51 | [A restored site waited for its lost spare, and no message said so](bug-o51-hidden-wait-for-lost-spare.md) | Fixed | `SpareRecoveryTest.restoredSiteNamesTheLostSpareThatItWaitsFor` |
 | O58 | [One query's denied step refused other thresholds](bug-o58-denied-step-refuses-others.md) | Fixed | `TierMemoryTest.deniedStepDoesNotBlockAHigherThreshold` |
 | O59 | [A query of another site evicted the only vector of an absent site](bug-o59-evicted-absent-vector.md) | Fixed | `TierMemoryTest.scopedQueryDoesNotEvictTheOnlyVectorOfAnAbsentSite` |
+| O60 | [A packed process refuses a fork for the counts that it shares](bug-o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
+| O61 | [With a site down, a lower threshold got `OVERLOADED`](bug-o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |

@@ -4,10 +4,12 @@ import static io.bordermine.protocol.wire.RefusalReason.TOO_MANY_CANDIDATES;
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +94,20 @@ class PackedCopiesTest {
       first.simulation.runFor(BorderTuning.DEFAULT.gracePeriod().plusSeconds(1));
     }
     assertTrue(countPairs(copies.getLast()).hasReply());
+  }
+
+  /** Expected to fail: a fork is charged for the pages that it shares with its parent. */
+  @Test
+  void forkWithoutNewItemsetsIsAccepted() {
+    TestCoordinator copy = addCopy(BASKET_COUNT);
+    assertTrue(countPairs(copy).hasReply());
+    // Less than the 1 MB of one more copy's counts stays free.
+    otherCopies.setByteCount(OTHER_COPIES_BYTES + 1_700_000);
+    var delta = new PlanDelta(0.01, List.of(), new long[0], new int[0], 1, 0, PlanScope.ALL);
+    TestCoordinator.Step fork = copy.extendPlan(createPairStep(copy).plan(), delta);
+    UpstreamMessage outcome = copy.requestOutcome(copy.createExpansion(fork, copy.log.getHead()));
+    assertEquals(TOO_MANY_CANDIDATES, outcome.getRefusal().getReason());
+    abort("known bug O60: a fork that adds no itemset is refused");
   }
 
   @Test

@@ -215,6 +215,18 @@ class TierMemoryTest extends SimulatedClusterTest {
   }
 
   @Test
+  void forkReplacesItsParentBesideAnAbsentSite() {
+    startSites(2, 4 << 20, "1000x tea");
+    client.insertBatch(0, "30x jam");
+    client.insertBatch(1, "600x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
+    cluster.sites.get(1).nodes().forEach(copy -> copy.machine.crash());
+    runSeconds(12);
+    // The query waits for the absent site, and is not refused.
+    assertEquals(ErrorCode.SITE_UNREACHABLE.name(), awaitOutcome(sendQuery(20, Set.of())));
+  }
+
+  @Test
   void stalledBuildDoesNotRefuseALaterQuery() {
     startWatchOfLargeTier();
     String batchId = client.insertBatch(0, "200x " + SALE);

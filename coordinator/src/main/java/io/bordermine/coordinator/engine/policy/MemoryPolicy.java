@@ -51,7 +51,8 @@ public record MemoryPolicy(
         return Optional.empty();
       }
       TierView candidate = candidates.get(candidateIndex++);
-      if (!candidate.hasIrreplaceableVector(others)) {
+      // A fork has the vectors of its parent.
+      if (tier.coversTier(candidate) || !candidate.hasIrreplaceableVector(others)) {
         others.remove(candidate);
         victims.add(candidate);
       }

@@ -109,12 +109,13 @@ public record TierView(
     return isServing()
         && absentSequenceSum > 0
         && tiers.stream()
-            .noneMatch(other ->
-                other.id != id
-                    && other.isServing()
-                    && other.space.equals(space)
-                    && other.support <= support
-                    && other.absentSequenceSum >= absentSequenceSum);
+            .noneMatch(other -> other.id != id && other.isServing() && other.coversTier(this));
+  }
+
+  boolean coversTier(TierView other) {
+    return space.equals(other.space)
+        && support <= other.support
+        && absentSequenceSum >= other.absentSequenceSum;
   }
 
   boolean isServing() {
