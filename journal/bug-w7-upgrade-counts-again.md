@@ -54,3 +54,5 @@ New receipts of an old date take one more lookup for each later date of such a r
 For edited files: `editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`, `idsThatAnEarlierReleaseStoredWithDirectionMarksAreRefused` and
 `renamedAndEditedFileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused`.
 Expected to fail: `editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused` and `loadedPartitionIsRefusedWithItsDateAsAnOption`.
+
+The independent test of this fix met one of its refusals: a late file of one receipt, whose id and items an earlier release had stored on the next day.

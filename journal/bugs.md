@@ -99,6 +99,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Partly fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`; expected to fail: `IngestCommandTest.replacementByAPartOfAnEarlierBatchIsRefused` |
 | W65 | [Appended baskets joined another file's source and counted twice](bug-w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
 | W66 | [Removed files returned when their directory gained a file](bug-w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
+| W67 | [A directory's small source counts twice under another name](bug-w67-small-source-of-directory.md) | Open | expected to fail: `IngestCommandTest.appendedConcatenationOfTwoSourcesCountsOnce` |
+| W68 | [`--replace-dates` repeats a file that was loaded undated](bug-w68-replacement-of-undated-file.md) | Open | expected to fail: `IngestCommandTest.replacementByAFileThatWasLoadedUndatedIsRefused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |

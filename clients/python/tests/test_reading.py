@@ -143,7 +143,7 @@ def test_line_separator_is_read_as_by_ingest():
 
 
 def test_columns_that_form_no_date_need_no_parameter() -> None:
-    columns = {"Year": 2025, "Month": 6, "Day": "Sun", "Customer": 20250601}
+    columns = {"Year": 2025, "Month": 6, "Day": "Sun", "Weekday": 7, "Customer": 20250601}
     assert format_receipts(pd.DataFrame({"Bill": 1, "SKU": ["egg"], **columns})) == "egg"
 
 

@@ -23,8 +23,8 @@ _USUAL_NAMES = {
     "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
 }
 _NUMERIC_DATE_NAMES = (
-    (".*year|yr|yyyy|y", ".*month|mm|m", ".*day|dayofmonth|dd|d"),
-    (".*month|ym", ".*day|dayofmonth|dd|d"),
+    (".*year|yr|yyyy|y", ".*month|mm|m", ".*(?<!week|holi)day|dayofmonth|dd|d"),
+    (".*month|ym", ".*(?<!week|holi)day|dayofmonth|dd|d"),
     ("dt|ds|.*(day|date)(key|id|sk)?",),
 )
 _MAX_COLUMNS_PER_PATTERN = 8

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class NumericDateCheck {
   private static final List<List<String>> NAME_PATTERNS =
       List.of(
-          List.of(".*year|yr|yyyy|y", ".*month|mm|m", ".*day|dayofmonth|dd|d"),
-          List.of(".*month|ym", ".*day|dayofmonth|dd|d"),
+          List.of(".*year|yr|yyyy|y", ".*month|mm|m", ".*(?<!week|holi)day|dayofmonth|dd|d"),
+          List.of(".*month|ym", ".*(?<!week|holi)day|dayofmonth|dd|d"),
           List.of("dt|ds|.*(day|date)(key|id|sk)?"));
   private static final Pattern NUMERIC_DATE =
       Pattern.compile("((?:19|20)\\d\\d|\\d\\d(?=-))(?:-(\\d\\d?)-(\\d\\d?)|(\\d\\d)(\\d\\d))");
@@ -59,9 +59,15 @@ final class NumericDateCheck {
   }
 
   void checkRow(List<?> cells) {
+    if (statedDate != null
+        && columnGroups.stream()
+            .map(columns -> readDate(columns, cells))
+            .anyMatch(statedDate::equals)) {
+      return;
+    }
     for (int[] columns : columnGroups) {
       LocalDate date = readDate(columns, cells);
-      if (date != null && !date.equals(statedDate)) {
+      if (date != null) {
         throw new InputException(
             ("the date %s is in '%s', but the baskets would get %s; pass --date-column '%2$s'%s,"
                     + " or --date-column none to ignore it. To date a loaded input, expire its source first")

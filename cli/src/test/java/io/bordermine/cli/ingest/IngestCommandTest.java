@@ -861,6 +861,31 @@ final class IngestCommandTest {
     abort("known bug W64: 220 baskets count twice");
   }
 
+  /** Expected to fail: the directory's own source is too small to be recognized. */
+  @Test
+  void appendedConcatenationOfTwoSourcesCountsOnce() throws IOException {
+    writeFile("day/a.dat", formatBaskets(0, 150));
+    runIngest("day/a.dat " + DATED);
+    writeFile("day/b.dat", formatBaskets(150, 200));
+    runIngest("day/ " + DATED);
+    writeFile("all.dat", formatBaskets(0, 210));
+    runIngest("all.dat --additional " + DATED);
+    assertBaskets(formatBaskets(0, 210) + formatBaskets(150, 200));
+    abort("known bug W67: 50 baskets count twice");
+  }
+
+  /** Expected to fail: a replacement is compared only with the batches of earlier releases. */
+  @Test
+  void replacementByAFileThatWasLoadedUndatedIsRefused() throws IOException {
+    String options = " --site=a --input-format=fimi";
+    writeFile("x.dat", formatBaskets(0, 150));
+    runIngest("x.dat" + options);
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(0, 150));
+    runIngest("days/ --replace-dates" + options);
+    assertBaskets(formatBaskets(0, 150).repeat(2));
+    abort("known bug W68: 150 baskets count twice");
+  }
+
   @Test
   void scatteredEqualBasketsOfSmallFilesAreNoRepeat() throws IOException {
     writeFiles("monday", 110, 1);

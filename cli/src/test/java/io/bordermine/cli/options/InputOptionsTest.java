@@ -256,6 +256,15 @@ final class InputOptionsTest {
     assertEquals("egg ham", readBaskets("--date-column none", directory));
   }
 
+  @Test
+  void otherCalendarColumnsNeedNoOption() throws IOException {
+    Path undated = writeFile("a.csv", "Bill,SKU,Year,Month,Weekday~1,egg,2025,6,7~1,ham,2025,6,7");
+    assertEquals("egg ham", readBaskets(null, undated));
+    statedDate = LocalDate.of(2025, 6, 1);
+    Path dated = writeFile("fiscal_year=2026/year=2025/month=06/day=01/a.dat", "egg ham");
+    assertEquals("egg ham", readBaskets(null, dated));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"year=2025/month=06/day=0", "dt=2025060", "dt=2025-06-0"})
   void dateWithoutRoleMayEqualTheStatedDate(String prefix) throws IOException {
