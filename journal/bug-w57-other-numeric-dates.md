@@ -9,8 +9,8 @@
 **Fix.** The command line and Python also check names that end in `year`, `month`, `day` or `date`, two-part dates and two-digit years, with up to 8 columns for each part.
 Refusing every column with an 8-digit date was rejected, because customer and receipt numbers take such values. A numeric date under any other name is still an ordinary unused column.
 
-**A regression,** found by the next independent test: a numeric `Weekday` counted as a day, and contradicted `--date`. It is now excluded, and one group of columns that equals `--date`
-suffices. `InputOptionsTest.otherCalendarColumnsNeedNoOption` shows it.
+**A regression,** found by the next independent test: a numeric `Weekday` counted as a day, and contradicted `--date`. It is now excluded, as is a group that shares a column with one
+that equals `--date` (`InputOptionsTest.otherCalendarColumnsNeedNoOption`). A first version accepted the whole row, so an export date hid the dates of the sales (`columnWithTheStatedDateHidesNoOtherDate`).
 
 **Cost.** Such input needs `--date-column`, also if the column is an expiry date.
 

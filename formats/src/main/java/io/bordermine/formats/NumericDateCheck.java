@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,15 +60,18 @@ final class NumericDateCheck {
   }
 
   void checkRow(List<?> cells) {
-    if (statedDate != null
-        && columnGroups.stream()
-            .map(columns -> readDate(columns, cells))
-            .anyMatch(statedDate::equals)) {
-      return;
-    }
+    // A group such as fiscal_year, month and day is no second date beside year, month and day.
+    List<Integer> statedColumns =
+        statedDate == null
+            ? List.of()
+            : columnGroups.stream()
+                .filter(columns -> Objects.equals(statedDate, readDate(columns, cells)))
+                .flatMapToInt(IntStream::of)
+                .boxed()
+                .toList();
     for (int[] columns : columnGroups) {
       LocalDate date = readDate(columns, cells);
-      if (date != null) {
+      if (date != null && IntStream.of(columns).noneMatch(statedColumns::contains)) {
         throw new InputException(
             ("the date %s is in '%s', but the baskets would get %s; pass --date-column '%2$s'%s,"
                     + " or --date-column none to ignore it. To date a loaded input, expire its source first")

@@ -257,6 +257,13 @@ final class InputOptionsTest {
   }
 
   @Test
+  void columnWithTheStatedDateHidesNoOtherDate() throws IOException {
+    statedDate = LocalDate.of(2025, 6, 1);
+    assertRefused(
+        "2025-05-30", writeFile("export_date=20250601/date_key=20250530/a.dat", "egg ham"));
+  }
+
+  @Test
   void otherCalendarColumnsNeedNoOption() throws IOException {
     Path undated = writeFile("a.csv", "Bill,SKU,Year,Month,Weekday~1,egg,2025,6,7~1,ham,2025,6,7");
     assertEquals("egg ham", readBaskets(null, undated));

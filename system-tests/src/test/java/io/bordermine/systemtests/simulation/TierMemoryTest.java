@@ -3,6 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
@@ -224,6 +225,23 @@ class TierMemoryTest extends SimulatedClusterTest {
     runSeconds(12);
     // The query waits for the absent site, and is not refused.
     assertEquals(ErrorCode.SITE_UNREACHABLE.name(), awaitOutcome(sendQuery(20, Set.of())));
+  }
+
+  /** Expected to fail: the fork evicts its parent before it is refused. */
+  @Test
+  void refusedForkKeepsTheVectorOfAnAbsentSite() {
+    startSites(2, 4 << 20, "1000x tea");
+    client.insertBatch(0, "30x " + createBundle(16).replace('i', 's'));
+    client.insertBatch(1, "600x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
+    cluster.sites.get(1).nodes().forEach(copy -> copy.machine.crash());
+    runSeconds(12);
+    assertEquals(ErrorCode.RESULT_TOO_LARGE.name(), awaitOutcome(sendQuery(20, Set.of())));
+    runSeconds(2);
+    assertEquals(
+        ErrorCode.SITE_UNREACHABLE.name(),
+        awaitOutcome(sendQuery(500, Set.of(), QueryEngine.AllowLag.UNREACHABLE)));
+    abort("known bug O62: a query that was exact beside the absent site no longer is");
   }
 
   @Test
