@@ -43,3 +43,6 @@ The new check delays only the leader, and counts until an exact answer. A first 
 | `SavedResultsTest.keepsAValidViewAndChangesItUnderTheSameId` | It follows the documented change, but had lost the case with `replace` under the same id. That is back. A new assertion refuses an analyst's change of another author's view without `replace`. |
 | `CutChecker`, `SimulatedHistory` (b7728af0) | Freshness is stricter. Bounds are now checked only for approximate answers of a date range. All other answers have `basketCount` as both bounds (`Answer.getBasketCountBounds`), and that must equal the oracle's, so nothing is lost. |
 | `SpareRecoveryTest.spareThatReturnsLateCompletesTheCopies` | Weaker, because its copies now wait. `spareThatReturnsLateCompletesCopiesThatAlreadyServe` restores the case. |
+
+The independent test of the core read every test line of 0.3.0 that was changed for 0.4.0, up to f18dc4aa. It found no deleted test file and no changed seed. `WatchTest` is weaker by itself,
+and [two other tests](bug-c6-blocked-exact-answers.md) hold its assertion. `ReplyLogSimulationTest.electLeader` polls for 50 ms instead of waiting 10 ms, which it accepted as setup.

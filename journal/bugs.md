@@ -121,7 +121,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C3 | [One listing of saved results ended each leader in turn](bug-c3-saved-result-listing.md) | Fixed | `RequestMemoryTest.listingHoldsOneDescriptionAtATime` |
 | C4 | [Catalog downloads, page filters and waiting queries exhausted the leader's heap](bug-c4-request-memory.md) | Fixed | `RequestMemoryTest` |
 | C5 | [A slow site with a backlog blocked warm queries](bug-c5-slow-site-with-backlog.md) | Fixed | `OutdatedCountsTest.slowSiteWithABulkLoadIsHeldAndNamed` |
-| C6 | [With a site paused or off, a promised exact answer never came](bug-c6-blocked-exact-answers.md) | Partly fixed | `IncrementalWorkTest.watchAndFirstAnswerFollowSummariesWithoutARefresh`; expected to fail: `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` |
+| C6 | [With a site paused or off, a promised exact answer never came](bug-c6-blocked-exact-answers.md) | Partly fixed | `IncrementalWorkTest.watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`; expected to fail: `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` |
 | C7 | [An unreadable sector was never repaired, and an empty batch blocked queries](bug-c7-site-unreadable-sector.md) | Fixed | `RecoveryTest.unreadableSectorIsRepaired` |
 | C7 | [An unreadable sector stopped a coordinator](bug-c7-unreadable-coordinator-files.md) | Fixed | `SingleDiskErrorTest` |
 | C8 | [Revisions of expired batches exhausted a site's heap](bug-c8-expired-revisions.md) | Fixed | `LogStoreTest.revisionsOfAnExpiredBatchLeaveTheHeap` |
