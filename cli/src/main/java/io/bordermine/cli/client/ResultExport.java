@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -148,15 +147,14 @@ final class ResultExport {
     fields.putAll(timeout.toFields());
     var progress = new ProgressPrinter(System.err, System::nanoTime);
     try (BordermineClient client = connection.createClient().withProgressListener(progress)) {
-      Function<String, List<byte[]>> download =
-          resultId ->
-              downloadResult(
-                  client,
-                  saveIfRequested(client, resultId, SavedViews.createView(type, downloadFields)),
-                  type,
-                  downloadFields);
       Supplier<List<byte[]>> queryAndDownload =
-          () -> download.apply(obtainResult(client, type, fields, downloadFields));
+          () ->
+              downloadAndSave(
+                  client,
+                  obtainResult(client, type, fields, downloadFields),
+                  type,
+                  downloadFields,
+                  false);
       try {
         writeBlocks(
             BordermineClient.repeatIfExpired(() -> {
@@ -175,7 +173,7 @@ final class ResultExport {
         if (approximateAllowed
             && lastAnswer != null
             && (e.getCode() == ErrorCode.TIMEOUT || e.getCode() == ErrorCode.SITE_UNREACHABLE)) {
-          writeBlocks(download.apply(lastAnswer.resultId()));
+          writeBlocks(downloadAndSave(client, lastAnswer.resultId(), type, downloadFields, true));
         }
         throw e;
       }
@@ -256,15 +254,43 @@ final class ResultExport {
     return downloadBlocks(client, "/v1/results/" + resultId, parameters).getFirst().length > 0;
   }
 
-  /** Returns the id of the saved copy, or else {@code resultId}. */
-  private String saveIfRequested(
-      BordermineClient client, String resultId, Map<String, Object> view) {
+  /**
+   * Saves only once the rows have been downloaded and fit into the output file.
+   *
+   * @param queryFailed whether the command fails in any case, so that it must replace no saved
+   *     result
+   */
+  private List<byte[]> downloadAndSave(
+      BordermineClient client,
+      String resultId,
+      RowType type,
+      Map<String, Object> parameters,
+      boolean queryFailed) {
+    List<byte[]> blocks = downloadResult(client, resultId, type, parameters);
     if (saveName == null) {
-      return resultId;
+      return blocks;
     }
-    JsonNode saved = client.saveResult(saveName, resultId, replace, view);
+    output.checkOutput(createWriter(blocks));
+    JsonNode saved;
+    try {
+      saved =
+          client.saveResult(
+              saveName, resultId, replace && !queryFailed, SavedViews.createView(type, parameters));
+    } catch (BordermineException e) {
+      if (!replace || !queryFailed || e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+      System.err.println(
+          "not saved: the bounds of a failed query do not replace '" + saveName + "'");
+      return blocks;
+    }
     System.err.println("saved as '" + saveName + "'");
-    return saved.path("resultId").asString();
+    if (!output.hasMetadata()) {
+      return blocks;
+    }
+    // The metadata names the saved result. The heap need not hold both downloads.
+    blocks.clear();
+    return downloadResult(client, saved.path("resultId").asString(), type, parameters);
   }
 
   private List<byte[]> downloadResult(
@@ -332,11 +358,15 @@ final class ResultExport {
   }
 
   private void writeBlocks(List<byte[]> blocks) {
-    output.writeOutput(stream -> {
+    output.writeOutput(createWriter(blocks));
+  }
+
+  private static OutputOptions.ResultWriter createWriter(List<byte[]> blocks) {
+    return stream -> {
       for (byte[] block : blocks) {
         stream.write(block);
       }
-    });
+    };
   }
 
   private static List<byte[]> readBlocks(InputStream body) throws IOException {

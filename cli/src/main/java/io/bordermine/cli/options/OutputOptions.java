@@ -94,16 +94,28 @@ public final class OutputOptions {
   public void writeOutput(ResultWriter writer) {
     if (file == null) {
       writeStandardOutput(writer);
-      return;
+    } else {
+      writeFile(file, writer, false);
     }
+  }
+
+  /** Fails if {@link #writeOutput} cannot write a regular file, and leaves that unchanged. */
+  public void checkOutput(ResultWriter writer) {
+    if (file != null) {
+      writeFile(file, writer, true);
+    }
+  }
+
+  private static void writeFile(Path file, ResultWriter writer, boolean dryRun) {
     try {
       Path destination = findReplaceableFile(file);
-      if (destination == null) {
+      if (destination != null) {
+        replaceFile(destination, writer, dryRun);
+      } else if (!dryRun || Files.isDirectory(file) || !Files.isWritable(file)) {
+        // A dry run opens only a path that fails, because closing a pipe would end its reader.
         try (OutputStream output = new FileOutputStream(file.toFile())) {
           writer.writeResult(output);
         }
-      } else {
-        replaceFile(destination, writer);
       }
     } catch (IOException e) {
       // FileOutputStream throws this subclass if it cannot open the path.
@@ -128,7 +140,8 @@ public final class OutputOptions {
         : null;
   }
 
-  private static void replaceFile(Path destination, ResultWriter writer) throws IOException {
+  private static void replaceFile(Path destination, ResultWriter writer, boolean dryRun)
+      throws IOException {
     Path temporary = Path.of(destination + "." + ProcessHandle.current().pid() + ".tmp");
     try {
       try (OutputStream output = new FileOutputStream(temporary.toFile())) {
@@ -137,7 +150,9 @@ public final class OutputOptions {
         }
         writer.writeResult(output);
       }
-      Files.move(temporary, destination, StandardCopyOption.ATOMIC_MOVE);
+      if (!dryRun) {
+        Files.move(temporary, destination, StandardCopyOption.ATOMIC_MOVE);
+      }
     } finally {
       Files.deleteIfExists(temporary);
     }
