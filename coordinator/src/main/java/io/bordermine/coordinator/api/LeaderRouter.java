@@ -10,6 +10,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -28,6 +29,7 @@ public record LeaderRouter(
     Supplier<Optional<String>> leaderId,
     Predicate<String> isSilent) {
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
+  private static final int RESPONSE_TIMEOUT_MILLIS = 1000;
 
   /** Creates a router that knows of no silent peer. */
   public LeaderRouter(
@@ -68,8 +70,10 @@ public record LeaderRouter(
     }
     Optional<String> leader = leaderId.get();
     boolean leading = leader.equals(Optional.of(id));
-    // The kernel of a frozen process still accepts connections.
-    if ((!leading && isSilent.test(id)) || isStopped(url, leading)) {
+    // A peer that is cut off from the other coordinators may still serve its results.
+    if ((!leading && isSilent.test(id))
+        ? (leader.isEmpty() || !isResponding(url))
+        : isStopped(url, leading)) {
       if (leader.isEmpty()) {
         // This coordinator may be the one that is cut off.
         throw new BordermineException(
@@ -80,6 +84,23 @@ public record LeaderRouter(
     }
     Requests.redirectRequest(context, url.toString());
     return true;
+  }
+
+  /**
+   * Waits for a byte, because the kernel of a frozen process still accepts connections. A TLS
+   * server responds to the plaintext request with an alert.
+   */
+  private static boolean isResponding(URI url) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), CONNECT_TIMEOUT_MILLIS);
+      socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
+      socket
+          .getOutputStream()
+          .write("HEAD /health/ready HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static boolean isStopped(URI url, boolean leading) {

@@ -2,7 +2,14 @@ package io.bordermine.coordinator.api;
 
 import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.abort;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -27,6 +34,40 @@ final class ResultLifetimeTest {
         assertEquals(
             503, follower.sendGet(leader.createResult(createAnswer(5, true))).statusCode());
       }
+    }
+  }
+
+  /** Returns the status of a download from a leader whose polls of the owner fail. */
+  private int fetchStatusFromSuccessor(URI ownerUrl, String path) throws Exception {
+    var router =
+        new LeaderRouter(
+            "successor", Map.of("leader", ownerUrl), () -> Optional.of("successor"), _ -> true);
+    try (var successor =
+            new ApiFixture(
+                directory.resolve("successor"), QueryApi.Limits.createDefault(), router);
+        var client = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(successor.getUrl().resolve(path)).build();
+      return client.send(request, BodyHandlers.discarding()).statusCode();
+    }
+  }
+
+  @Test
+  void successorRedirectsToASilentOwnerThatServesTls() throws Exception {
+    try (var owner = ApiFixture.startSecured(directory, QueryApi.Limits.createDefault())) {
+      assertEquals(307, fetchStatusFromSuccessor(owner.getUrl(), "/v1/results/leader_1"));
+    }
+  }
+
+  /** The successor's requests to the owner get no response, as in a partition of all its ports. */
+  @Test
+  void resultOfAnOwnerThatOnlyClientsReachDoesNotExpire() throws Exception {
+    try (var owner = new ApiFixture(directory, QueryApi.Limits.createDefault());
+        var blocked = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      String path = owner.createResult(createAnswer(5, true));
+      URI blockedUrl = URI.create("http://127.0.0.1:" + blocked.getLocalPort());
+      assertEquals(410, fetchStatusFromSuccessor(blockedUrl, path));
+      assertEquals(200, owner.sendGet(path).statusCode());
+      abort("known bug O69: a peer takes an owner whose query URL it cannot reach for stopped");
     }
   }
 
