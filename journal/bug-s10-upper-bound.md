@@ -1,4 +1,4 @@
-# S10: an upper bound revealed a masked count (partly fixed)
+# S10: an upper bound revealed a masked count
 
 Found by the independent test of the clients; its script is lost. Beside an absent site of 100 baskets, a pair of substitutes had the bounds 0 and 102.
 The 100 is public, so the other sites have 2.
@@ -9,7 +9,9 @@ The 100 is public, so the other sites have 2.
 is 104 for each count below 5. Such rows are stored and can be saved, so in a secured cluster this also applies to an administrator. Cost: such an interval is
 up to 4 wider on each side. Test: `ResultLabelsTest.boundsOfAnAbsentSiteRevealNoSmallCount`.
 
-**Open: the rows of an approximate query.** Their terms are summed in the engine, for all tokens at once. These masks on the finished row were
+## The rows of an approximate query
+
+Their terms are summed in the engine, for all tokens at once. These masks on the finished row were
 judged by reasoning, and none was built:
 
 | Mask for a row whose lower bound is below 5 | Why it fails |
@@ -18,4 +20,13 @@ judged by reasoning, and none was built:
 | Show the basket count | Every predicted row of a cold query has the lower bound 0, so early answers lose their bounds |
 | Either | The estimate orders the rows, and a row is listed if its upper bound reaches `minCount`, so bisecting `minCount` finds the true bound |
 
-A fix must mask the terms in the engine, before it lists rows. `DifferencingTest.knownBugUpperBoundOfAQueryRevealsNoSmallCount` shows the bug.
+On a real cluster the bug first showed elsewhere: `unlistedUpperBound` was 1,002 beside an absent site of 1,000 baskets.
+
+**Fix.** `Approximation` masks before it widens, scales or lists. An itemset whose counted lower bound is below 5 gets the estimate 0 and the upper bound that a count of 4 would give,
+so it is never a row, and `unlistedUpperBound` covers it. The bound of the untracked itemsets is at least 4 plus the absent sites' quotas and uncounted baskets. Predicted rows of a cold query keep
+their bounds, and a stream intersects masked answers, so its bounds still only narrow.
+
+**Cost.** In a secured cluster such a row is not listed although its scaled estimate would be frequent, and `unlistedUpperBound` is up to 4 higher. This applies to an administrator too, whose answer can be
+saved, unless its threshold is below 5. Approximate results that earlier releases saved keep their bounds.
+
+**Tests.** `DisclosureTest.boundsBesideAnAbsentSiteRevealNoSmallCount` and `BoundsPropertyTest`. They replace an expected failure in `DifferencingTest`, whose stub engine supplied the finished sum.

@@ -19,7 +19,7 @@ and both scopes are large. Their difference is then the small count, whatever an
 | Publish a cut only after 5 more baskets | An acknowledged write must be in the next exact answer |
 | Noise or rounding | The answer is not exact |
 
-What does not follow from exact answers was closed: staged baskets (S2), saved scopes (S5) and bounds of further counts (S10, which has an open part).
+What does not follow from exact answers was closed: staged baskets (S2), saved scopes (S5) and bounds beside an absent site (S10).
 The audit log records the requests, completely since S3.
 
 `DifferencingTest.knownBugTwoScopesRevealNoSmallCount` and `knownBugTwoItemsetsRevealNoBasket` show the differences.

@@ -1,5 +1,6 @@
 package io.bordermine.node;
 
+import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
@@ -14,6 +15,7 @@ import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 
 /** The running components of a coordinator. */
 public record CoordinatorServices(
@@ -27,6 +29,13 @@ public record CoordinatorServices(
     }
     NodeRuntime runtime = context.platform().createRuntime("engine");
     EngineSettings settings = context.tuning().engine();
+    if (context.cluster().caFile() != null) {
+      settings =
+          settings.withMinDisclosedCount(
+              Objects.requireNonNullElse(
+                  context.cluster().settings().minDisclosedCount(),
+                  QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT));
+    }
     var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());
     var replicator =
         new LogReplicator(

@@ -19,8 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Expected to fail: an analyst token derives a count below 5 by a subtraction. See
- * journal/bug-s4-s6-differences.md and journal/bug-s10-upper-bound.md. A case fails once the
- * subtraction has another result.
+ * journal/bug-s4-s6-differences.md. A case fails once the subtraction has another result.
  */
 @Timeout(120)
 final class DifferencingTest {
@@ -63,25 +62,6 @@ final class DifferencingTest {
                 .at("/itemsets/0/count")
                 .asLong();
     abortIfRevealed("S6", 1, difference);
-  }
-
-  /** The absent site adds its 1,000 baskets to the upper bound. */
-  private JsonNode queryBesideAbsentSite(long count) throws Exception {
-    var snapshot =
-        new CountSnapshot(
-            ApiFixture.createPlan(1),
-            new long[] {2000, count},
-            new long[] {2000, count},
-            new long[] {2000, count + 1000});
-    return queryFirstRow(new ItemsetListing(snapshot, 5, new int[] {1}, false), true, "{}");
-  }
-
-  @Test
-  void knownBugUpperBoundOfAQueryRevealsNoSmallCount() throws Exception {
-    long first = queryBesideAbsentSite(1).path("upperBound").asLong();
-    long second = queryBesideAbsentSite(2).path("upperBound").asLong();
-    assertEquals(1, second - first, "S10 no longer shows: expect equal upper bounds");
-    abortIfRevealed("S10", 2, second - 1000);
   }
 
   private static void abortIfRevealed(String bugId, long smallCount, long difference) {

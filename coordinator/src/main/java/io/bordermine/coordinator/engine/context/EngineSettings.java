@@ -11,6 +11,8 @@ import io.bordermine.core.Threshold;
  * @param maxReportedCandidates the most candidates that a site reports in one step
  * @param alpha the sum of the quotas as a fraction of the floor count, below 0.95
  * @param usualThreshold the threshold of most queries, which gets a small tier of its own
+ * @param minDisclosedCount no approximate answer that an analyst may read depends on a lower count;
+ *     1 in a cluster without tokens
  */
 public record EngineSettings(
     boolean countAhead,
@@ -19,7 +21,8 @@ public record EngineSettings(
     int maxReportedCandidates,
     double alpha,
     Threshold usualThreshold,
-    EngineTuning tuning) {
+    EngineTuning tuning,
+    int minDisclosedCount) {
   public static final int DEFAULT_MAX_RESULT_ITEMSETS = 5_000_000;
   public static final double DEFAULT_ALPHA = 0.75;
   public static final String DEFAULT_USUAL_SUPPORT = "0.05%";
@@ -37,7 +40,8 @@ public record EngineSettings(
         maxReportedCandidates,
         alpha,
         Threshold.parseSupport(DEFAULT_USUAL_SUPPORT),
-        EngineTuning.DEFAULT);
+        EngineTuning.DEFAULT,
+        1);
   }
 
   /** Derives the plan limit from the result limit. */
@@ -58,7 +62,8 @@ public record EngineSettings(
         maxReportedCandidates,
         alpha,
         threshold,
-        tuning);
+        tuning,
+        minDisclosedCount);
   }
 
   public EngineSettings withTuning(EngineTuning newTuning) {
@@ -69,6 +74,19 @@ public record EngineSettings(
         maxReportedCandidates,
         alpha,
         usualThreshold,
-        newTuning);
+        newTuning,
+        minDisclosedCount);
+  }
+
+  public EngineSettings withMinDisclosedCount(int count) {
+    return new EngineSettings(
+        countAhead,
+        maxResultItemsets,
+        maxTrackedItemsets,
+        maxReportedCandidates,
+        alpha,
+        usualThreshold,
+        tuning,
+        count);
   }
 }

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The content of an approximate answer: intervals at a cut, and the itemsets that it lists. */
@@ -29,6 +30,12 @@ public final class Approximation {
 
   private final long minCount;
 
+  /**
+   * A lower bound of {@code counts} below this influences no bound, estimate or row, because the
+   * widths that are added to it can be public. It is 1 for a copy, which has the masked intervals.
+   */
+  private final long minDisclosedCount;
+
   private final IntArrayList extraIndexes = new IntArrayList();
   private final CountSnapshot counts;
   private @Nullable BitSet listed;
@@ -39,10 +46,19 @@ public final class Approximation {
   private long unlistedBound;
 
   /** The intervals of a snapshot at a later cut, which the answers at all thresholds share. */
-  record SharedIntervals(CutChanges widening, float[] predictedSupports, Approximation unlisted) {}
+  record SharedIntervals(
+      CutChanges widening,
+      long minDisclosedCount,
+      float[] predictedSupports,
+      Approximation unlisted) {}
 
   private Approximation(
-      SearchSpace space, CountSnapshot counts, CutChanges widening, long maxCount, long minCount) {
+      SearchSpace space,
+      CountSnapshot counts,
+      CutChanges widening,
+      long maxCount,
+      long minCount,
+      long minDisclosedCount) {
     this.space = space;
     this.plan = counts.getPlan();
     this.estimates = counts.getColumns().getFirst();
@@ -50,6 +66,7 @@ public final class Approximation {
     this.widening = widening;
     this.maxCount = maxCount;
     this.minCount = minCount;
+    this.minDisclosedCount = minDisclosedCount;
   }
 
   /**
@@ -58,8 +75,12 @@ public final class Approximation {
    * @param predictedSupports by plan index, for the itemsets of a step in progress; may be empty
    */
   public static Approximation create(
-      TierSnapshot snapshot, CutChanges widening, long minCount, float[] predictedSupports) {
-    return create(snapshot, widening, minCount, predictedSupports, new BitSet());
+      TierSnapshot snapshot,
+      CutChanges widening,
+      long minCount,
+      long minDisclosedCount,
+      float[] predictedSupports) {
+    return create(snapshot, widening, minCount, minDisclosedCount, predictedSupports, new BitSet());
   }
 
   /**
@@ -67,26 +88,34 @@ public final class Approximation {
    * even of an itemset that the reachable sites make frequent by themselves.
    */
   public static Approximation createConverged(
-      TierSnapshot snapshot, CutChanges widening, long minCount) {
+      TierSnapshot snapshot, CutChanges widening, long minCount, long minDisclosedCount) {
     BitSet counted = new BitSet();
     // Scaling the estimates also gives an interval to each itemset with an exact count.
     for (int index = 1;
         widening.expired() > 0 && index < snapshot.getLayout().settled().size();
         index++) {
-      counted.set(index, snapshot.getLowerBound(index) >= minCount);
+      counted.set(index, snapshot.getLowerBound(index) >= Math.max(minCount, minDisclosedCount));
     }
-    return create(snapshot, widening, minCount, new float[0], counted);
+    return create(snapshot, widening, minCount, minDisclosedCount, new float[0], counted);
   }
 
   private static Approximation create(
       TierSnapshot snapshot,
       CutChanges widening,
       long minCount,
+      long minDisclosedCount,
       float[] predictedSupports,
       BitSet retained) {
-    Approximation shared = getSharedIntervals(snapshot, widening, predictedSupports);
+    Approximation shared =
+        getSharedIntervals(snapshot, widening, minDisclosedCount, predictedSupports);
     var result =
-        new Approximation(shared.space, shared.counts, shared.widening, shared.maxCount, minCount);
+        new Approximation(
+            shared.space,
+            shared.counts,
+            shared.widening,
+            shared.maxCount,
+            Math.max(minCount, minDisclosedCount),
+            shared.minDisclosedCount);
 
     result.listItemsets(shared.unlistedBound, retained);
     return result;
@@ -94,18 +123,23 @@ public final class Approximation {
 
   @SuppressWarnings("ReferenceEquality") // A step has one array of predictions.
   private static Approximation getSharedIntervals(
-      TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
+      TierSnapshot snapshot,
+      CutChanges widening,
+      long minDisclosedCount,
+      float[] predictedSupports) {
     synchronized (snapshot.sharedIntervals) {
       SharedIntervals last = snapshot.sharedIntervals.get();
       if (last == null
           || !last.widening().equals(widening)
+          || last.minDisclosedCount() != minDisclosedCount
           || (last.predictedSupports() != predictedSupports
               && last.predictedSupports().length + predictedSupports.length > 0)) {
         last =
             new SharedIntervals(
                 widening,
+                minDisclosedCount,
                 predictedSupports,
-                computeIntervals(snapshot, widening, predictedSupports));
+                computeIntervals(snapshot, widening, minDisclosedCount, predictedSupports));
         snapshot.sharedIntervals.set(last);
       }
       return last.unlisted();
@@ -114,25 +148,42 @@ public final class Approximation {
 
   /** Returns an approximation that lists nothing, and bounds only the untracked itemsets. */
   private static Approximation computeIntervals(
-      TierSnapshot snapshot, CutChanges widening, float[] predictedSupports) {
+      TierSnapshot snapshot,
+      CutChanges widening,
+      long minDisclosedCount,
+      float[] predictedSupports) {
     TierLayout layout = snapshot.getLayout();
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     long maxCount =
         layout.space().scope().limitsDates() ? basketCount + widening.inserted() : basketCount;
 
     Approximation result =
-        new Approximation(layout.space(), snapshot.getCounts(), widening, maxCount, Long.MAX_VALUE);
+        new Approximation(
+            layout.space(),
+            snapshot.getCounts(),
+            widening,
+            maxCount,
+            Long.MAX_VALUE,
+            minDisclosedCount);
 
-    long untrackedBound = Math.min(maxCount, snapshot.getUntrackedBound() + widening.inserted());
+    long maskedBound =
+        minDisclosedCount == 1 ? 0 : minDisclosedCount - 1 + layout.absent().getQuotaSum();
+    long untrackedBound =
+        Math.min(
+            maxCount, Math.max(snapshot.getUntrackedBound(), maskedBound) + widening.inserted());
     double growth = (double) basketCount / Math.max(1, layout.basketCount());
     int predictedEnd = Math.min(predictedSupports.length, layout.plan().size());
-    if (Math.abs(growth - 1) > MIN_SCALED_CHANGE || predictedEnd > layout.settled().size()) {
+    if (Math.abs(growth - 1) > MIN_SCALED_CHANGE
+        || predictedEnd > layout.settled().size()
+        || result.hasScaledSmallCount()) {
       result = result.copyIntervals(layout.space(), layout.plan(), layout.plan().size());
       for (int index = 1; index < layout.settled().size(); index++) {
         if (snapshot.getCounts().getEstimate(index) >= 0) {
           result.setInterval(
               index,
-              Math.round(growth * snapshot.getCounts().getEstimate(index)),
+              isMasked(snapshot.getCounts(), index, minDisclosedCount)
+                  ? 0
+                  : Math.round(growth * snapshot.getCounts().getEstimate(index)),
               result.getLowerBound(index),
               result.getUpperBound(index));
         }
@@ -162,7 +213,8 @@ public final class Approximation {
         new CountSnapshot(newPlan, columns[0], columns[1], columns[2]),
         CutChanges.NONE,
         maxCount,
-        minCount);
+        minCount,
+        1);
   }
 
   /** Only a copy may be changed, and only before it lists anything. */
@@ -172,16 +224,34 @@ public final class Approximation {
     counts.getColumns().get(2)[index] = upper;
   }
 
+  private static boolean isMasked(CountSnapshot counts, int index, long minDisclosedCount) {
+    return minDisclosedCount > 1
+        && counts.getEstimate(index) >= 0
+        && counts.getLowerBound(index) < minDisclosedCount;
+  }
+
+  private boolean isMasked(int index) {
+    return isMasked(counts, index, minDisclosedCount);
+  }
+
+  /** Returns whether a listing of {@code counts} could have a masked itemset, by its estimate. */
+  private boolean hasScaledSmallCount() {
+    return minDisclosedCount > 1
+        && IntStream.range(Math.max(1, counts.getFirstBoundedIndex()), plan.size())
+            .anyMatch(index -> estimates[index] >= minDisclosedCount && isMasked(index));
+  }
+
   private long getEstimate(int index) {
-    return Math.min(maxCount, estimates[index]);
+    return isMasked(index) ? 0 : Math.min(maxCount, estimates[index]);
   }
 
   private long getLowerBound(int index) {
-    return Math.max(0, counts.getLowerBound(index) - widening.expired());
+    return isMasked(index) ? 0 : Math.max(0, counts.getLowerBound(index) - widening.expired());
   }
 
   private long getUpperBound(int index) {
-    return Math.min(maxCount, counts.getUpperBound(index) + widening.inserted());
+    long margin = isMasked(index) ? minDisclosedCount - 1 - counts.getLowerBound(index) : 0;
+    return Math.min(maxCount, counts.getUpperBound(index) + margin + widening.inserted());
   }
 
   /**
@@ -189,7 +259,8 @@ public final class Approximation {
    * be frequent.
    */
   private void listItemsets(long untrackedBound, BitSet retained) {
-    long minLowerBound = minCount - TierSnapshot.computeAllowance(minCount);
+    long minLowerBound =
+        Math.max(minDisclosedCount, minCount - TierSnapshot.computeAllowance(minCount));
     // Most intervals have no width before the widening, and are listed from one count upward.
     long minListedCount =
         maxCount < minCount
@@ -248,6 +319,7 @@ public final class Approximation {
     if (previous.counts.equals(counts)
         && previous.widening.equals(widening)
         && previous.minCount == minCount
+        && previous.minDisclosedCount == minDisclosedCount
         && previous.minEstimate == minEstimate
         && previous.extraIndexes.equals(extraIndexes)) {
       return previous;

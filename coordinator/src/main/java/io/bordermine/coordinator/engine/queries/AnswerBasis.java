@@ -102,6 +102,15 @@ record AnswerBasis(
   }
 
   /**
+   * Returns 1 if no analyst may read an answer at this cut, whatever its basket count proves to be.
+   */
+  long getMinDisclosedCount(EngineSettings settings) {
+    return threshold.getMinCount(basketCountBounds.upperBound()) < settings.minDisclosedCount()
+        ? 1
+        : settings.minDisclosedCount();
+  }
+
+  /**
    * Clients compare the bound with {@code minCount} to learn whether the listing is complete. If it
    * is not, the bound exceeds every {@code minCount} of this cut, so that it need not rise later.
    */

@@ -578,15 +578,23 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     int answerNumber = ++answerCount;
     SentApproximation previous = request.lastApproximation;
     AnswerBasis basis = selected.narrowBasketCount(previous);
+    long minDisclosedCount = basis.getMinDisclosedCount(context.settings());
     CompletableFuture<Approximation> content =
         CompletableFuture.supplyAsync(
             () -> {
               Approximation current =
                   converged
                       ? Approximation.createConverged(
-                          basis.snapshot(), basis.widening(), basis.getListedMinCount())
+                          basis.snapshot(),
+                          basis.widening(),
+                          basis.getListedMinCount(),
+                          minDisclosedCount)
                       : Approximation.create(
-                          basis.snapshot(), basis.widening(), basis.getListedMinCount(), estimates);
+                          basis.snapshot(),
+                          basis.widening(),
+                          basis.getListedMinCount(),
+                          minDisclosedCount,
+                          estimates);
               return previous == null
                   ? current
                   : previous.refineSuccessor(basis.cut(), current, demand.space());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,46 @@ class BoundsPropertyTest {
       Random random = new Random(seed);
       assertDoesNotThrow(() -> checkHistory(random), "seed " + seed);
     }
+  }
+
+  @Test
+  void answerBesideAnAbsentSiteIsTheSameForEachSmallCount() {
+    for (int countedMinCount : List.of(0, 100, 400, 900)) {
+      for (int tierMinCount : List.of(1, 5)) {
+        for (String itemset : List.of("b", "ac")) {
+          Set<String> answers =
+              IntStream.range(1, 5)
+                  .mapToObj(count -> describeAnswer(itemset, count, countedMinCount, tierMinCount))
+                  .collect(Collectors.toSet());
+          assertEquals(
+              1,
+              answers.size(),
+              List.of(itemset, countedMinCount, tierMinCount, answers)::toString);
+        }
+      }
+    }
+  }
+
+  /** The absent site has counted at {@code countedMinCount}, or never if that is 0. */
+  private static String describeAnswer(
+      String itemset, int count, int countedMinCount, int tierMinCount) {
+    int pairCount = itemset.equals("ac") ? count : 0;
+    ModelSite reachable =
+        new ModelSite("reachable")
+            .insertBaskets(count, itemset)
+            .insertBaskets(20 - pairCount, "a")
+            .insertBaskets(20 - pairCount, "c");
+    reachable.insertBaskets(50 - reachable.baskets.size(), "");
+    ModelSite absent = new ModelSite("absent").insertBaskets(1000, "d");
+    var tier = new TierModel(List.of(reachable, absent));
+    if (countedMinCount > 0) {
+      tier.growTo(countedMinCount);
+    }
+    absent.absent = true;
+    tier.growTo(tierMinCount);
+    Approximation answer = tier.approximate(5, 5);
+    tier.assertBounds(answer, ALL_ITEMSETS);
+    return new TreeMap<>(TierModel.listIntervals(answer)) + " " + answer.getUnlistedBound();
   }
 
   private static void checkHistory(Random random) {
@@ -84,13 +125,17 @@ class BoundsPropertyTest {
 
   private static void checkGrowth(TierModel tier, long minCount) {
     Approximation answer = tier.approximate(minCount);
+    long minDisclosedCount = Math.min(minCount, 20);
+    Approximation masked = tier.approximate(minCount, minDisclosedCount);
     for (int stepCount = 0; tier.startStep(minCount); stepCount++) {
       assertTrue(stepCount < 40, "the growth does not end");
       tier.sites.stream().filter(site -> !site.absent).limit(1).forEach(tier::advanceSite);
-      answer = checkNextAnswer(tier, answer, minCount);
+      answer = checkNextAnswer(tier, answer, minCount, 1);
+      masked = checkNextAnswer(tier, masked, minCount, minDisclosedCount);
       tier.finishStep();
     }
-    answer = checkNextAnswer(tier, answer, minCount);
+    answer = checkNextAnswer(tier, answer, minCount, 1);
+    checkNextAnswer(tier, masked, minCount, minDisclosedCount);
     TierSnapshot snapshot = tier.takeSnapshot();
     assertFalse(snapshot.needsGrowth(minCount, tier.getUncountedChanges()));
     boolean isExact =
@@ -113,8 +158,8 @@ class BoundsPropertyTest {
   }
 
   private static Approximation checkNextAnswer(
-      TierModel tier, Approximation previous, long minCount) {
-    Approximation recomputed = tier.approximate(minCount);
+      TierModel tier, Approximation previous, long minCount, long minDisclosedCount) {
+    Approximation recomputed = tier.approximate(minCount, minDisclosedCount);
     tier.assertBounds(recomputed, ALL_ITEMSETS);
     Approximation next = recomputed.intersect(previous);
     tier.assertBounds(next, ALL_ITEMSETS);

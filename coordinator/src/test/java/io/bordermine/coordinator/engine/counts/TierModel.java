@@ -305,7 +305,12 @@ final class TierModel {
 
   /** Returns the answer at the sites' latest positions. */
   Approximation approximate(long minCount) {
-    return Approximation.create(takeSnapshot(), getUncountedChanges(), minCount, new float[0]);
+    return approximate(minCount, 1);
+  }
+
+  Approximation approximate(long minCount, long minDisclosedCount) {
+    return Approximation.create(
+        takeSnapshot(), getUncountedChanges(), minCount, minDisclosedCount, new float[0]);
   }
 
   /** Returns the intervals of an answer, keyed by the concatenated items. */
