@@ -1,6 +1,8 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,20 @@ final class RequestMemory {
         Math.max(documentBytes, BYTES_PER_DOCUMENT_BYTE * Documents.getDecodedSize(document));
     addBytes(neededBytes - documentBytes);
     documentBytes = neededBytes;
+  }
+
+  /**
+   * Releases the parsed body of a watch, except for {@code retainedBytes}. Fails with {@code
+   * OVERLOADED} if the client's watches would hold more than half of the limit.
+   */
+  void retainForWatch(long retainedBytes) {
+    addBytes(retainedBytes + documentBytes - byteCount);
+    if (reservation != null && !reservation.tryHoldIndefinitely()) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "the filters of this client's watches exceed its limit of %d bytes; end a watch, or exclude categories instead of items"
+              .formatted(maxBytes));
+    }
   }
 
   /** Waits briefly for {@code change} more bytes, and then fails with {@code OVERLOADED}. */

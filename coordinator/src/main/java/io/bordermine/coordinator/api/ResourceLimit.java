@@ -108,6 +108,7 @@ final class ResourceLimit {
     private final ClientConnection connection;
     private long amount;
     private boolean aborted;
+    private boolean indefinite;
 
     private Reservation(ClientConnection connection) {
       this.connection = connection;
@@ -140,6 +141,25 @@ final class ResourceLimit {
     boolean tryGrowOptionally(long increment) {
       synchronized (ResourceLimit.this) {
         return used + increment <= capacity / 2 && tryResize(amount + increment);
+      }
+    }
+
+    /**
+     * Keeps the share for a request without a timeout. Returns false if the client's shares of that
+     * kind would exceed half of the capacity, because waiting for them would not help other
+     * clients.
+     */
+    boolean tryHoldIndefinitely() {
+      synchronized (ResourceLimit.this) {
+        long heldAmount =
+            holders.stream()
+                .filter(holder ->
+                    holder.indefinite
+                        && holder.connection.getClientId().equals(connection.getClientId()))
+                .mapToLong(holder -> holder.amount)
+                .sum();
+        indefinite = amount == 0 || heldAmount + amount <= capacity / 2;
+        return indefinite;
       }
     }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,32 @@ import org.jspecify.annotations.Nullable;
 record WatchEndpoint(ApiServices services) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
 
-  void handleWatch(Context context) throws IOException, InterruptedException, ExecutionException {
+  /** A name in a scope's list and set. */
+  private static final long BYTES_PER_SITE = 128;
+
+  private record ParsedBody(ResolvedScope scope, WatchRequest request) {}
+
+  /** The tree of the body is unreachable once this returns. */
+  private ParsedBody parseBody(Context context)
+      throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = services.readAuditedBody(context);
     ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
-    var request = WatchRequest.readParameters(parameters, scope.catalog());
+    return new ParsedBody(scope, WatchRequest.readParameters(parameters, scope.catalog()));
+  }
+
+  void handleWatch(Context context) throws IOException, InterruptedException, ExecutionException {
+    ResolvedScope scope;
+    WatchRequest request;
+    {
+      // The first scope must not keep its catalog on the heap after that has been replaced.
+      ParsedBody body = parseBody(context);
+      scope = body.scope();
+      request = body.request();
+    }
+    int siteCount = Objects.requireNonNullElse(scope.request().sites(), List.of()).size();
+    RequestMemory.of(context)
+        .retainForWatch(
+            ResultView.estimateByteCount(request.filter()) + BYTES_PER_SITE * siteCount);
     services
         .results()
         .checkCapacity(
