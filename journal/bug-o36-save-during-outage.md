@@ -11,17 +11,7 @@ retained, when it could also be saved under another name. A later check, or one 
 
 **Tests.** `ScopeDisclosureTest.saveWaitsForTheDatesOfASlowSite` and `repeatedSaveChecksTheScopeOfAHiddenResultAgain`.
 
-## Open: the check uses the baskets at the save
-
-If a batch fills a small day between an administrator's query and its save, the check permits the answer, which still isolates that day.
-
-| Option | Why not |
-|---|---|
-| Hide the result if a site has changed since its cut | It hides nearly every scoped result under continuous ingestion |
-| Check at each scoped query of an administrator | The check asks sites outside the scope, which must not delay an answer |
-| Count the dates at the cut | Right, but not built: a result keeps only sequences, not positions, and the cut omits the other sites that the check needs |
-
-**Test.** `DisclosureTest.savedScopeIsCheckedAtTheCutOfItsAnswer` is expected to fail.
+The check first used only the baskets at the save, which was [S13](bug-s13-scope-at-the-cut.md).
 
 ## The timeout of rules
 

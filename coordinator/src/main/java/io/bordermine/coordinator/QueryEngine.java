@@ -71,6 +71,12 @@ public interface QueryEngine {
   CompletableFuture<Map<String, SiteWindow>> describeWindows(
       Scope scope, Map<String, SiteWindow> known, Duration timeout);
 
+  /** Returns the windows of the sites of {@code cut} there, with no dates of another position. */
+  default CompletableFuture<Map<String, SiteWindow>> describeWindows(
+      Scope scope, AnsweredCut cut, Map<String, SiteWindow> known, Duration timeout) {
+    return describeWindows(scope, known, timeout);
+  }
+
   /** Estimates, without asking a site, a support at which a query has {@code rows}. */
   default CompletableFuture<Optional<Double>> estimateSupport(
       Scope scope, Restriction restriction, RowTarget rows) {

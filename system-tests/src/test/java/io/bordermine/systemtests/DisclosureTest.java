@@ -4,18 +4,22 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The scopes that an analyst token may use in a deployment with a one-basket store day. */
 @Timeout(180)
@@ -40,12 +44,111 @@ final class DisclosureTest {
       String resultId = administrator.runQuery(query, _ -> {}).resultId();
       assertTrue(
           administrator.saveResult("before", resultId, false, Map.of()).has("administratorOnly"));
+      List<String> forbiddenIds = createResults(administrator, Map.of("toDate", DAY.toString()));
+      List<String> permittedIds = createResults(administrator, Map.of("fromDate", DAY.toString()));
       insertBaskets(administrator, "small", 0, 20);
       boolean hidden =
           administrator.saveResult("after", resultId, false, Map.of()).has("administratorOnly");
-      KnownBugs.expectFailure(
-          "S13", () -> assertTrue(hidden, "analysts see an answer with a one-basket day"));
+      assertTrue(hidden, "analysts see an answer with a one-basket day");
+      assertHidden(true, administrator, forbiddenIds);
+      assertHidden(false, administrator, permittedIds);
     }
+  }
+
+  @Test
+  void savedScopeIsCheckedAgainstTheEarlierSizesOfOtherSites(@TempDir Path directory)
+      throws Exception {
+    try (var _ = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory)) {
+      insertBaskets(administrator, "large", 0, 20);
+      insertBaskets(administrator, "small", 0, 1);
+      assertEquals(
+          21,
+          administrator.runQuery(Map.of("minCount", 5, "allowLag", "none"), _ -> {}).basketCount());
+      Map<String, ?> scope = Map.of("sites", List.of("large"));
+      List<String> forbiddenIds = createResults(administrator, scope);
+      insertBaskets(administrator, "small", 0, 20);
+      assertEquals(
+          41,
+          administrator.runQuery(Map.of("minCount", 5, "allowLag", "none"), _ -> {}).basketCount());
+      assertHidden(true, administrator, forbiddenIds);
+      assertHidden(false, administrator, createResults(administrator, scope));
+    }
+  }
+
+  /** Returns the ids of a query, of substitutes, and of comparisons with and against the scope. */
+  private static List<String> createResults(BordermineClient client, Map<String, ?> scope) {
+    Map<String, ?> query = Map.of("minCount", 5, "allowLag", "none", "scope", scope);
+    Map<String, ?> substitutes =
+        Map.of("minCount", 5, "allowLag", "none", "scope", scope, "item", "jam");
+    Map<String, ?> reversed = Map.of("minCount", 5, "allowLag", "none", "baseScope", scope);
+    return List.of(
+        client.runQuery(query, _ -> {}).resultId(),
+        client.findSubstitutes(substitutes).path("resultId").asString(),
+        client.runComparison(query).path("resultId").asString(),
+        client.runComparison(reversed).path("resultId").asString());
+  }
+
+  private static void assertHidden(
+      boolean expected, BordermineClient client, List<String> resultIds) {
+    for (String resultId : resultIds) {
+      JsonNode saved = client.saveResult("report", resultId, true);
+      assertEquals(expected, saved.has("administratorOnly"), saved::toString);
+    }
+  }
+
+  /** The absent site has no counts of a level or a date range, so it adds its 1,000 baskets. */
+  @Test
+  void boundsBesideAnAbsentSiteRevealNoSmallCount(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory);
+        var analyst = SecurityTest.createClient(directory, "analyst")) {
+      var items =
+          List.of(
+              Map.of("code", "tea", "name", "Tea", "category", "Drinks"),
+              Map.of("code", "pill", "name", "Pill", "category", "Pharmacy"));
+      administrator.callCoordinator(
+          new ApiRequest("PUT", "/v1/catalog", RequestBody.ofJson(Map.of("items", items))));
+      insertBaskets(administrator, "large", 0, 1000);
+      String text = "tea\n".repeat(18) + "pill\n".repeat(2);
+      administrator.insertBatch(
+          "small", "batch", DAY, RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
+      assertEquals(
+          1020,
+          administrator.runQuery(Map.of("minCount", 5, "allowLag", "none"), _ -> {}).basketCount());
+      cluster.killProcess("large-primary");
+      cluster.killProcess("large-replica");
+
+      Map<String, ?> level = Map.of("level", "category");
+      assertMaskedBounds(analyst, Map.of("toDate", DAY.toString()));
+      assertMaskedBounds(analyst, level);
+      // No analyst may read a result of this threshold. It makes the tier track the rare value.
+      Map<String, ?> query = Map.of("minCount", 1, "stopWhenConverged", true, "scope", level);
+      assertEquals(
+          List.of("18..1018", "2..1002"), formatBounds(administrator.runQuery(query, _ -> {})));
+      assertMaskedBounds(analyst, level);
+      assertMaskedBounds(administrator, level);
+    }
+  }
+
+  private static void assertMaskedBounds(BordermineClient client, Map<String, ?> scope) {
+    List<QueryAnswer> answers = new ArrayList<>();
+    QueryAnswer last =
+        client.runQuery(
+            Map.of("minCount", 5, "stopWhenConverged", true, "scope", scope), answers::add);
+    for (QueryAnswer answer : answers) {
+      assertTrue(
+          answer.itemsets().stream().allMatch(row -> row.upperBound() >= 1004), answer::toString);
+      assertTrue(answer.unlistedUpperBound() >= 1004, answer::toString);
+    }
+    assertEquals(1004, last.unlistedUpperBound());
+    assertEquals(List.of("18..1018"), formatBounds(last));
+  }
+
+  private static List<String> formatBounds(QueryAnswer answer) {
+    return answer.itemsets().stream()
+        .map(row -> row.lowerBound() + ".." + row.upperBound())
+        .toList();
   }
 
   @Test

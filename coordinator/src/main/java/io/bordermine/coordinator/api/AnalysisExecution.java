@@ -48,6 +48,16 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
     return permit;
   }
 
+  /**
+   * Keeps the cut of {@code answer} with the stored result, for a {@code scope} that has been
+   * checked.
+   */
+  void retainCut(Answer answer, ResolvedScope scope) {
+    try (var lease = apiServices.leaseNewResult(resultId)) {
+      requireNonNull(permitsByScope.get(scope.engineScope())).retainCut(lease, answer);
+    }
+  }
+
   /** Returns a counter at the cut of {@code answer}, for a {@code scope} that has been checked. */
   CountSource createCounter(Answer answer, ResolvedScope scope) {
     var counter =

@@ -129,6 +129,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
                           null));
                 })
             .close();
+        retainCut(answer, request.scope());
+        retainCut(base, request.baseScope());
         return fields;
       }
     }

@@ -6,10 +6,12 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
@@ -87,8 +89,14 @@ final class DisclosurePolicy {
   /**
    * Returns whether an analyst token may see the counts of {@code scope} at {@code cut}. It waits
    * for the dates of a slow site, because the outcome is stored.
+   *
+   * @param windowCut where the check reads the windows; null for the current ones
    */
-  boolean permitsAnalysts(Context context, QueryEngine.Scope scope, Cut cut) {
+  boolean permitsAnalysts(
+      Context context,
+      QueryEngine.Scope scope,
+      Cut cut,
+      QueryEngine.@Nullable AnsweredCut windowCut) {
     Permit permit =
         new Permit(
             context,
@@ -97,6 +105,7 @@ final class DisclosurePolicy {
             scope,
             QueryParameters.DEFAULT_TIMEOUT,
             ClientConnection.of(context)::checkConnected);
+    permit.windowCut = windowCut;
     long deadlineNanos = System.nanoTime() + SLOW_SITE_TIMEOUT.toNanos();
     while (!permit.coversCut(cut)) {
       if (!permit.lacksSlowSite() || System.nanoTime() - deadlineNanos > 0) {
@@ -109,6 +118,7 @@ final class DisclosurePolicy {
   /** The outcome of the check of one request. */
   final class Permit {
     private final Disclosure disclosure;
+    private final Disclosure strictestDisclosure;
     private final ClientConnection connection;
     private final @Nullable Threshold threshold;
     private final QueryEngine.Scope scope;
@@ -118,6 +128,7 @@ final class DisclosurePolicy {
     private Set<String> pooledSites = Set.of();
     private List<String> outdatedSites = List.of();
     private @Nullable ScopeIsolation checkedIsolation;
+    private QueryEngine.@Nullable AnsweredCut windowCut;
 
     private Permit(
         Context context,
@@ -127,6 +138,7 @@ final class DisclosurePolicy {
         Duration timeout,
         Runnable onIdle) {
       this.disclosure = disclosure;
+      this.strictestDisclosure = getStrictestDisclosure(context);
       this.connection = ClientConnection.of(context);
       this.threshold = threshold;
       this.scope = scope;
@@ -191,6 +203,27 @@ final class DisclosurePolicy {
                 .formatted(sites.getFirst()),
             sites);
       }
+    }
+
+    /**
+     * Keeps, with the {@code result} of an administrator, the cut at which its save checks the
+     * scope. That also depends on the sites outside the scope, which are not asked.
+     */
+    void retainCut(ResultStore.Lease result, Answer answer) {
+      if (disclosure.equals(strictestDisclosure)
+          || (scope.sites().isEmpty() && !scope.baskets().limitsDates())) {
+        return;
+      }
+      Map<String, SitePosition> positions = new TreeMap<>(answer.cut().positions());
+      if (!scope.sites().isEmpty()) {
+        connection
+            .awaitEngine(engine.getStatus(), onIdle)
+            .sites()
+            .forEach(site -> positions.putIfAbsent(site.site(), site.latest()));
+      }
+      result.addUncheckedScope(
+          new QueryEngine.Scope(scope.sites(), scope.baskets(), true),
+          new QueryEngine.AnsweredCut(new Cut(positions), answer.membership().version()));
     }
 
     /** Gives each unchecked site the bounds that it has without a stored vector. */
@@ -284,8 +317,12 @@ final class DisclosurePolicy {
 
     private ScopeIsolation fetchWindows(QueryEngine.Scope askedScope) {
       Map<String, SiteWindow> windows =
-          connection.awaitEngine(engine.describeWindows(askedScope, lastWindows, timeout), onIdle);
-      if (askedScope.baskets().limitsDates()) {
+          connection.awaitEngine(
+              windowCut == null
+                  ? engine.describeWindows(askedScope, lastWindows, timeout)
+                  : engine.describeWindows(askedScope, windowCut, lastWindows, timeout),
+              onIdle);
+      if (windowCut == null && askedScope.baskets().limitsDates()) {
         lastWindows = windows;
       }
       return new ScopeIsolation(scope, windows, disclosure.minDisclosedCount());

@@ -293,11 +293,18 @@ final class QueryEndpoint {
           ResultDescription.encodeFields(answer.isExact(), request.selection(), fields);
       try (var session = services.workspace().openSession(connection)) {
         session.admitAnswer(answer.listing(), stream::keepAlive);
-        services
-            .results()
-            .addAnswer(
-                resultId, description, answer, query.scope(), request.view(), session.getOwner())
-            .close();
+        try (var lease =
+            services
+                .results()
+                .addAnswer(
+                    resultId,
+                    description,
+                    answer,
+                    query.scope(),
+                    request.view(),
+                    session.getOwner())) {
+          requireNonNull(permit).retainCut(lease, answer);
+        }
       }
       return new StoredAnswer(
           resultId,

@@ -176,8 +176,8 @@ final class SavedResultEndpoints {
   }
 
   /**
-   * A site may have been absent from the first check. It uses the current baskets, so it is
-   * repeated only while the source could still be saved under another name.
+   * A site may have been absent from the first check. Only the retained source has the cut that its
+   * repetition needs.
    */
   private boolean needsScopeCheck(JsonNode description, String sourceResultId) {
     return SavedScopes.isFlagged(description) && isRetained(sourceResultId);
@@ -236,8 +236,11 @@ final class SavedResultEndpoints {
       if (SavedResults.isSavedId(resultId)) {
         SavedScopes.checkVisible(description, services.disclosure().getDisclosure(context));
       }
-      if (!SavedResults.isSavedId(resultId) || needsScopeCheck(description, sourceResultId)) {
-        SavedScopes.flagSmallScope(services.disclosure(), context, description);
+      try (ResultStore.Lease source = saved.results().findResult(sourceResultId)) {
+        if (source != null
+            && (!SavedResults.isSavedId(resultId) || SavedScopes.isFlagged(description))) {
+          SavedScopes.flagSmallScope(services.disclosure(), context, description, source);
+        }
       }
       if (description.has("item")) {
         // Substitutes have no rows if the item's count is 0, which is a masked count.

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -21,12 +22,27 @@ final class SavedScopes {
 
   private SavedScopes() {}
 
-  /** Flags the {@code description} of an administrator's result only if it needs hiding. */
-  static void flagSmallScope(DisclosurePolicy policy, Context context, ObjectNode description) {
+  /**
+   * Flags the {@code description} of an administrator's result unless its scopes are permitted both
+   * now and at their cuts.
+   *
+   * @param source the retained result that is being saved
+   */
+  static void flagSmallScope(
+      DisclosurePolicy policy, Context context, ObjectNode description, ResultStore.Lease source) {
     description.remove(FLAG_NAME);
-    if (!policy.getDisclosure(context).equals(policy.getStrictestDisclosure(context))
-        && !Stream.of(description, description.path("base"))
-            .allMatch(answer -> permitsAnalysts(policy, context, answer))) {
+    if (policy.getDisclosure(context).equals(policy.getStrictestDisclosure(context))) {
+      return;
+    }
+    boolean permitted =
+        Stream.of(description, description.path("base"))
+                .allMatch(answer -> permitsAnalysts(policy, context, answer))
+            && source.listUncheckedScopes().stream()
+                .allMatch(unchecked -> {
+                  QueryEngine.AnsweredCut cut = unchecked.getCut();
+                  return policy.permitsAnalysts(context, unchecked.scope(), cut.cut(), cut);
+                });
+    if (!permitted) {
       description.put(FLAG_NAME, true);
     }
   }
@@ -48,7 +64,7 @@ final class SavedScopes {
             request.sites() == null && request.siteGroup() == null ? Set.of() : positions.keySet(),
             ItemCatalog.EMPTY.createScope(request.fromDate(), request.toDate(), null),
             true);
-    return policy.permitsAnalysts(context, scope, new Cut(positions));
+    return policy.permitsAnalysts(context, scope, new Cut(positions), null);
   }
 
   static boolean isFlagged(JsonNode description) {

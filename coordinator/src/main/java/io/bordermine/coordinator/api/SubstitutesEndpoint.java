@@ -110,6 +110,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
                         null,
                         null))
             .close();
+        retainCut(answer, request.scope());
         return fields;
       }
     }

@@ -197,13 +197,19 @@ public final class MiningEngine implements QueryEngine {
   @Override
   public CompletableFuture<Map<String, SiteWindow>> describeWindows(
       Scope scope, Map<String, SiteWindow> known, Duration timeout) {
+    return describeWindows(scope, null, known, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
+      Scope scope, @Nullable AnsweredCut cut, Map<String, SiteWindow> known, Duration timeout) {
     CompletableFuture<Map<String, SiteWindow>> future = new CompletableFuture<>();
     return submitFor(
         future,
         timeout,
         _ -> {},
         (sources, request) ->
-            new WindowExecution(sources, request, scope, known, future::complete));
+            new WindowExecution(sources, request, scope, cut, known, future::complete));
   }
 
   /** Submits a request that completes {@code future}, and that ends if that is cancelled. */

@@ -58,6 +58,7 @@ public final class ResultStore implements AutoCloseable {
 
   private static final int RESULT_OVERHEAD_BYTES = 512;
   private static final long STORED_BYTES_PER_ROW = 9;
+  private static final long BYTES_PER_POSITION = 56;
 
   /** The client that a result is charged to, and the threads that store its rows. */
   public record Owner(String clientId, Executor executor) {}
@@ -71,6 +72,9 @@ public final class ResultStore implements AutoCloseable {
 
     /** The heap of a result that can be loaded again; 0 for any other. */
     long cachedBytes;
+
+    /** Where a save must check the scopes of the result. */
+    final List<Result.SiteSubsets> uncheckedScopes = new ArrayList<>();
 
     int leaseCount;
     long lastUseNanos;
@@ -89,7 +93,12 @@ public final class ResultStore implements AutoCloseable {
     }
 
     long getOverheadBytes() {
-      return cachedBytes > 0 ? 0 : (long) RESULT_OVERHEAD_BYTES + description.length();
+      return cachedBytes > 0
+          ? 0
+          : (long) RESULT_OVERHEAD_BYTES
+              + description.length()
+              + BYTES_PER_POSITION
+                  * uncheckedScopes.stream().mapToLong(scope -> scope.sites().size()).sum();
     }
 
     long getViewBytes() {
@@ -132,19 +141,39 @@ public final class ResultStore implements AutoCloseable {
   /** Keeps a result until it is closed, which starts the retention time. */
   public final class Lease implements AutoCloseable {
     private final Entry entry;
+    private Result result;
 
     private Lease(Entry entry) {
       this.entry = entry;
+      result = entry.result;
       entry.leaseCount++;
     }
 
     public Result getResult() {
-      return entry.result;
+      return result;
     }
 
     /** Returns the JSON object that says which question and cut the result answers. */
     public String getDescription() {
       return entry.description;
+    }
+
+    /**
+     * Records that the result has counts of {@code scope}, which no check at {@code cut} has
+     * permitted to analysts.
+     */
+    public void addUncheckedScope(QueryEngine.Scope scope, QueryEngine.AnsweredCut cut) {
+      synchronized (ResultStore.this) {
+        chargeEntry(entry, -1);
+        entry.uncheckedScopes.add(Result.SiteSubsets.of(cut, scope));
+        chargeEntry(entry, 1);
+      }
+    }
+
+    public List<Result.SiteSubsets> listUncheckedScopes() {
+      synchronized (ResultStore.this) {
+        return List.copyOf(entry.uncheckedScopes);
+      }
     }
 
     @Override
@@ -213,11 +242,21 @@ public final class ResultStore implements AutoCloseable {
               view,
               null,
               null);
-      return id == null
-          ? addEntry(
+      if (id != null) {
+        return addEntry(id, new Entry(owner.clientId(), result, description, storages, retention));
+      }
+      // Only the lease has the filter, which is charged to its request.
+      Lease lease =
+          addEntry(
               UUID.randomUUID().toString(),
-              new Entry(owner.clientId(), result, description, storages, TEMPORARY_RETENTION))
-          : addEntry(id, new Entry(owner.clientId(), result, description, storages, retention));
+              new Entry(
+                  owner.clientId(),
+                  result.withView(ResultView.ALL),
+                  description,
+                  storages,
+                  TEMPORARY_RETENTION));
+      lease.result = result;
+      return lease;
     } finally {
       addReferences(storages, -1);
       addPendingBytes(owner.clientId(), -pendingBytes);

@@ -5,7 +5,6 @@ import static io.bordermine.coordinator.api.ApiFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -96,11 +95,29 @@ class RequestMemoryTest {
     try (var api = ApiFixture.startSecured(directory, createLimits(256))) {
       api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
       for (int index = 0; index < 2; index++) {
-        api.openStream("/v1/watch", formatQuery(100_000)).next();
+        openWatch(api, 100_000);
       }
       api.role = Token.Role.ADMINISTRATOR;
-      assertOverloaded(api.sendRequest("POST", "/v1/queries", formatQuery(15_000)));
-      abort("known bug O49: two watches of one client hold the memory of all large requests");
+      HttpResponse<String> response = api.sendRequest("POST", "/v1/queries", formatQuery(15_000));
+      assertEquals(200, response.statusCode(), response.body());
+      assertEquals("snapshot", openWatch(api, 15_000).path("status").asString());
+    }
+  }
+
+  private static JsonNode openWatch(ApiFixture api, int codeCount) throws Exception {
+    return api.openStream("/v1/watch", formatQuery(codeCount)).next();
+  }
+
+  @Test
+  void watchesOfOneClientHoldAtMostHalfOfTheMemory() throws Exception {
+    try (var api = new ApiFixture(directory, createLimits(256))) {
+      api.onSubmit = listener -> listener.onAnswer(createAnswer(1, true));
+      // Each filter is charged 2.2 MB of the client's 16.8 MB.
+      for (int index = 0; index < 7; index++) {
+        assertEquals("snapshot", openWatch(api, 40_000).path("status").asString());
+      }
+      assertEquals("OVERLOADED", openWatch(api, 40_000).at("/error/code").asString());
+      assertEquals("snapshot", openWatch(api, 10).path("status").asString());
     }
   }
 

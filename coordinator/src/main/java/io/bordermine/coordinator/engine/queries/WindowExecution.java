@@ -5,6 +5,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.DateCountTask;
@@ -20,16 +21,24 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the size of each site's window, in total and by date. It publishes no cut. */
 public final class WindowExecution extends Execution {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final boolean needsDates;
+
+  /** Null for the current windows. */
+  private final @Nullable Cut answeredCut;
+
   private final Consumer<Map<String, SiteWindow>> onResult;
   private final Map<String, SiteWindow.DateCounts> datesBySite = new HashMap<>();
 
-  /** The position at which each site was first seen to have answered the probe. */
+  /**
+   * The position at which each site was first seen to have answered the probe, or that of {@code
+   * answeredCut}.
+   */
   private final Map<Site, SitePosition> probedPositions = new HashMap<>();
 
   private final Map<Site, SitePosition> askedPositions = new HashMap<>();
@@ -39,6 +48,7 @@ public final class WindowExecution extends Execution {
       QuerySources sources,
       ClientRequest request,
       QueryEngine.Scope scope,
+      QueryEngine.@Nullable AnsweredCut cut,
       Map<String, SiteWindow> known,
       Consumer<Map<String, SiteWindow>> onResult) {
     super(sources, request, resolveSites(sources, request, scope));
@@ -46,6 +56,17 @@ public final class WindowExecution extends Execution {
     this.onResult = onResult;
     known.forEach((site, window) ->
         Optional.ofNullable(window.dates()).ifPresent(dates -> datesBySite.put(site, dates)));
+    answeredCut = cut == null ? null : cut.cut();
+    if (cut != null) {
+      datesBySite
+          .entrySet()
+          .removeIf(
+              site -> !site.getValue().position().equals(cut.cut().getPosition(site.getKey())));
+      // A site that has joined or been restored since the cut may have other baskets there.
+      sites.stream()
+          .filter(site -> site.getMember().joinedVersion() <= cut.membershipVersion())
+          .forEach(site -> probedPositions.put(site, cut.cut().getPosition(site.getName())));
+    }
   }
 
   @Override
@@ -76,25 +97,41 @@ public final class WindowExecution extends Execution {
   @Override
   void takeStep() {
     sites.stream()
-        .filter(this::hasAnsweredProbe)
+        .filter(site -> answeredCut == null && hasAnsweredProbe(site))
         .forEach(site -> probedPositions.putIfAbsent(site, site.getVerified().getPosition()));
     if (needsDates) {
       askForDates();
     }
     if (isPastSlowSiteDelay()
         || sites.stream().allMatch(site -> site.isUnreachable() || !isWaitingForCounts(site))) {
-      Map<String, SiteWindow> windows = new TreeMap<>();
-      for (Site site : sources.directory().getSites()) {
-        windows.put(
-            site.getName(),
-            new SiteWindow(
-                site.getLatestPosition().getBasketCount(),
-                datesBySite.get(site.getName()),
-                !isWaitingForCounts(site)));
-      }
       request.finish();
-      onResult.accept(windows);
+      onResult.accept(
+          answeredCut == null ? describeCurrentWindows() : describeWindows(answeredCut));
     }
+  }
+
+  private Map<String, SiteWindow> describeCurrentWindows() {
+    Map<String, SiteWindow> windows = new TreeMap<>();
+    for (Site site : sources.directory().getSites()) {
+      windows.put(
+          site.getName(),
+          new SiteWindow(
+              site.getLatestPosition().getBasketCount(),
+              datesBySite.get(site.getName()),
+              !isWaitingForCounts(site)));
+    }
+    return windows;
+  }
+
+  private Map<String, SiteWindow> describeWindows(Cut cut) {
+    Map<String, SiteWindow> windows = new TreeMap<>();
+    cut.positions()
+        .forEach((site, position) -> {
+          SiteWindow.DateCounts dates = datesBySite.get(site);
+          windows.put(
+              site, new SiteWindow(position.getBasketCount(), dates, !needsDates || dates != null));
+        });
+    return windows;
   }
 
   /** Asks during the probe already, and again only if that finds a later position. */
