@@ -38,6 +38,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L32, L33 | [`cluster init` chose a directory that the operator had left](bug-l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed; a destroyed file is part of L15 | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
 | L35 | [Rebooted copies forgot a jump of their clocks](bug-l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
+| L39 | [A failed command replaced a saved result](bug-l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -109,9 +110,10 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S7 | [A revoked site accepted its revoked token](bug-s7-revoked-site-token.md) | Fixed | `MutualTlsTest.revokedPeerReceivesTheListAndDeliversNoMessage` |
 | S8 | [The former host of a spare kept copying baskets](bug-s8-former-spare-host.md) | Fixed | `NodeMoveTest.formerHostOfASpareCopiesNothing` |
 | S9 | [Back opens a signed-in console after Sign out](bug-s9-console-sign-out.md) | Fixed | `sign-out.test.js` |
-| S10 | [An upper bound revealed a masked count](bug-s10-upper-bound.md) | Partly fixed | `ResultLabelsTest.boundsOfAnAbsentSiteRevealNoSmallCount`; expected to fail: `DifferencingTest` |
+| S10 | [An upper bound revealed a masked count](bug-s10-upper-bound.md) | Fixed | `DisclosureTest.boundsBesideAnAbsentSiteRevealNoSmallCount` |
 | S11 | [`revoke --keep-newest` revoked the certificate in use](bug-s11-keep-newest-after-return.md) | Fixed | `ClusterInitTest.processThatReturnsToAHostHasTheNewestCertificate` |
 | S12 | [A restored deployment directory undid a revocation](bug-s12-restored-authority.md) | Fixed | `MutualTlsTest.listOfARestoredAuthorityUndoesNoRevocation` |
+| S13 | [A saved scope was checked against later baskets](bug-s13-scope-at-the-cut.md) | Fixed | `DisclosureTest.savedScopeIsCheckedAtTheCutOfItsAnswer` |
 | S14 | [A bad key file blocked revocations](bug-s14-bad-key-file.md) | Fixed | `MutualTlsTest.partlyCopiedKeyFileDelaysNoRevocation` |
 | S15 | [`revoke --keep-newest` ignored a serial number](bug-s15-keep-newest-serial.md) | Fixed | `ClusterInitTest.keepNewestRevokesAGivenSerialNumber` |
 | S16 | [Back restored the token through a page without the console](bug-s16-token-after-other-page.md) | Fixed | `sign-out.test.js` |
@@ -191,7 +193,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O33 | [`restore-site` succeeded, and the site stayed stopped](bug-o33-restore-epoch.md) | Fixed | `SpareRecoveryTest.oneRestoreSufficesAfterAllDisksLostTheEpoch` |
 | O34 | [A moved coordinator stayed unready until its peers restarted](bug-o34-moved-coordinator.md) | Fixed | `RecoveryGateTest.movedCoordinatorNamesThePeersThatPollItsFormerAddress` |
 | O35 | [One slow download blocked other saved results](bug-o35-saved-result-cache.md) | Fixed | `RequestMemoryTest.downloadThatFillsTheCacheDoesNotBlockAnotherSavedResult` |
-| O36, S13 | [A short pause of a site hid an administrator's saved result](bug-o36-save-during-outage.md) | O36 fixed; S13 open | `ScopeDisclosureTest.saveWaitsForTheDatesOfASlowSite`; expected to fail: `DisclosureTest.savedScopeIsCheckedAtTheCutOfItsAnswer` |
+| O36 | [A short pause of a site hid an administrator's saved result](bug-o36-save-during-outage.md) | Fixed | `ScopeDisclosureTest.saveWaitsForTheDatesOfASlowSite` |
 | O37 | [An analyst could not name a rare item with a space](bug-o37-rare-item-names.md) | Fixed | `ItemSpellingsTest` |
 | O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](bug-o38-rebooted-sites-prove-no-disk.md) | Open | expected to fail: `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
 | O39 | [`backup` and `restore` in a copied local directory used the original](bug-o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
@@ -203,7 +205,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O46 | [A watch waited for a site without naming it](bug-o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
 | O47 | [A refused `expire` did not report the batches that it had removed](bug-o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
 | O48 | [A packed site stays down after both of its hosts are renamed](bug-o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
-| O49 | [One client's large watches refuse other large requests](bug-o49-large-watches.md) | Open | expected to fail: `RequestMemoryTest.largeWatchesOfOneClientDoNotRefuseAnother` |
+| O49 | [One client's large watches refused other large requests](bug-o49-large-watches.md) | Fixed | `RequestMemoryTest.largeWatchesOfOneClientDoNotRefuseAnother` |
 | O50 | [One unreadable payload stopped the compaction of all segments](bug-o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |
 | O51 | [A restored site waited for its lost spare, and no message said so](bug-o51-hidden-wait-for-lost-spare.md) | Fixed | `SpareRecoveryTest.restoredSiteNamesTheLostSpareThatItWaitsFor` |
 | O58 | [One query's denied step refused other thresholds](bug-o58-denied-step-refuses-others.md) | Fixed | `TierMemoryTest.deniedStepDoesNotBlockAHigherThreshold` |
@@ -211,6 +213,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O60 | [A packed process refuses a fork for the counts that it shares](bug-o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
 | O61 | [With a site down, a lower threshold got `OVERLOADED`](bug-o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
 | O62 | [A refused fork discards an absent site's vector](bug-o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
+| O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |
