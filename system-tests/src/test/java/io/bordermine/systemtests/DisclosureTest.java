@@ -1,6 +1,7 @@
 package io.bordermine.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -73,6 +74,39 @@ final class DisclosureTest {
           administrator.runQuery(Map.of("minCount", 5, "allowLag", "none"), _ -> {}).basketCount());
       assertHidden(true, administrator, forbiddenIds);
       assertHidden(false, administrator, createResults(administrator, scope));
+    }
+  }
+
+  @Test
+  void earlierCountsOfAnAbsentSiteIsolateNoBasket(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory);
+        var analyst = SecurityTest.createClient(directory, "analyst")) {
+      for (int offset = -1; offset <= 1; offset++) {
+        insertBaskets(administrator, "small", offset, offset == 0 ? 1 : 20);
+      }
+      Map<String, ?> scope = Map.of("sites", List.of("small"), "toDate", DAY.toString());
+      assertEquals(21, countBaskets(administrator, scope));
+      insertBaskets(administrator, "small", 0, 20);
+      assertEquals(20, countBaskets(analyst, Map.of("toDate", DAY.minusDays(1).toString())));
+      cluster.killProcess("small-primary");
+      cluster.killProcess("small-replica");
+
+      List<String> bounds = new ArrayList<>();
+      try {
+        analyst.runQuery(
+            Map.of("minCount", 5, "stopWhenConverged", true, "scope", scope),
+            answer -> bounds.addAll(formatBounds(answer)));
+      } catch (BordermineException e) {
+        assertEquals(ErrorCode.SITE_UNREACHABLE, e.getCode());
+      }
+      assertTrue(bounds.stream().noneMatch(row -> row.startsWith("21..")), bounds::toString);
+
+      var counts =
+          Map.of("itemsets", List.of(List.of("jam")), "scope", scope, "allowLag", "unreachable");
+      JsonNode count =
+          analyst.callCoordinator(ApiRequest.createPost("/v1/counts", counts)).at("/itemsets/0");
+      assertNotEquals(21, count.path("lowerBound").asLong(0), count::toString);
     }
   }
 

@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restricts analyst tokens to counts and scopes of at least {@code minDisclosedCount} baskets. */
@@ -189,8 +191,18 @@ final class DisclosurePolicy {
                   && outdatedSites.contains(site.site()));
     }
 
+    /** Also returns the sites whose counts precede the check, unless it holds for them too. */
     List<String> listUncheckedSites(Answer answer) {
-      return listUncheckedSites(answer.countedCut(), answer.unreachableSites());
+      Cut counted = answer.countedCut();
+      Set<String> sites = new TreeSet<>(listUncheckedSites(counted, answer.unreachableSites()));
+      boolean refreshed = answer.isExact() || answer.converged();
+      for (String site : refreshed ? answer.laggingSites() : counted.positions().keySet()) {
+        if (checkedIsolation != null
+            && checkedIsolation.mayIsolateEarlierBaskets(site, counted.getPosition(site))) {
+          sites.add(site);
+        }
+      }
+      return List.copyOf(sites);
     }
 
     /** Fails unless the check covers every site that {@code answer} has counts of. */
@@ -221,15 +233,31 @@ final class DisclosurePolicy {
             .sites()
             .forEach(site -> positions.putIfAbsent(site.site(), site.latest()));
       }
-      result.addUncheckedScope(
-          new QueryEngine.Scope(scope.sites(), scope.baskets(), true),
-          new QueryEngine.AnsweredCut(new Cut(positions), answer.membership().version()));
+      Map<String, SitePosition> counted = new TreeMap<>(positions);
+      counted.replaceAll((site, position) -> {
+        SitePosition earlier = answer.countedCut().getPosition(site);
+        return earlier.sequence() > 0 ? earlier : position;
+      });
+      Stream.of(positions, counted)
+          .distinct()
+          .forEach(cut ->
+              result.addUncheckedScope(
+                  new QueryEngine.Scope(scope.sites(), scope.baskets(), true),
+                  new QueryEngine.AnsweredCut(new Cut(cut), answer.membership().version())));
     }
 
     /** Gives each unchecked site the bounds that it has without a stored vector. */
     QueryEngine.ItemsetCounts hideUncheckedSites(QueryEngine.ItemsetCounts counts) {
       Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>(counts.countsBySite());
-      for (String site : listUncheckedSites(counts.cut(), counts.unreachableSites())) {
+      Set<String> sites =
+          new TreeSet<>(listUncheckedSites(counts.cut(), counts.unreachableSites()));
+      countsBySite.forEach((site, siteCounts) -> {
+        if (checkedIsolation != null
+            && checkedIsolation.mayIsolateEarlierBaskets(site, siteCounts)) {
+          sites.add(site);
+        }
+      });
+      for (String site : sites) {
         countsBySite.computeIfPresent(
             site,
             (_, hidden) -> {

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -76,6 +79,75 @@ final class ScopeIsolation {
                   > (dates == null ? 0 : dates.position().sequence());
         })
         .toList();
+  }
+
+  /** Returns whether the scope may be forbidden at an earlier position of {@code site}. */
+  boolean mayIsolateEarlierBaskets(String site, SitePosition counted) {
+    SiteWindow window = windows.get(site);
+    if (window == null
+        || counted.getBasketCount() == 0
+        || (scope.sites().isEmpty() && !scope.baskets().limitsDates())) {
+      return false;
+    }
+    if (counted.getBasketCount() < Math.min(minCount, window.basketCount())) {
+      return true;
+    }
+    SiteWindow.DateCounts dates = window.dates();
+    return dates != null
+        && counted.sequence() < dates.position().sequence()
+        && mayDivideEarlierPeriod(
+            dates,
+            dates.position().insertedBaskets() - counted.insertedBaskets(),
+            dates.position().expiredBaskets() > counted.expiredBaskets());
+  }
+
+  /** Does the same for {@code counts} that were widened from a stored vector of {@code site}. */
+  boolean mayIsolateEarlierBaskets(String site, QueryEngine.SiteCounts counts) {
+    SiteWindow window = windows.get(site);
+    SiteWindow.DateCounts dates = window == null ? null : window.dates();
+    CountInterval bounds = counts.basketCountBounds();
+    return dates != null
+        && counts.basketCount() > 0
+        && bounds.computeWidth() > 0
+        && counts.basketCount() != sumDays(dates, firstDay, endDay)
+        && mayDivideEarlierPeriod(
+            dates, bounds.computeWidth(), bounds.lowerBound() < counts.basketCount());
+  }
+
+  private boolean mayDivideEarlierPeriod(
+      SiteWindow.DateCounts dates, long insertedCount, boolean hasExpiries) {
+    return (!scope.baskets().fromDate().equals(LocalDate.MIN)
+            && !wasPeriodStart(dates, firstDay, insertedCount, hasExpiries))
+        || (!scope.baskets().toDate().equals(LocalDate.MAX)
+            && !wasPeriodStart(dates, endDay, insertedCount, hasExpiries));
+  }
+
+  /**
+   * Returns whether {@code boundary} divided no period before the changes that led to {@code
+   * dates}, whichever days those had. A day of {@code minCount} baskets ends a period if as many
+   * follow it.
+   */
+  private boolean wasPeriodStart(
+      SiteWindow.DateCounts dates, long boundary, long insertedCount, boolean hasExpiries) {
+    long laterCount = sumDays(dates, boundary, Long.MAX_VALUE);
+    OptionalLong lastDay =
+        dates.countsByDay().keySet().stream()
+            .mapToLong(Integer::longValue)
+            .filter(day -> day < boundary)
+            .max();
+    if (!hasExpiries && (lastDay.isEmpty() || laterCount == 0)) {
+      return true;
+    }
+    long lastDayCount =
+        sumDays(dates, hasExpiries ? boundary - 1 : lastDay.orElseThrow(), boundary);
+    return Math.min(lastDayCount, laterCount) - insertedCount >= minCount;
+  }
+
+  private static long sumDays(SiteWindow.DateCounts dates, long firstDay, long endDay) {
+    return dates.countsByDay().entrySet().stream()
+        .filter(day -> firstDay <= day.getKey() && day.getKey() < endDay)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   /** Returns the sites in scope whose counts may be shown only as a sum. */

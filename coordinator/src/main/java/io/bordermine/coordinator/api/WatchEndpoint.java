@@ -189,7 +189,15 @@ record WatchEndpoint(ApiServices services) {
       }
       List<String> uncheckedSites = permit.listUncheckedSites(answer);
       if (!uncheckedSites.isEmpty()) {
-        return () -> stream.reportAwaitedSites(uncheckedSites);
+        // The engine answers again when an unreachable site returns, but not when another catches
+        // up.
+        needsExactAnswer = !unreachableSites.containsAll(uncheckedSites);
+        List<String> awaitedSites =
+            uncheckedSites.stream()
+                .filter(
+                    site -> unreachableSites.contains(site) || answer.laggingSites().contains(site))
+                .toList();
+        return () -> stream.reportAwaitedSites(awaitedSites);
       }
       Map<String, Object> line =
           ReplyFields.createLine(difference != null && clientSet == null ? "snapshot" : "change");

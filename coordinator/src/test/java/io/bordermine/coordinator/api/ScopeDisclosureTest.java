@@ -11,6 +11,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
@@ -165,6 +166,21 @@ class ScopeDisclosureTest {
       api.role = Token.Role.ANALYST;
       assertEquals(expectedStatus, api.sendGet("/v1/saved-results/day").statusCode());
     }
+  }
+
+  @Test
+  void watchRestartsUntilTheCheckCoversAReachableSite() throws Exception {
+    var unchecked =
+        new SiteWindow(40, new SiteWindow.DateCounts(SitePosition.ORIGIN, Map.of(0, 40L)), false);
+    api.countsByDay = Map.of("site-000", Map.of(0, 40L));
+    var remainingCount = new AtomicInteger(2);
+    api.onWindows =
+        windows -> remainingCount.getAndDecrement() > 0 ? Map.of("site-000", unchecked) : windows;
+    var lines = api.openStream("/v1/watch", "{'minCount': 5, 'scope': {'toDate': '1970-01-01'}}");
+    assertTrue(
+        Stream.generate(lines::next)
+            .limit(4)
+            .anyMatch(line -> line.path("status").asString().equals("snapshot")));
   }
 
   private HttpResponse<String> sendSave(String name, String resultId) throws Exception {

@@ -1,10 +1,13 @@
 package io.bordermine.coordinator.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.PlanScope;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -51,6 +54,37 @@ class ScopeIsolationTest {
         }
       }
     }
+  }
+
+  @Test
+  void earlierCountsAreAcceptedOnlyIfTheirScopeWasPermitted() {
+    var random = new SplittableRandom(1);
+    int acceptedCount = 0;
+    for (int history = 0; history < 20_000; history++) {
+      Map<Integer, Long> days = new TreeMap<>();
+      IntStream.range(0, 5).forEach(_ -> days.put(random.nextInt(6), random.nextLong(1, 10)));
+      long basketCount = days.values().stream().mapToLong(Long::longValue).sum();
+      var earlier = new SitePosition(1, 0, basketCount, 0);
+      Map<String, SiteWindow> earlierWindows =
+          ApiFixture.createWindows(Map.of("a", Map.copyOf(days)));
+      long expiredCount = Optional.ofNullable(days.remove(random.nextInt(12))).orElse(0L);
+      long insertedCount = random.nextLong(1, 5);
+      days.merge(random.nextInt(6), insertedCount, Long::sum);
+      var later = new SitePosition(2, 0, basketCount + insertedCount, expiredCount);
+      var window =
+          new SiteWindow(later.getBasketCount(), new SiteWindow.DateCounts(later, days), true);
+      var scope =
+          new QueryEngine.Scope(
+              Set.of(),
+              new PlanScope(
+                  LocalDate.MIN, LocalDate.ofEpochDay(random.nextInt(6)), null, List.of()));
+      if (!new ScopeIsolation(scope, Map.of("a", window), MIN_COUNT)
+          .mayIsolateEarlierBaskets("a", earlier)) {
+        new ScopeIsolation(scope, earlierWindows, MIN_COUNT).checkScope();
+        acceptedCount++;
+      }
+    }
+    assertTrue(acceptedCount > 5000, acceptedCount + " accepted");
   }
 
   @Test
