@@ -117,6 +117,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S14 | [A bad key file blocked revocations](bug-s14-bad-key-file.md) | Fixed | `MutualTlsTest.partlyCopiedKeyFileDelaysNoRevocation` |
 | S15 | [`revoke --keep-newest` ignored a serial number](bug-s15-keep-newest-serial.md) | Fixed | `ClusterInitTest.keepNewestRevokesAGivenSerialNumber` |
 | S16 | [Back restored the token through a page without the console](bug-s16-token-after-other-page.md) | Fixed | `sign-out.test.js` |
+| S17 | [An analyst saw counts from before the check of the scope](bug-s17-earlier-counts.md) | Fixed | `DisclosureTest.earlierCountsOfAnAbsentSiteIsolateNoBasket` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
