@@ -549,6 +549,19 @@ paths:
           description: The preferred match of each receipt that has one
           content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptMatches"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/overlaps/lookup:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [site]
+      summary: Find the batches that share a part of these baskets
+      requestBody:
+        description: A line with 16 hexadecimal digits for each basket, and then one batch id a line
+        content: {text/plain: {schema: {type: string}}}
+      responses:
+        "200":
+          description: The batches that share more baskets than independent sales would
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchOverlaps"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/log:
     parameters: [{$ref: "#/components/parameters/site"}]
     get:
@@ -1079,6 +1092,16 @@ components:
               date: {type: string, format: date}
               kind: {enum: [ambiguous, equal, outdated, changed, unnormalized]}
               indexes: {type: array, items: {type: integer}}
+    BatchOverlaps:
+      type: object
+      required: [overlaps]
+      properties:
+        overlaps:
+          type: array
+          items:
+            type: object
+            required: [batchId, distinctCount]
+            properties: {batchId: {type: string}, distinctCount: {type: integer}}
     ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
     Endpoints:
       type: array

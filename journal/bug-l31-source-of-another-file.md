@@ -18,3 +18,5 @@ from an appended file. Sources that were joined earlier stay joined.
 
 **Tests.** `IngestCommandTest.newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile`, `appendedFileOfADirectoryContinuesItsSource`, and, against regressions,
 `twoSourcesDoNotMatchTheSameBasketsOfADirectory` and `additionalRefusesADirectoryWithAnEditedFileOfAnotherSource`.
+
+The same cause refused a repeat of `ingest dir/b.dat dir`, which `fileBesideItsDirectoryCanBeRepeated` covers.

@@ -13,7 +13,7 @@ inputs are resolved one at a time, and the refusal that would move is the one th
 that has its baskets. It does so only if every such batch of the command's sites and dates is found, so an edited file meets the unchanged refusals.
 Appended baskets get the combined source.
 
-**Cost.** One more search of each input if that source is stored. The command must name the same files as the replacement; an appended file by itself is still refused.
+**Cost.** One more search of each input if that source is stored. Below [100 baskets](bug-w67-small-source-of-directory.md), the command must name the same files as the replacement; an appended file by itself is still refused.
 
 A first version of the test, with 60 receipts a table and date, did not show the bug: the two tables together reach 100 baskets, and their sum is recognized.
 

@@ -13,7 +13,7 @@ fallback refused such input; with it, nothing did.
 
 **Not chosen.** The site could count how many of the input's baskets it has. Two days of one store share their small baskets, so that needs a threshold ([receipt identity](receipt-identity.md#no-samples)).
 
-**What remains.** `--additional` states that the input repeats nothing. A true subset of one stored batch, such as one file of a directory that 0.3.0 loaded, or an edited copy, has no hash in common with the window, and counts if the user states that.
+**What remains.** `--additional` states that the input repeats nothing. A true subset of one stored batch, such as one file of a directory that 0.3.0 loaded, or an edited copy, has no hash in common with the window. The [lookup of overlaps](overlap-lookup.md) has since found all but the smallest.
 
 **Cost.** A directory of many tiny files without ids takes one request for each.
 

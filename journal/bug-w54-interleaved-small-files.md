@@ -10,7 +10,10 @@ the source. Below that, or at another site or date, they cause a refusal.
 
 **Not chosen.** Any equal file: with one file a receipt, or an hour of a kiosk, two days have equal files by coincidence. The 20 is an estimate, not a measurement.
 
-**Cost.** One more search at file starts for each source; not measured. A directory is refused if one of its files rightly equals a loaded one of 20 baskets. Some, but not all, files of a source
-are still not recognized if each has fewer than 20 baskets and no 100 are adjacent.
+**Cost.** One more search at file starts for each source; not measured. A directory is refused if one of its files rightly equals a loaded one of 20 baskets.
 
-**Tests.** `IngestCommandTest.interleavedSmallFilesCountOnce` and `directoryWithOneSmallFileOfALoadedDirectoryIsRefused`.
+**Smaller files.** The [lookup of overlaps](overlap-lookup.md) refuses a repeat of 8 or more different baskets on the same date, wherever it is in the input. Fewer still count twice with an untrue `--additional`;
+that entry shows why no rule can decide the smallest ones. Under another stated date, a file still needs 20 baskets.
+
+**Tests.** `IngestCommandTest.interleavedSmallFilesCountOnce`, `directoryWithOneSmallFileOfALoadedDirectoryIsRefused` and `tinyFileOfALoadedDirectoryCountsOnce`.
+Expected to fail: `repeatOfFewerThanEightBasketsCountsOnce`.

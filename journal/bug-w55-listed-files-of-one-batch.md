@@ -9,7 +9,7 @@
 
 **Not chosen.** Refusing every file whose directory is a source of an earlier release: that refuses the new file by itself too, for which `--additional` is documented.
 
-**Cost.** Up to 65,536 sums for each input and larger source; not measured. Of more than 16 inputs, either the loaded or the new ones must be consecutive. As in W5, a part of a batch, or an
-edited one, shares no hash with it and counts with `--additional`.
+**Cost.** Up to 65,536 sums for each input and larger source; not measured. Of more than 16 inputs, either the loaded or the new ones must be consecutive. Otherwise the
+[lookup of overlaps](overlap-lookup.md) refuses the command and names a loaded file, as it does for a part of a batch or an edited one.
 
-**Tests.** `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile` and `filesOfOneSmallBatchAreRefusedBesideANewFile`.
+**Tests.** `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`, `filesOfOneSmallBatchAreRefusedBesideANewFile` and `manyInterleavedFilesOfOneBatchCountOnce`.

@@ -8,8 +8,9 @@
 **Fix.** The refusal of a repeat at another site or date no longer advises `--replace-dates`, and names `--date-column none` if directories state the dates. A replacement by such input is refused
 if it contains batches that an earlier release has stored at other dates.
 
-**Not chosen.** Comparing every replacement with all dates: two replacements that swap the files of two dates would be refused.
+A replacement by only a part of such a batch shares no hash with it; the [lookup of overlaps](overlap-lookup.md) refuses that.
+[W68](bug-w68-replacement-of-undated-file.md) extended the comparison to the batches of this release.
 
-**Cost.** Such a replacement lists the batches of its sites, and one that is down delays the others by up to 5 s. A replacement by only a part of an earlier batch shares no hash with it, and is not refused.
+**Cost.** Such a replacement lists the batches of its sites, and one that is down delays the others by up to 5 s.
 
-**Test.** `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`.
+**Tests.** `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused` and `replacementByAPartOfAnEarlierBatchIsRefused`.

@@ -40,12 +40,10 @@ A file that has *also* changed shares no hash with the stored batches. The first
 | Also look up the day before, which is the day of arrival east of the cluster's time zone | On real processes it refused the first night after the upgrade at a site with restarting numbers and uniform baskets |
 | Refuse a file below `date=` although `--date` is passed | It refused the documented load of a new file, in `partitionedDirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
 
-**What remains.** These count twice unless the source is expired first:
+The [lookup of overlaps](overlap-lookup.md) compares the baskets themselves. It refuses an edited file with other ids, and a part of an undated load that gets a date, also through `--replace-dates`.
 
-- An edited file with other ids, as after a column is added to `--basket-column`. No exact fix exists: the same request and the same stored batch arise
-  if a second till sells the same items under its own numbers, and those receipts must count. A heuristic at the site, such as a search for long runs of equal baskets, was not built.
-- A part of an undated load without ids that is loaded with `--date`, except below the directories of [W46](bug-w46-numeric-date-partitions.md). Hash sums cannot tell it from a new file.
-- A part of an undated load that arrived on the day before its date, or that `--replace-dates` or Python dates. They look at no such date.
+**What remains.** A part that is too small to be told from new sales; that entry has the proof. If it arrived on the day before its date, it needs 100 different baskets, because every nightly
+job is compared with that day. Python's `batch_id` is a name that is compared with no other, as documented.
 
 **Cost.** Every load lists all batches of `ingest`, not only those of its dates. Dated receipts are looked up while their date has batches of an earlier release.
 New receipts of an old date take one more lookup for each later date of such a release, unless `--additional` is passed. That was not timed.
@@ -53,6 +51,7 @@ New receipts of an old date take one more lookup for each later date of such a r
 **Tests.** `IngestCommandTest.idsThatAnEarlierReleaseHasNotNormalizedAreRefused`, `fileFromWhichAnEarlierReleaseReadOtherDatesOrIdsIsRefused` and `fileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused`.
 For edited files: `editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`, `idsThatAnEarlierReleaseStoredWithDirectionMarksAreRefused` and
 `renamedAndEditedFileThatTheFirstReleaseLoadedWithoutItsDatesIsRefused`.
-Expected to fail: `editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused` and `loadedPartitionIsRefusedWithItsDateAsAnOption`.
+For the lookup: `editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused` and `loadedPartitionIsRefusedWithItsDateAsAnOption`.
+Expected to fail: `tinyPartOfAnUndatedLoadIsRefusedWithItsDate`.
 
-The independent test of this fix met one of its refusals: a late file of one receipt, whose id and items an earlier release had stored on the next day.
+The fix for edited files caused [O64](bug-o64-late-receipt-after-upgrade.md).

@@ -31,3 +31,19 @@ More seeds:
 ```sh
 bin/test -pl system-tests -am -Dtest=LoadingModelTest -Dloading.seed=2 -Dloading.seedCount=20 -Dloading.steps=80
 ```
+
+## Directories
+
+The bugs W54, W55, W67 and W68 need small files and changing groupings, which those steps lack. `DirectoryLoadingModelTest` generates them against sites in its own process, so it can run many more seeds.
+Files of 8 to 160 baskets without ids are added and appended to, and their directory is renamed. They are loaded as a directory, a list, one table, a concatenation, or a file beside its directory; dated or
+undated; also with `--replace-dates`, or an untrue `--additional`.
+
+- A command counts each basket once, or is refused and changes nothing.
+- The repeat of an accepted command is accepted.
+- A job that always loads all files is never refused.
+
+Before the fix of W67, 29 of its 40 default cases failed. Afterwards seeds 1 to 400 pass:
+
+```sh
+bin/test -pl cli -am -Dtest=DirectoryLoadingModelTest -Dloading.seedCount=400
+```

@@ -1,6 +1,7 @@
 package io.bordermine.client;
 
 import static io.bordermine.client.ApiRequest.encodeComponent;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -13,6 +14,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -196,6 +198,23 @@ public final class BordermineClient implements AutoCloseable {
             date == null ? Map.of() : Map.of("date", date),
             body),
         reply -> Json.MAPPER.readValue(reply.readAllBytes(), ReceiptMatches.class));
+  }
+
+  /** Compares the baskets with {@code basketHashes}, in that order, with those of some batches. */
+  public BatchOverlaps findOverlaps(String site, long[] basketHashes, Iterable<String> batchIds) {
+    var text = new StringBuilder();
+    for (long hash : basketHashes) {
+      text.append(HexFormat.of().toHexDigits(hash));
+    }
+    batchIds.forEach(batchId -> text.append('\n').append(batchId));
+    return callSite(
+        site,
+        ApiRequest.create(
+            "POST",
+            getSitePath(site) + "/overlaps/lookup",
+            Map.of(),
+            RequestBody.ofText(text.toString().getBytes(UTF_8))),
+        reply -> Json.MAPPER.readValue(reply.readAllBytes(), BatchOverlaps.class));
   }
 
   /** Returns the last operation of a batch, or throws {@code NOT_FOUND}. */

@@ -207,7 +207,7 @@ final class SecurityTest {
       return Set.of("monitoring", "analyst");
     }
     if (process.equals(SITE_PROCESS)) {
-      return path.matches("/v1/sites/site-000/(batches(/.*)?|log|receipts/lookup)")
+      return path.matches("/v1/sites/site-000/(batches(/.*)?|log|(receipts|overlaps)/lookup)")
           ? Set.of("ingestion-site-000")
           : Set.of();
     }

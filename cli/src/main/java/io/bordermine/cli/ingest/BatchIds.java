@@ -20,10 +20,15 @@ final class BatchIds {
   }
 
   String createId(String source) {
+    return createId(source, false);
+  }
+
+  String createId(String source, boolean undated) {
     return (spread ? "spread." : "ingest.")
         + source
         + "."
-        + HexFormat.of().toHexDigits(batchNumber.getAndIncrement())
+        + HexFormat.of()
+            .toHexDigits(batchNumber.getAndIncrement() | (undated ? StoredBatch.UNDATED_FLAG : 0))
         + runSuffix;
   }
 

@@ -54,6 +54,31 @@ record BatchMatcher(SpooledInput input, int hashColumn) {
     return new Match(baskets, found);
   }
 
+  /**
+   * Like {@link #findBatches}, but searches only the baskets of the input that are not {@code
+   * excluded}. A batch starts after those, after another match or with a file.
+   */
+  Match findAdjacentBatches(List<StoredBatch> batches, Partition partition, BitSet excluded) {
+    var result = new Match(new BitSet(), new ArrayList<>());
+    List<StoredBatch> remaining = new ArrayList<>(batches);
+    for (int start = excluded.nextClearBit(partition.start());
+        start < partition.end() && !remaining.isEmpty(); ) {
+      int nextExcluded = excluded.nextSetBit(start);
+      int end = nextExcluded < 0 ? partition.end() : Math.min(nextExcluded, partition.end());
+      Match match =
+          findBatches(
+              remaining,
+              new Partition(partition.site(), partition.date(), start, end),
+              end - start);
+      int gapOffset = start - partition.start();
+      match.baskets().stream().forEach(offset -> result.baskets().set(gapOffset + offset));
+      result.batches().addAll(match.batches());
+      List.copyOf(match.batches()).forEach(remaining::remove);
+      start = excluded.nextClearBit(end);
+    }
+    return result;
+  }
+
   /** Returns the batch that starts at {@code start}, if any. */
   private @Nullable StoredBatch removeLongestMatch(
       Long2ObjectMap<List<StoredBatch>> remaining, int[] sizes, long start, long end) {

@@ -10,6 +10,7 @@ import io.bordermine.client.InsertCondition;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -71,6 +72,12 @@ final class CommandIngester {
 
   /** The sites that have missed a comparison. A later one asks them only if it loads them. */
   private final Set<String> lateSites = new HashSet<>();
+
+  /** A site's replies to the lookups of receipts, and the refusals of {@link OverlapCheck}. */
+  private record SiteLookup(List<StoredReceipts.Reply> replies, List<String> refusals) {}
+
+  /** A site's batches outside the replaced dates, and the refusals of {@link OverlapCheck}. */
+  private record ReplacementLookup(List<StoredBatch> retainedBatches, List<String> refusals) {}
 
   CommandIngester(
       BordermineClient client,
@@ -167,21 +174,14 @@ final class CommandIngester {
           repeated,
           (site, part) -> partsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(part));
     });
-    List<FileIngester> compared =
-        inputs.stream()
-            .filter(input -> !input.hasIds() && input.getInput().datedByDirectories())
-            .toList();
-    Map<String, List<StoredBatch>> listings =
-        compared.isEmpty()
-            ? Map.of()
-            : requests.collectReplies(
-                partsBySite.keySet(), COMPARISON_TIMEOUT, StoredBatch::listPrefixedBatches);
-    listings.values().forEach(listing -> checkReplacement(compared, listing));
+    Map<String, ReplacementLookup> lookups =
+        requests.collectReplies(partsBySite.keySet(), COMPARISON_TIMEOUT, this::lookUpReplacement);
+    lookups.values().forEach(this::checkReplacement);
     requests.runRequests(
         partsBySite.keySet(),
         site -> {
-          if (!compared.isEmpty() && !listings.containsKey(site)) {
-            checkReplacement(compared, StoredBatch.listPrefixedBatches(client, site));
+          if (!lookups.containsKey(site)) {
+            checkReplacement(lookUpReplacement(client, site));
           }
           awaitPrimary(site);
           String batchId = batchIds.createId(source);
@@ -191,16 +191,35 @@ final class CommandIngester {
         });
   }
 
-  /** An earlier release has stored the files of date directories under their day of arrival. */
-  private static void checkReplacement(List<FileIngester> compared, List<StoredBatch> listing) {
-    List<StoredBatch> batches =
-        listing.stream()
-            .filter(batch ->
-                batch.earlierRelease()
-                    && !batch.entry().staged()
-                    && batch.entry().basketCount() > 0)
+  private ReplacementLookup lookUpReplacement(BordermineClient siteClient, String site) {
+    Set<LocalDate> dates =
+        inputs.stream()
+            .flatMap(input -> input.getPartitions(site).stream())
+            .map(partition -> requireNonNull(partition.date()))
+            .collect(Collectors.toSet());
+    List<StoredBatch> retained =
+        StoredBatch.listBatches(siteClient, site, Map.of()).stream()
+            .filter(batch -> !batch.entry().staged() && batch.entry().basketCount() > 0)
+            .filter(batch -> !dates.contains(batch.entry().date()))
             .toList();
-    compared.forEach(input -> input.checkReplacement(batches));
+    return new ReplacementLookup(
+        retained,
+        inputs.stream()
+            .flatMap(input ->
+                input.findOverlapRefusal(siteClient, site, retained, new BitSet()).stream())
+            .toList());
+  }
+
+  /** Refuses a replacement whose baskets would also stay under another date. */
+  private void checkReplacement(ReplacementLookup lookup) {
+    inputs.forEach(input -> input.checkReplacement(lookup.retainedBatches));
+    throwFirstRefusal(lookup.refusals);
+  }
+
+  private static void throwFirstRefusal(List<String> refusals) {
+    if (!refusals.isEmpty()) {
+      throw Validation.createError(refusals.getFirst());
+    }
   }
 
   private Set<String> findTargetSites() {
@@ -233,14 +252,14 @@ final class CommandIngester {
     }
     Map<FileIngester, Resolution> resolutions =
         resolveInputs(listings.values().stream().flatMap(List::stream).toList());
-    Map<String, List<StoredReceipts.Reply>> lookups =
+    Map<String, SiteLookup> lookups =
         collectReplies(
             targetSites.stream().filter(listings::containsKey).toList(),
             requiredSites,
             // A site that is down may have used up the time of those that have replied.
             Math.max(deadlineNanos, System.nanoTime() + Duration.ofSeconds(1).toNanos()),
             (siteClient, site) ->
-                findReceipts(siteClient, site, requireNonNull(listings.get(site)), resolutions));
+                lookUpBaskets(siteClient, site, requireNonNull(listings.get(site)), resolutions));
     Map<FileIngester, List<BatchPlanner.Batch>> plan = planBatches(resolutions, lookups);
     resolutions.forEach(FileIngester::setSources);
     if (settings.spread() && sites.size() > 1) {
@@ -265,7 +284,7 @@ final class CommandIngester {
         site,
         listing,
         resolutions,
-        planBatches(resolutions, Map.of(site, findReceipts(client, site, listing, resolutions))));
+        planBatches(resolutions, Map.of(site, lookUpBaskets(client, site, listing, resolutions))));
   }
 
   /**
@@ -313,7 +332,7 @@ final class CommandIngester {
   private Map<FileIngester, Resolution> resolveInputs(List<StoredBatch> stored) {
     List<StoredBatch> batches = new ArrayList<>(stored);
     batches.removeIf(batch -> batch.entry().staged() || batch.size() == 0);
-    Set<String> combinedParts = splitCombinedSource(batches);
+    Map<String, String> storedSources = splitCombinedSource(batches);
     Set<StoredBatch> unmatched = new LinkedHashSet<>(batches);
     Map<StoredBatch, FileIngester> owners = findOwners(batches);
     Map<Target, List<ContentSum>> commandSums = new HashMap<>();
@@ -346,47 +365,69 @@ final class CommandIngester {
           (input, resolution) -> input.checkUnmatchedBatches(unmatchedBatches, resolution));
     }
     resolutions.replaceAll((_, resolution) ->
-        combinedParts.contains(resolution.source())
-            ? resolution.withSource(combinedSource)
-            : resolution);
+        resolution.withSource(
+            storedSources.getOrDefault(resolution.source(), resolution.source())));
     return resolutions;
   }
 
   /**
-   * Gives the {@code batches} without ids of {@link #combinedSource} the sources of the inputs that
-   * have their baskets, and returns those sources. It changes nothing unless the inputs have all
-   * such batches of their sites and dates, because a file may have been edited.
+   * Divides each source without ids that several inputs were loaded under, such as {@link
+   * #combinedSource}: its {@code batches} get the sources of the inputs that have their baskets.
+   * Returns the stored source for each of those.
    */
-  private Set<String> splitCombinedSource(List<StoredBatch> batches) {
-    if (inputs.stream()
-        .anyMatch(input -> input.hasIds() || input.getSource().equals(combinedSource))) {
-      return Set.of();
+  private Map<String, String> splitCombinedSource(List<StoredBatch> batches) {
+    Set<String> ownSources =
+        inputs.stream().map(FileIngester::getSource).collect(Collectors.toSet());
+    if (ownSources.contains(combinedSource) || inputs.stream().anyMatch(FileIngester::hasIds)) {
+      return Map.of();
     }
     Set<Target> targets = new HashSet<>();
     inputs.forEach(
         input -> input.getPartitions().forEach(partition -> targets.add(partition.getTarget())));
-    List<StoredBatch> remaining =
-        batches.stream()
-            .filter(
-                batch -> batch.source().equals(combinedSource) && batch.entry().basketCount() > 0)
-            .filter(batch -> targets.contains(new Target(batch.site(), batch.entry().date())))
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (remaining.stream().anyMatch(batch -> batch.hasIds() || !batch.isWhole())) {
-      return Set.of();
+    Map<String, String> storedSources = new HashMap<>();
+    batches.stream()
+        .filter(batch ->
+            batch.hasSource()
+                && !ownSources.contains(batch.source())
+                && batch.entry().basketCount() > 0)
+        .filter(batch -> targets.contains(new Target(batch.site(), batch.entry().date())))
+        .collect(Collectors.groupingBy(StoredBatch::source, TreeMap::new, Collectors.toList()))
+        .forEach((source, group) -> {
+          Map<StoredBatch, StoredBatch> renamed = assignBatches(source, group);
+          if (!renamed.isEmpty()) {
+            batches.replaceAll(batch -> renamed.getOrDefault(batch, batch));
+            renamed.values().forEach(batch -> storedSources.putIfAbsent(batch.source(), source));
+          }
+        });
+    return storedSources;
+  }
+
+  /**
+   * Returns each of the {@code batches} of {@code source} with the source of the input that has it.
+   * It returns none unless the inputs have all, because a file may have been edited.
+   */
+  private Map<StoredBatch, StoredBatch> assignBatches(String source, List<StoredBatch> batches) {
+    // The name identifies the combined source. Any other needs the evidence of its baskets.
+    boolean named = source.equals(combinedSource);
+    if (batches.stream().anyMatch(batch -> batch.hasIds() || !batch.isWhole())
+        || (!named && StoredBatch.countBaskets(batches) < SourceResolver.MIN_IDENTIFYING_BASKETS)) {
+      return Map.of();
     }
+    List<StoredBatch> remaining = new ArrayList<>(batches);
     Map<StoredBatch, StoredBatch> renamed = new HashMap<>();
     for (FileIngester input : inputs) {
-      input
-          .findOwnBatches(
-              remaining.stream().map(batch -> batch.withSource(input.getSource())).toList())
-          .forEach(batch -> renamed.put(batch.withSource(combinedSource), batch));
-      remaining.removeIf(renamed::containsKey);
+      if (named || !(input.isSeparateTable() || input.getInput().hasSeveralFiles())) {
+        List<StoredBatch> candidates =
+            remaining.stream().map(batch -> batch.withSource(input.getSource())).toList();
+        (named ? input.findOwnBatches(candidates) : input.findLeadingBatches(candidates))
+            .forEach(batch -> renamed.put(batch.withSource(source), batch));
+        remaining.removeIf(renamed::containsKey);
+      }
     }
-    if (!remaining.isEmpty()) {
-      return Set.of();
-    }
-    batches.replaceAll(batch -> renamed.getOrDefault(batch, batch));
-    return renamed.values().stream().map(StoredBatch::source).collect(Collectors.toSet());
+    return remaining.isEmpty()
+            && (named || renamed.values().stream().map(StoredBatch::source).distinct().count() > 1)
+        ? renamed
+        : Map.of();
   }
 
   /** Assigns the batches to the inputs that have their source and their baskets. */
@@ -402,24 +443,47 @@ final class CommandIngester {
     return owners;
   }
 
-  private static List<StoredReceipts.Reply> findReceipts(
+  private static SiteLookup lookUpBaskets(
       BordermineClient siteClient,
       String site,
       List<StoredBatch> listing,
       Map<FileIngester, Resolution> resolutions) {
-    List<StoredReceipts.Reply> replies = new ArrayList<>();
-    resolutions.forEach((input, resolution) ->
-        replies.addAll(input.findReceipts(siteClient, site, listing, resolution)));
-    return replies;
+    Set<StoredBatch> matchedByCommand =
+        resolutions.values().stream()
+            .flatMap(resolution -> resolution.matchedBatches().stream())
+            .filter(batch -> batch.site().equals(site))
+            .collect(Collectors.toSet());
+    var lookup = new SiteLookup(new ArrayList<>(), new ArrayList<>());
+    resolutions.forEach((input, resolution) -> {
+      if (input.getPartitions(site).isEmpty()) {
+        return;
+      }
+      BitSet found = (BitSet) resolution.present().clone();
+      lookup.replies.addAll(input.findReceipts(siteClient, site, listing, found));
+      found.or(resolution.outdated());
+      // Separate tables may repeat each other.
+      Set<StoredBatch> matched =
+          input.isSeparateTable() ? matchedByCommand : resolution.matchedBatches();
+      // Between receipts, a match means only an equal source; their ids may differ.
+      List<StoredBatch> unmatched =
+          listing.stream()
+              .filter(batch -> (input.hasIds() && batch.hasIds()) || !matched.contains(batch))
+              .toList();
+      input.findOverlapRefusal(siteClient, site, unmatched, found).ifPresent(lookup.refusals::add);
+    });
+    return lookup;
   }
 
   /** Plans the batches of the sites that are the keys of {@code lookups}. */
   private static Map<FileIngester, List<BatchPlanner.Batch>> planBatches(
-      Map<FileIngester, Resolution> resolutions, Map<String, List<StoredReceipts.Reply>> lookups) {
-    var receipts = new StoredReceipts(lookups.values().stream().flatMap(List::stream).toList());
+      Map<FileIngester, Resolution> resolutions, Map<String, SiteLookup> lookups) {
+    var receipts =
+        new StoredReceipts(
+            lookups.values().stream().flatMap(lookup -> lookup.replies.stream()).toList());
     Map<FileIngester, List<BatchPlanner.Batch>> plan = new HashMap<>();
     resolutions.forEach((input, resolution) ->
         plan.put(input, input.planBatches(lookups.keySet(), resolution, receipts)));
+    lookups.values().forEach(lookup -> throwFirstRefusal(lookup.refusals));
     return plan;
   }
 

@@ -2,6 +2,7 @@ package io.bordermine.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.cli.ingest.SourceResolver.Resolution;
 import io.bordermine.client.BatchEntry;
@@ -16,6 +17,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.formats.InputFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -27,12 +29,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -342,14 +346,34 @@ final class FileIngester {
         });
   }
 
+  /** See {@link SourceResolver#findLeadingBatches}. */
+  List<StoredBatch> findLeadingBatches(List<StoredBatch> batches) {
+    return createResolver().findLeadingBatches(batches);
+  }
+
   /** See {@link SourceResolver#checkReplacement}. */
   void checkReplacement(List<StoredBatch> stored) {
-    nameFileInErrors(
-        file,
-        () -> {
-          createResolver().checkReplacement(stored);
-          return stored;
-        });
+    if (comparesAllDates()) {
+      nameFileInErrors(
+          file,
+          () -> {
+            createResolver().checkReplacement(stored);
+            return stored;
+          });
+    }
+  }
+
+  /** See {@link OverlapCheck#findRefusal}. */
+  Optional<String> findOverlapRefusal(
+      BordermineClient siteClient, String site, List<StoredBatch> unmatched, BitSet skipped) {
+    return new OverlapCheck(input, settings)
+        .findRefusal(siteClient, site, getPartitions(site), unmatched, skipped)
+        .map(refusal -> file + ": " + refusal);
+  }
+
+  /** Without ids, the same baskets under another --date or date directory are a mistake. */
+  private boolean comparesAllDates() {
+    return !isDated() || (!input.hasIds() && (settings.date != null || input.datedByDirectories()));
   }
 
   private SourceResolver createResolver() {
@@ -360,9 +384,7 @@ final class FileIngester {
   private List<StoredBatch> selectBatches(List<StoredBatch> stored) {
     Set<@Nullable LocalDate> dates = new HashSet<>();
     partitions.forEach(partition -> dates.add(partition.date()));
-    // Without ids, the same baskets under another --date or date directory are a mistake.
-    boolean comparesAllDates =
-        !isDated() || (!input.hasIds() && (settings.date != null || input.datedByDirectories()));
+    boolean comparesAllDates = comparesAllDates();
     boolean comparesOtherClients = needsBatchesOfOtherClients();
     return stored.stream()
         .filter(batch -> batch.hasSource() || comparesOtherClients)
@@ -386,22 +408,23 @@ final class FileIngester {
         .toList();
   }
 
-  /** Looks up the receipts that {@code site} may have under another date, route or spelling. */
+  /**
+   * Looks up the receipts that {@code site} may have under another date, route or spelling.
+   *
+   * @param found the receipts to omit; gains those whose ids the site has where they are sent
+   */
   List<StoredReceipts.Reply> findReceipts(
-      BordermineClient siteClient, String site, List<StoredBatch> listing, Resolution resolution) {
+      BordermineClient siteClient, String site, List<StoredBatch> listing, BitSet found) {
     List<StoredReceipts.Reply> replies = new ArrayList<>();
     if (!input.hasIds()) {
       return replies;
     }
     NavigableMap<LocalDate, Set<String>> earlierSourcesByDate = new TreeMap<>();
-    listing.stream()
-        .filter(
-            batch -> batch.earlierRelease() && batch.hasIds() && batch.entry().basketCount() > 0)
+    listMisdatableBatches(listing)
         .forEach(batch ->
             earlierSourcesByDate
                 .computeIfAbsent(batch.entry().date(), _ -> new TreeSet<>())
                 .add(batch.source()));
-    BitSet found = (BitSet) resolution.present().clone();
     for (Partition partition : getPartitions(site)) {
       LocalDate date = partition.date();
       if (listing.stream()
@@ -409,7 +432,7 @@ final class FileIngester {
           .anyMatch(batch ->
               date == null
                   || (batch.entry().date().equals(date)
-                      && (batch.earlierRelease() || (settings.spread && batch.spread()))))) {
+                      && (batch.mayLackDate() || (settings.spread && batch.spread()))))) {
         for (StoredReceipts.Reply reply : sendLookups(siteClient, site, date, partition, found)) {
           replies.add(reply);
           reply.markMatchedBaskets(found);
@@ -421,7 +444,9 @@ final class FileIngester {
             .tailMap(date, false)
             .forEach((arrivalDate, sources) -> {
               if (found.nextClearBit(partition.start()) < partition.end()) {
-                sendLookups(siteClient, site, arrivalDate, partition, found).stream()
+                BitSet omitted = findEqualReceipts(partition, arrivalDate);
+                omitted.or(found);
+                sendLookups(siteClient, site, arrivalDate, partition, omitted).stream()
                     .filter(StoredReceipts.Reply::hasMostlyEqualReceipts)
                     .forEach(reply -> replies.add(reply.withMisdatedSources(sources)));
               }
@@ -429,6 +454,33 @@ final class FileIngester {
       }
     }
     return replies;
+  }
+
+  /** Omits the runs that have read their dates: an undated run spans at most one midnight. */
+  private static List<StoredBatch> listMisdatableBatches(List<StoredBatch> listing) {
+    return listing.stream()
+        .filter(
+            batch -> batch.earlierRelease() && batch.hasIds() && batch.entry().basketCount() > 0)
+        .collect(Collectors.groupingBy(batch -> List.of(batch.source(), batch.runId())))
+        .values()
+        .stream()
+        .filter(run -> run.stream().map(batch -> batch.entry().date()).distinct().count() <= 2)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns the receipts of {@code partition} that the input itself also has on {@code date}. */
+  private BitSet findEqualReceipts(Partition partition, LocalDate date) {
+    var hashes = new LongOpenHashSet();
+    getPartitions(requireNonNullElse(partition.site(), "")).stream()
+        .filter(other -> date.equals(other.date()))
+        .flatMapToInt(other -> IntStream.range(other.start(), other.end()))
+        .forEach(basket -> hashes.add(input.getCell(SpooledInput.RECEIPT_HASH, basket)));
+    BitSet equal = new BitSet();
+    IntStream.range(partition.start(), partition.end())
+        .filter(basket -> hashes.contains(input.getCell(SpooledInput.RECEIPT_HASH, basket)))
+        .forEach(equal::set);
+    return equal;
   }
 
   private List<StoredReceipts.Reply> sendLookups(
@@ -500,7 +552,8 @@ final class FileIngester {
     List<Consumer<BordermineClient>> siteRequests = new ArrayList<>();
     for (BatchPlanner.Batch batch : batches) {
       if (batch.site().equals(site)) {
-        String batchId = batchIds.createId(selectSource(batch, resolution, source));
+        String batchId =
+            batchIds.createId(selectSource(batch, resolution, source), batch.date() == null);
         boolean additional =
             input.hasIds() && (settings.additional || additionalDates.contains(batch.date()));
         siteRequests.add(siteClient -> {
@@ -539,11 +592,11 @@ final class FileIngester {
     LocalDate date = target.date();
     return input.hasIds()
         && matchedCount > 0
-        && date != null
         && matchedCount
             == client
                 .listBatches(
-                    requireNonNull(target.site()), Map.of("fromDate", date, "toDate", date))
+                    requireNonNull(target.site()),
+                    date == null ? Map.of() : Map.of("fromDate", date, "toDate", date))
                 .stream()
                 .filter(batch -> batch.receiptHash() == null)
                 .mapToLong(BatchEntry::basketCount)

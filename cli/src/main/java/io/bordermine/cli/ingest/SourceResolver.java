@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ final class SourceResolver {
 
   /** An equal file with fewer baskets than this in two directories can be a coincidence. */
   private static final int MIN_EQUAL_FILE_BASKETS = 20;
+
+  /** A source with this many different baskets is recognized beside an identified one. */
+  private static final int MIN_DISTINCT_BASKETS = 8;
+
+  /** With this many it is refused there. Fewer are often equal by coincidence. */
+  private static final int MIN_REFUSED_DISTINCT_BASKETS = 4;
 
   /** Of more sources or batches than this, only consecutive ones are combined. */
   private static final int MAX_COMBINED_SUMS = 16;
@@ -123,6 +130,17 @@ final class SourceResolver {
         .toList();
   }
 
+  /** Returns the {@code batches} with which the input's files start, in any order. */
+  List<StoredBatch> findLeadingBatches(List<StoredBatch> batches) {
+    return groupByPartition(batches).entrySet().stream()
+        .flatMap(group ->
+            contentMatcher
+                .findAdjacentBatches(group.getValue(), group.getKey(), new BitSet())
+                .batches()
+                .stream())
+        .toList();
+  }
+
   /**
    * Throws if the input conflicts with a source of {@code stored}. The caller must also call {@link
    * #checkUnmatchedBatches}.
@@ -162,6 +180,9 @@ final class SourceResolver {
         .forEach((partition, group) ->
             compareInputSubsets(
                 partition, group, commandSums.getOrDefault(partition.getTarget(), List.of())));
+    if (!input.hasIds() && !matchedBatches.isEmpty()) {
+      compareSmallSources(sources);
+    }
     outdated.andNot(present);
     // The site compares these with the input's receipts, whichever of them it still has.
     compared.stream()
@@ -572,6 +593,49 @@ final class SourceResolver {
     });
   }
 
+  /**
+   * Finds the sources that are too small to identify an input, once another one has. A directory
+   * gets such a source for the files that it adds under each of its names.
+   */
+  private void compareSmallSources(Collection<List<StoredBatch>> sources) {
+    int matchedCount;
+    do {
+      matchedCount = matchedBatches.size();
+      sources.forEach(batches -> groupByPartition(batches).forEach(this::compareSmallSource));
+    } while (matchedBatches.size() > matchedCount);
+  }
+
+  private void compareSmallSource(Partition partition, List<StoredBatch> batches) {
+    if (settledTargets.contains(partition.getTarget())
+        || batches.stream().anyMatch(batch -> !batch.isWhole() || matchedBatches.contains(batch))) {
+      return;
+    }
+    BatchMatcher.Match match = contentMatcher.findAdjacentBatches(batches, partition, present);
+    if (match.batches().size() < batches.size()) {
+      return;
+    }
+    String source = batches.getFirst().source();
+    long distinctCount =
+        countDistinctBaskets(match.baskets().stream().map(offset -> partition.start() + offset));
+    if (distinctCount >= MIN_DISTINCT_BASKETS) {
+      ownedBatches.addAll(batches);
+      recordFileSources(source, partition, match.baskets());
+      markMatch(partition, match);
+      matchedBatches.addAll(batches);
+    } else if (distinctCount >= MIN_REFUSED_DISTINCT_BASKETS) {
+      throw createConflictError("a part of the input has the same baskets as", source);
+    }
+  }
+
+  /** Stops at {@link #MIN_DISTINCT_BASKETS}. */
+  private long countDistinctBaskets(IntStream baskets) {
+    return baskets
+        .mapToLong(basket -> input.getCell(SpooledInput.CONTENT_HASH, basket))
+        .distinct()
+        .limit(MIN_DISTINCT_BASKETS)
+        .count();
+  }
+
   /** The new baskets of a file continue the source that has its other baskets. */
   private void recordFileSources(String source, Partition partition, BitSet offsets) {
     if (!input.hasSeveralFiles() || source.equals(ownSource)) {
@@ -786,7 +850,18 @@ final class SourceResolver {
    * Refuses a replacement whose baskets would also stay at another site or date of {@code stored}.
    */
   void checkReplacement(List<StoredBatch> stored) {
-    groupBatches(stored, StoredBatch::source).stream()
+    // The few baskets of two dated days can be equal.
+    boolean identifiable =
+        wholeInput.size() >= MIN_IDENTIFYING_BASKETS
+            || countDistinctBaskets(IntStream.range(0, wholeInput.size())) >= MIN_DISTINCT_BASKETS;
+    List<StoredBatch> compared =
+        stored.stream()
+            .filter(batch ->
+                identifiable
+                    || batch.isUndated()
+                    || (batch.earlierRelease() && input.datedByDirectories()))
+            .toList();
+    groupBatches(compared, StoredBatch::source).stream()
         .filter(
             batches -> settings.source() == null || batches.getFirst().source().equals(ownSource))
         .forEach(batches -> checkOtherTargets(batches.getFirst().source(), batches, false));

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * An unexpired batch. One that {@code ingest} has written has the id {@code
  * ingest.SOURCE.NUMBER-RUN}, or {@code spread.SOURCE.NUMBER-RUN} with {@code --spread}. Releases
  * 0.2.0 and 0.3.0 wrote one longer number, to which 0.2.0 appended {@code _HASH} up to three times.
- * A staged part of {@code --replace-dates} ends with {@code .PART}.
+ * NUMBER includes {@link #UNDATED_FLAG}. A staged part of {@code --replace-dates} ends with {@code
+ * .PART}.
  *
  * @param source empty if another client has written it
  * @param runId equal only for the batches of one command
@@ -38,9 +39,12 @@ record StoredBatch(
   /** The starts of the ids, which the source follows. */
   static final List<String> ID_PREFIXES = List.of("ingest.", "spread.", "v1.");
 
+  /** Set in the number of a batch that was sent without a date, and so got its day of arrival. */
+  static final int UNDATED_FLAG = 1 << 31;
+
   private static final Pattern ID =
       Pattern.compile(
-          "(?<routing>ingest|spread)\\.(?<source>.+)\\.((?<earlierRun>[0-9a-f]{8})[0-9a-f]{8}(_[0-9a-f]{16})*|[0-9a-f]{8}-(?<run>[0-9a-f]{16}))(\\.\\d{1,6})?");
+          "(?<routing>ingest|spread)\\.(?<source>.+)\\.((?<earlierRun>[0-9a-f]{8})[0-9a-f]{8}(_[0-9a-f]{16})*|(?<number>[0-9a-f]{8})-(?<run>[0-9a-f]{16}))(\\.\\d{1,6})?");
   private static final Pattern LEGACY_ID =
       Pattern.compile(
           "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(?<dates>(\\.(x|[\\d-]{10})){2})\\.\\d+(\\.[0-9a-f]{16}){1,4}");
@@ -144,6 +148,18 @@ record StoredBatch(
 
   boolean hasIds() {
     return entry.receiptHash() != null;
+  }
+
+  /** Returns whether its id has {@link #UNDATED_FLAG}. */
+  boolean isUndated() {
+    Matcher id = ID.matcher(entry.batchId());
+    String number = id.matches() ? id.group("number") : null;
+    return number != null && (HexFormat.fromHexDigits(number) & UNDATED_FLAG) != 0;
+  }
+
+  /** Returns whether its date may be the day of its arrival instead of that of its baskets. */
+  boolean mayLackDate() {
+    return earlierRelease || isUndated();
   }
 
   /** Returns whether release 0.1.0 wrote it without a date. */

@@ -368,7 +368,6 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 100));
   }
 
-  /** Expected to fail: the file shares neither an id nor a hash with the stored batch. */
   @Test
   void editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused() throws IOException {
     insertReceipts(
@@ -377,9 +376,10 @@ final class IngestCommandTest {
             .mapToObj(id -> new Receipt("till-" + id, List.of("" + id)))
             .toList());
     writeFile("x.csv", HEADER + formatReceipts(1, 100));
-    runIngest("x.csv");
-    assertBaskets(formatBaskets(0, 100) + formatBaskets(1, 100));
-    abort("known bug W7: 99 receipts count twice");
+    assertRefused("expire --source old", () -> runIngest("x.csv"));
+    assertRefused("expire --source old", () -> runIngest("x.csv --source=old"));
+    assertBaskets(formatBaskets(0, 100));
+    assertContains("99 baskets inserted", runIngest("x.csv --additional"));
   }
 
   @ParameterizedTest
@@ -505,15 +505,27 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 405));
   }
 
-  /** Expected to fail: a part of a batch shares no hash with it, so it looks like a new file. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 9})
+  void loadedPartitionIsRefusedWithItsDateAsAnOption(int arrivalDelayDays) throws IOException {
+    var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(arrivalDelayDays), body);
+    writeFile("date=2024-03-01/x.dat", formatBaskets(180, 400));
+    assertRefused("at least 220 baskets", () -> runIngest("date=2024-03-01/x.dat " + DATED));
+    assertBaskets(formatBaskets(0, 400));
+    assertContains(
+        "220 baskets inserted", runIngest("date=2024-03-01/x.dat --source=new " + DATED));
+  }
+
+  /** Expected to fail: new sales can have the same few baskets, and give the same requests. */
   @Test
-  void loadedPartitionIsRefusedWithItsDateAsAnOption() throws IOException {
+  void tinyPartOfAnUndatedLoadIsRefusedWithItsDate() throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
     sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
-    writeFile("date=2024-03-01/x.dat", formatBaskets(180, 400));
-    runIngest("date=2024-03-01/x.dat " + DATED);
-    assertBaskets(formatBaskets(0, 400) + formatBaskets(180, 400));
-    abort("known bug W7: 220 baskets count twice");
+    writeFile("x.dat", formatBaskets(180, 183));
+    runIngest("x.dat " + DATED);
+    assertBaskets(formatBaskets(0, 400) + formatBaskets(180, 183));
+    abort("known bug W7: 3 baskets count twice");
   }
 
   @Test
@@ -823,19 +835,29 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 450));
   }
 
-  /** Expected to fail: such files may also be equal by coincidence. */
   @Test
   void tinyFileOfALoadedDirectoryCountsOnce() throws IOException {
     writeFiles("day", 12, 10);
     runIngest("day/ " + DATED);
     writeFile("other/1.dat", formatBaskets(900, 930));
     writeFile("other/2.dat", formatBaskets(10, 20));
-    runIngest("other/ --additional " + DATED);
-    assertBaskets(formatBaskets(0, 120) + formatBaskets(900, 930) + formatBaskets(10, 20));
-    abort("known bug W54: 10 baskets count twice");
+    assertRefused("at least 10 baskets", () -> runIngest("other/ --additional " + DATED));
+    runIngest("other/1.dat --additional " + DATED);
+    assertBaskets(formatBaskets(0, 120) + formatBaskets(900, 930));
   }
 
-  /** Expected to fail: above 16 inputs, only consecutive ones are combined. */
+  /** Expected to fail: new sales can have the same few baskets, and give the same requests. */
+  @Test
+  void repeatOfFewerThanEightBasketsCountsOnce() throws IOException {
+    writeFiles("day", 40, 3);
+    runIngest("day/ " + DATED);
+    writeFile("other/1.dat", formatBaskets(900, 930));
+    writeFile("other/2.dat", formatBaskets(3, 6));
+    runIngest("other/ --additional " + DATED);
+    assertBaskets(formatBaskets(0, 120) + formatBaskets(900, 930) + formatBaskets(3, 6));
+    abort("known bug W54: 3 baskets count twice");
+  }
+
   @Test
   void manyInterleavedFilesOfOneBatchCountOnce() throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 500).getBytes(UTF_8));
@@ -845,23 +867,24 @@ final class IngestCommandTest {
         IntStream.range(0, 10)
             .mapToObj(index -> "day/%03d.dat day/%03d.dat".formatted(index, index + 10))
             .collect(Collectors.joining(" "));
-    runIngest(files + " --additional " + DATED);
-    assertBaskets(formatBaskets(0, 1000) + formatBaskets(0, 500));
-    abort("known bug W55: 500 baskets count twice");
+    assertRefused("000.dat: the input repeats", () -> runIngest(files + " --additional " + DATED));
+    assertBaskets(formatBaskets(0, 500));
+    runIngest(files.replaceAll("day/00\\d.dat ", "") + " --additional " + DATED);
+    assertBaskets(formatBaskets(0, 1000));
   }
 
-  /** Expected to fail: a part of a batch shares no hash with it. */
   @Test
   void replacementByAPartOfAnEarlierBatchIsRefused() throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 400).getBytes(UTF_8));
     sites.getClient().insertBatch("a", EARLIER_ID, DATE.plusDays(9), body);
     writeFile("date=2024-03-01/x.dat", formatBaskets(180, 400));
-    runIngest("date=2024-03-01/x.dat --replace-dates " + DATED);
-    assertBaskets(formatBaskets(0, 400) + formatBaskets(180, 400));
-    abort("known bug W64: 220 baskets count twice");
+    assertRefused(
+        "expire --source old", () -> runIngest("date=2024-03-01/x.dat --replace-dates " + DATED));
+    writeFile("x.csv", HEADER + formatReceipts(180, 400));
+    assertRefused("expire --source old", () -> runIngest("x.csv --replace-dates"));
+    assertBaskets(formatBaskets(0, 400));
   }
 
-  /** Expected to fail: the directory's own source is too small to be recognized. */
   @Test
   void appendedConcatenationOfTwoSourcesCountsOnce() throws IOException {
     writeFile("day/a.dat", formatBaskets(0, 150));
@@ -870,20 +893,153 @@ final class IngestCommandTest {
     runIngest("day/ " + DATED);
     writeFile("all.dat", formatBaskets(0, 210));
     runIngest("all.dat --additional " + DATED);
-    assertBaskets(formatBaskets(0, 210) + formatBaskets(150, 200));
-    abort("known bug W67: 50 baskets count twice");
+    runIngest("all.dat " + DATED);
+    assertBaskets(formatBaskets(0, 210));
   }
 
-  /** Expected to fail: a replacement is compared only with the batches of earlier releases. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --additional"})
+  void directoryThatGainsASmallFileUnderEachNameCountsOnce(String option) throws IOException {
+    writeFiles("name0", 2, 150);
+    runIngest("name0/ " + DATED);
+    for (int round = 1; round <= 3; round++) {
+      Files.move(directory.resolve("name" + (round - 1)), directory.resolve("name" + round));
+      int start = 260 + 40 * round;
+      if (round > 1) {
+        writeFile("name%d/new%d.dat".formatted(round, round - 1), formatBaskets(start - 40, start));
+      }
+      writeFile("name%1$d/new%1$d.dat".formatted(round), formatBaskets(start, start + 15));
+      runIngest("name" + round + "/ " + DATED + option);
+      assertBaskets(formatBaskets(0, start + 15));
+    }
+  }
+
+  @Test
+  void oneTableWhoseFirstFileChangesCountsOnce() throws IOException {
+    writeFiles("day", 6, 40);
+    String files = "day/004.dat day/005.dat";
+    for (int index = 3; index >= 0; index--) {
+      files = "day/%03d.dat %s".formatted(index, files);
+      runIngest(files + " --one-table " + DATED);
+      assertBaskets(formatBaskets(40 * index, 240));
+    }
+  }
+
+  @Test
+  void appendedBasketThatEqualsATinySourceIsInserted() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 150));
+    writeFile("tiny.dat", "150\n");
+    runIngest("x.dat tiny.dat " + DATED);
+    writeFile("x.dat", formatBaskets(0, 160));
+    runIngest("x.dat tiny.dat " + DATED);
+    assertBaskets(formatBaskets(0, 160) + "150");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --additional"})
+  void appendedFilesOfAReplacementCountOnceBesideANewFile(String option) throws IOException {
+    writeFiles("day", 2, 60);
+    runIngest("day/000.dat day/001.dat --replace-dates " + DATED);
+    writeFile("day/000.dat", formatBaskets(0, 60) + formatBaskets(120, 150));
+    writeFile("day/001.dat", formatBaskets(60, 120) + formatBaskets(150, 160));
+    writeFile("new.dat", formatBaskets(160, 220));
+    for (int round = 0; round < 2; round++) {
+      runIngest("day/001.dat new.dat day/000.dat " + DATED + option);
+      assertBaskets(formatBaskets(0, 220));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day/000.dat day/", "day/001.dat day/", "day/ day/001.dat"})
+  void fileBesideItsDirectoryCanBeRepeated(String files) throws IOException {
+    writeFiles("day", 3, 150);
+    for (int round = 0; round < 2; round++) {
+      runIngest(files + " " + DATED);
+      assertBaskets(formatBaskets(0, 450));
+    }
+  }
+
+  @Test
+  void undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay() throws IOException {
+    var body = RequestBody.ofText(formatBaskets(100, 300).getBytes(UTF_8));
+    sites.getClient().insertBatch("a", "v1.old.1.site.x.x.0.0000000000000000", null, body);
+    for (int end : List.of(310, 320)) {
+      writeFile("x.csv", formatUndatedReceipts(100, end));
+      assertContains("10 baskets inserted", runIngest("x.csv --site=a"));
+      assertBaskets(formatBaskets(100, end));
+    }
+  }
+
+  @Test
+  void lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate() throws IOException {
+    insertEarlierReceipts(DATE.plusDays(1), 0, 30);
+    writeFile(
+        "x.csv", HEADER + formatReceipts(0, 30).replace("03-01", "03-02") + formatReceipts(5, 6));
+    assertContains("1 baskets inserted, 30 already present", runIngest("x.csv"));
+  }
+
+  @Test
+  void lateReceiptIsAcceptedBesideAnEarlierRunWithSeveralDates() throws IOException {
+    for (int day = 0; day < 3; day++) {
+      var body = RequestBody.ofReceipts(List.of(new Receipt("" + day, List.of("" + day))));
+      sites
+          .getClient()
+          .insertBatch("a", "ingest.old.1234abcd0000000" + day, DATE.plusDays(day), body);
+    }
+    writeFile("x.csv", HEADER + formatReceipts(1, 2));
+    assertContains("1 baskets inserted", runIngest("x.csv"));
+  }
+
   @Test
   void replacementByAFileThatWasLoadedUndatedIsRefused() throws IOException {
     String options = " --site=a --input-format=fimi";
     writeFile("x.dat", formatBaskets(0, 150));
     runIngest("x.dat" + options);
     writeFile("days/date=2024-03-01/x.dat", formatBaskets(0, 150));
-    runIngest("days/ --replace-dates" + options);
-    assertBaskets(formatBaskets(0, 150).repeat(2));
-    abort("known bug W68: 150 baskets count twice");
+    assertRefused("expire --source x.dat", () -> runIngest("days/ --replace-dates" + options));
+    assertRefused("expire --source x.dat", () -> runIngest("x.dat --replace-dates " + DATED));
+    assertBaskets(formatBaskets(0, 150));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --replace-dates"})
+  void datedPartOfAnUndatedLoadIsRefused(String option) throws IOException {
+    writeFile("all.csv", formatUndatedReceipts(100, 400));
+    runIngest("all.csv --site=a");
+    writeFile("x.dat", formatBaskets(150, 170));
+    writeFile("x.csv", HEADER + formatReceipts(150, 170));
+    assertRefused("at least 20 baskets", () -> runIngest("x.dat " + DATED + option));
+    assertRefused("at least 20 baskets", () -> runIngest("x.csv" + option));
+    assertBaskets(formatBaskets(100, 400));
+  }
+
+  @Test
+  void replacementMovesAFileOnlyTogetherWithItsFormerDate() throws IOException {
+    String options = " --site=a --input-format=fimi --replace-dates";
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(0, 150));
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(150, 300));
+    runIngest("days/" + options);
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(150, 300));
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(0, 150));
+    assertRefused("the input repeats", () -> runIngest("days/date=2024-03-01/" + options));
+    runIngest("days/date=2024-03-01/ days/date=2024-03-02/" + options);
+    assertBaskets(formatBaskets(0, 300));
+  }
+
+  @Test
+  void repeatAtTheBoundaryOfTwoLookupsIsRefused() throws IOException {
+    writeFile("x.dat", formatBaskets(500_000, 500_200) + formatBaskets(199_995, 200_005));
+    runIngest("x.dat " + DATED);
+    writeFile("y.dat", formatBaskets(0, 200_100));
+    assertRefused("at least 10 baskets", () -> runIngest("y.dat --additional " + DATED));
+  }
+
+  @Test
+  void replacementsOfTwoDatesMayHaveTheSameFewBaskets() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 3));
+    runIngest("x.dat --replace-dates " + DATED);
+    runIngest("x.dat --replace-dates " + DATED.replace("-01", "-02"));
+    assertBaskets(formatBaskets(0, 3).repeat(2));
   }
 
   @Test

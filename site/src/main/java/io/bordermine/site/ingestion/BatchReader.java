@@ -48,6 +48,10 @@ final class BatchReader {
    */
   record Body(InputStream stream, long contentLength, String contentType, String encoding) {}
 
+  interface ContentHandler<T> {
+    T handleContent(byte[] content) throws InterruptedException;
+  }
+
   /** Gives an eighth of the heap to bodies and half to parsers, which any accepted body fits. */
   BatchReader(long heapBytes) {
     this(heapBytes, System::nanoTime);
@@ -82,6 +86,14 @@ final class BatchReader {
       } finally {
         parserKibibytes.release(kibibytes);
       }
+    }
+  }
+
+  /** Passes the content of {@code body} to {@code handler}, and reserves its memory meanwhile. */
+  <T> T processContent(Body body, ContentHandler<T> handler) throws InterruptedException {
+    checkSize(body.contentLength);
+    try (Buffer buffer = bodies.openBuffer()) {
+      return handler.handleContent(readContent(body, buffer));
     }
   }
 

@@ -84,6 +84,11 @@ public final class SiteRoutes {
         "/v1/sites/{site}/receipts/lookup",
         Access.INGESTION,
         new DrainingHandler(routeToPrimary(this::findReceipts)));
+    routes.addDirect(
+        "POST",
+        "/v1/sites/{site}/overlaps/lookup",
+        Access.INGESTION,
+        new DrainingHandler(routeToPrimary(this::findOverlaps)));
     routes.get("/v1/sites/{site}/log", Access.INGESTION, this::listOperations);
     routes.get("/v1/sites/{site}/batches", Access.INGESTION, this::listLiveBatches);
     routes.get(
@@ -151,13 +156,23 @@ public final class SiteRoutes {
         receipts.findReceipts(site, readBatch(exchange).hashes(), date));
   }
 
+  private CompletableFuture<?> findOverlaps(IngestionService site, JsonExchange exchange)
+      throws InterruptedException {
+    var _ = new QueryParameters(exchange.getQueryParameters());
+    return CompletableFuture.completedFuture(
+        batches.processContent(getBody(exchange), content -> receipts.findOverlaps(site, content)));
+  }
+
   private EncodedBatch readBatch(JsonExchange exchange) throws InterruptedException {
-    return batches.readBatch(
-        new BatchReader.Body(
-            exchange.getBody(),
-            exchange.getContentLength(),
-            exchange.getHeader(Header.CONTENT_TYPE),
-            exchange.getHeader(Header.CONTENT_ENCODING)));
+    return batches.readBatch(getBody(exchange));
+  }
+
+  private static BatchReader.Body getBody(JsonExchange exchange) {
+    return new BatchReader.Body(
+        exchange.getBody(),
+        exchange.getContentLength(),
+        exchange.getHeader(Header.CONTENT_TYPE),
+        exchange.getHeader(Header.CONTENT_ENCODING));
   }
 
   private static InsertOptions parseInsertOptions(QueryParameters parameters, boolean hasDate) {

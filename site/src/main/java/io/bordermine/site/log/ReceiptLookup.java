@@ -106,8 +106,7 @@ public final class ReceiptLookup {
     return indexesByMatch;
   }
 
-  private void compareBatch(RecordHeader insert) throws IOException {
-    long sequence = insert.getSequence();
+  static BatchContent readContent(LogStore store, long sequence) throws IOException {
     byte[] payload = store.readRecord(sequence).payload();
     if (payload == null) {
       throw new BordermineException(
@@ -115,7 +114,12 @@ public final class ReceiptLookup {
           "receipts cannot be looked up until the corrupt batch at sequence %d is repaired or expired"
               .formatted(sequence));
     }
-    BatchContent content = BatchCodec.decodeBatch(payload);
+    return BatchCodec.decodeBatch(payload);
+  }
+
+  private void compareBatch(RecordHeader insert) throws IOException {
+    long sequence = insert.getSequence();
+    BatchContent content = readContent(store, sequence);
     BasketHashes hashes = BasketHashes.of(content);
     long[] normalizedIdHashes = hashNormalizedIds(content.ids(), hashes.idHashes());
     LogIndex index = store.getIndex();

@@ -117,6 +117,17 @@ class SiteRoutesTest {
   }
 
   @Test
+  void lookupOfOverlapsIgnoresAbsentBatchesAndRejectsMalformedBodies() throws Exception {
+    putText("expired", "1\n");
+    sendRequest(primary, "DELETE", "/batches/expired");
+    assertReply(200, "\"overlaps\":[]", postOverlapLookup("0123456789abcdef\nexpired\nunknown"));
+    assertReply(400, "batch ids", postOverlapLookup(""));
+    assertReply(400, "batch ids", postOverlapLookup("\nbatch".repeat(1001)));
+    assertReply(400, "hexadecimal", postOverlapLookup("0123\nbatch"));
+    assertReply(400, "hexadecimal", postOverlapLookup("0123456789abcdeg\nbatch"));
+  }
+
+  @Test
   void conditionalInsertIsRefusedAfterAnUnlistedBatch() throws Exception {
     putText("load.1-mine", "1\n");
     putText("till", "2\n");
@@ -335,6 +346,12 @@ class SiteRoutesTest {
       bodies.add(sendRequest(primary, "GET", path).body());
     }
     return bodies;
+  }
+
+  private HttpResponse<String> postOverlapLookup(String body) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(primary.resolvePath("/overlaps/lookup"))
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
   private HttpResponse<String> putText(String target, String text) throws Exception {

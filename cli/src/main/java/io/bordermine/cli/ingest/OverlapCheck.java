@@ -1,0 +1,140 @@
+package io.bordermine.cli.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.client.BatchOverlaps;
+import io.bordermine.client.BordermineClient;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a site whether it has the baskets that an input is about to send. Unlike the hash sums of
+ * {@link SourceResolver}, that finds any part of a batch, and an edited copy. It only refuses.
+ */
+record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
+  private static final int MAX_REQUEST_HASHES = 200_000;
+
+  /** Consecutive requests share these, so that their boundary hides no run. */
+  private static final int REPEATED_HASHES = 1000;
+
+  private static final int MAX_REQUEST_BATCHES = 1000;
+
+  /** Bounds the duration of one request. */
+  private static final int MAX_REQUEST_STORED_BASKETS = 1_000_000;
+
+  /**
+   * Returns the reason to refuse the input, if any.
+   *
+   * @param partitions those that may send baskets to {@code site}
+   * @param unmatched the batches of {@code site} that the input is not known to contain
+   */
+  Optional<String> findRefusal(
+      BordermineClient client,
+      String site,
+      List<Partition> partitions,
+      List<StoredBatch> unmatched,
+      BitSet skipped) {
+    BitSet baskets = new BitSet();
+    partitions.forEach(partition -> baskets.set(partition.start(), partition.end()));
+    baskets.andNot(skipped);
+    if (baskets.isEmpty() || (input.hasIds() && settings.additional())) {
+      return Optional.empty();
+    }
+    Set<@Nullable LocalDate> dates = new HashSet<>();
+    partitions.stream()
+        .filter(partition -> partition.countBaskets(baskets) > 0)
+        .forEach(partition -> dates.add(partition.date()));
+    LocalDate firstDate =
+        dates.stream().filter(Objects::nonNull).min(LocalDate::compareTo).orElse(LocalDate.MIN);
+    for (Map<String, StoredBatch> batches :
+        splitBatches(
+            unmatched.stream().filter(batch -> mayRepeat(batch, dates, firstDate)).toList())) {
+      for (int start = baskets.nextSetBit(0); start >= 0; ) {
+        int[] indexes =
+            IntStream.iterate(
+                    start, basket -> basket >= 0, basket -> baskets.nextSetBit(basket + 1))
+                .limit(MAX_REQUEST_HASHES)
+                .toArray();
+        long[] hashes =
+            IntStream.of(indexes)
+                .mapToLong(basket -> input.getCell(SpooledInput.CONTENT_HASH, basket))
+                .toArray();
+        for (BatchOverlaps.Overlap overlap :
+            client.findOverlaps(site, hashes, batches.keySet()).overlaps()) {
+          StoredBatch batch = requireNonNull(batches.get(overlap.batchId()));
+          // Every nightly job is compared with the day before, which rarely is its day of arrival.
+          if (!batch.entry().date().isBefore(firstDate)
+              || overlap.distinctCount() >= SourceResolver.MIN_IDENTIFYING_BASKETS) {
+            return Optional.of(formatRefusal(batch, overlap.distinctCount()));
+          }
+        }
+        start =
+            indexes.length < MAX_REQUEST_HASHES ? -1 : indexes[indexes.length - REPEATED_HASHES];
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether {@code batch} may hold baskets of {@code dates} that would count twice. */
+  private boolean mayRepeat(
+      StoredBatch batch, Set<@Nullable LocalDate> dates, LocalDate firstDate) {
+    if (!batch.hasSource()
+        || batch.entry().staged()
+        || batch.entry().basketCount() == 0
+        || (settings.source() != null && !batch.source().equals(settings.source()))) {
+      return false;
+    }
+    LocalDate date = batch.entry().date();
+    boolean bothHaveIds = input.hasIds() && batch.hasIds();
+    if (dates.contains(null)) {
+      return !bothHaveIds || batch.earlierRelease();
+    }
+    // East of the cluster's time zone, baskets can arrive on the day before their date.
+    return (!bothHaveIds && dates.contains(date))
+        || (!date.plusDays(1).isBefore(firstDate) && batch.mayLackDate());
+  }
+
+  /** Returns the batches of each request, by their ids. */
+  private static List<Map<String, StoredBatch>> splitBatches(List<StoredBatch> batches) {
+    List<Map<String, StoredBatch>> groups = new ArrayList<>();
+    long basketCount = 0;
+    for (StoredBatch batch : batches) {
+      if (groups.isEmpty()
+          || groups.getLast().size() == MAX_REQUEST_BATCHES
+          || basketCount >= MAX_REQUEST_STORED_BASKETS) {
+        groups.add(new LinkedHashMap<>());
+        basketCount = 0;
+      }
+      groups.getLast().put(batch.entry().batchId(), batch);
+      basketCount += batch.size();
+    }
+    return groups;
+  }
+
+  private String formatRefusal(StoredBatch batch, int distinctCount) {
+    return """
+    the input repeats at least %1$d baskets of the source %2$s (site %3$s, %4$s).
+      To keep that source, load only the new files or lines
+      If you still have all files of that source, run this and load them again: bordermine expire --source %2$s [--date DATE]
+      To count this input in addition, pass %5$s\
+    """
+        .formatted(
+            distinctCount,
+            batch.source(),
+            batch.site(),
+            batch.entry().date(),
+            input.hasIds() && !settings.replaceDates()
+                ? "--additional"
+                : "--source with a new name");
+  }
+}
