@@ -45,7 +45,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W4 | [Undated receipts counted again on a later day](bug-w4-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsAreRecognizedOnALaterDay` |
 | W5 | [`--additional` did not recognize repeats](bug-w5-additional-repeats.md) | Fixed | `IngestCommandTest.additionalRecognizesTheFilesOfADirectory` |
 | W6 | [Baskets without ids in a batch with ids counted again](bug-w6-mixed-batch.md) | Fixed | `ReceiptIdentityTest.batchWithSomeIdsAlsoNeedsAdditional` |
-| W7 | [A file of an earlier release counted again](bug-w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`; expected to fail: `IngestCommandTest.editedFileFromWhichAnEarlierReleaseReadOtherIdsIsRefused`, `IngestCommandTest.loadedPartitionIsRefusedWithItsDateAsAnOption` |
+| W7 | [A file of an earlier release counted again](bug-w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`; expected to fail: `IngestCommandTest.tinyPartOfAnUndatedLoadIsRefusedWithItsDate` |
 | W8 | [A moved cluster directory started empty](bug-w8-moved-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | W9 | [Partition directories gave no date to files without columns](bug-w9-partitions-of-basket-files.md) | Fixed | `InputOptionsTest.partitionsAddColumnsToFileWithoutColumns` |
 | W10 | [Eleven files were misread with exit status 0](bug-w10-stricter-grammar.md) | Fixed | `InputOptionsTest` |
@@ -90,18 +90,18 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W51 | [Removed files returned with `--additional`](bug-w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
 | W52 | [A former copy made a superseded process serve again](bug-w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
 | W53 | [`status` showed a lower cut while a site was uncertain](bug-w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
-| W54 | [Small files counted twice if new ones sorted between them](bug-w54-interleaved-small-files.md) | Partly fixed | `IngestCommandTest.interleavedSmallFilesCountOnce`; expected to fail: `IngestCommandTest.tinyFileOfALoadedDirectoryCountsOnce` |
-| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](bug-w55-listed-files-of-one-batch.md) | Partly fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`; expected to fail: `IngestCommandTest.manyInterleavedFilesOfOneBatchCountOnce` |
+| W54 | [Small files counted twice if new ones sorted between them](bug-w54-interleaved-small-files.md) | Partly fixed | `IngestCommandTest.interleavedSmallFilesCountOnce`; expected to fail: `IngestCommandTest.repeatOfFewerThanEightBasketsCountsOnce` |
+| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](bug-w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`, `IngestCommandTest.manyInterleavedFilesOfOneBatchCountOnce` |
 | W56 | [A clock reading of 0.3.0 misdated batches after the upgrade](bug-w56-earlier-clock-reading.md) | Fixed | `AutomaticWindowTest.wrongReadingOfAnEarlierReleaseMisdatesNoBatch` |
 | W57 | [Other names of numeric dates were ignored](bug-w57-other-numeric-dates.md) | Fixed | `InputOptionsTest.numericDateWithoutRoleNeedsAnOption` |
 | W58 | [`--saved` read a list of items as one item](bug-w58-saved-item-lists.md) | Fixed | `CommandArgumentsTest.refusesAmbiguousArguments` |
 | W59 | [Python stripped a line separator that `ingest` keeps](bug-w59-python-line-separators.md) | Partly fixed | `test_line_separator_that_ingest_keeps_is_refused`; expected to fail: `test_line_separator_is_read_as_by_ingest` |
 | W63 | [A loaded file counted twice below a date directory](bug-w63-file-below-date-directory.md) | Fixed | `IngestCommandTest.loadedFileIsRefusedBelowADateDirectory` |
-| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Partly fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`; expected to fail: `IngestCommandTest.replacementByAPartOfAnEarlierBatchIsRefused` |
+| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](bug-w64-advised-replacement.md) | Fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`, `IngestCommandTest.replacementByAPartOfAnEarlierBatchIsRefused` |
 | W65 | [Appended baskets joined another file's source and counted twice](bug-w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
 | W66 | [Removed files returned when their directory gained a file](bug-w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
-| W67 | [A directory's small source counts twice under another name](bug-w67-small-source-of-directory.md) | Open | expected to fail: `IngestCommandTest.appendedConcatenationOfTwoSourcesCountsOnce` |
-| W68 | [`--replace-dates` repeats a file that was loaded undated](bug-w68-replacement-of-undated-file.md) | Open | expected to fail: `IngestCommandTest.replacementByAFileThatWasLoadedUndatedIsRefused` |
+| W67 | [A directory's small source counted twice under another name](bug-w67-small-source-of-directory.md) | Fixed | `IngestCommandTest.appendedConcatenationOfTwoSourcesCountsOnce` |
+| W68 | [`--replace-dates` repeated a file that was loaded undated](bug-w68-replacement-of-undated-file.md) | Fixed | `IngestCommandTest.replacementByAFileThatWasLoadedUndatedIsRefused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -214,6 +214,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O60 | [A packed process refuses a fork for the counts that it shares](bug-o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
 | O61 | [With a site down, a lower threshold got `OVERLOADED`](bug-o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
 | O62 | [A refused fork discards an absent site's vector](bug-o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
+| O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](bug-o63-appended-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay` |
+| O64 | [A late receipt was refused after an upgrade](bug-o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
 | O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
