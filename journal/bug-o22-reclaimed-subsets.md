@@ -5,11 +5,11 @@ Found by the independent test of the clients. The rules of a result with `includ
 **Cause.** Their subsets are counted on demand at the result's cut. A site keeps expired batches only up to 32 MiB or a tenth of its window, so a larger
 expiry after the answer removes the baskets. The reply is a refusal, never a wrong rule. The commands repeat the query, and saving such a result works since O7.
 
-| Option, each judged by reasoning; none was built | Outcome |
+| Option; only the third was built | Outcome |
 |---|---|
 | Count the subsets before the answer | Each query with `include` would count up to 100,000 more itemsets at every site, and a slow site would hold back its exact answer |
 | Count them in the background | The same load without any request for rules, and the race with the expiry remains |
-| Keep expired batches for some minutes | A result lasts while it is used, so no time suffices; a site with a full disk would wait for its space |
+| Keep expired batches for some minutes | With 5 minutes by the records' stamps, the counts 40 s after the expiry succeed. But four cases of `LogStoreTest` fail, among them the stated retention of a tenth, and nothing is reclaimed until a later write, which a full disk refuses. A result lasts while it is used, so no time suffices either. Undone. |
 | Count at the current cut, and widen | More than a tenth of the window has changed, so the intervals are useless |
 
 A fix needs the coordinator to tell the sites the oldest cut of a retained result, with a limit on the disk that this may hold.
