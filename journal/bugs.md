@@ -39,6 +39,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed; a destroyed file is part of L15 | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
 | L35 | [Rebooted copies forgot a jump of their clocks](bug-l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
 | L39 | [A failed command replaced a saved result](bug-l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
+| L44 | [The Java client sent two batch ids as one](bug-l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -217,6 +218,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](bug-o63-appended-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay` |
 | O64 | [A late receipt was refused after an upgrade](bug-o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
 | O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
+| O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |

@@ -2,6 +2,7 @@ package io.bordermine.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.bordermine.core.Surrogates;
 import java.net.URLEncoder;
 import java.util.Collection;
 import java.util.List;
@@ -41,6 +42,7 @@ public record ApiRequest(String method, String target, @Nullable RequestBody bod
 
   /** Percent-encodes a path segment or a parameter value. */
   public static String encodeComponent(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    return URLEncoder.encode(Surrogates.checkPaired("an id, name or parameter", text), UTF_8)
+        .replace("+", "%20");
   }
 }

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Surrogates;
+import io.bordermine.core.Validation;
 import java.io.EOFException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -140,6 +142,7 @@ public final class BordermineClient implements AutoCloseable {
    * on.
    */
   public WriteReply replaceDates(String site, String batchId, List<DatedBody> parts) {
+    Validation.checkArgument(!parts.isEmpty(), "parts is empty, so it names no date to replace");
     for (int number = 1; number < parts.size(); number++) {
       DatedBody part = parts.get(number - 1);
       putBatch(
@@ -206,7 +209,8 @@ public final class BordermineClient implements AutoCloseable {
     for (long hash : basketHashes) {
       text.append(HexFormat.of().toHexDigits(hash));
     }
-    batchIds.forEach(batchId -> text.append('\n').append(batchId));
+    batchIds.forEach(
+        batchId -> text.append('\n').append(Surrogates.checkPaired("batchId", batchId)));
     return callSite(
         site,
         ApiRequest.create(

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 final class BordermineClientTest {
   private static final String APPROXIMATE = "{\"status\":\"approximate\",\"resultId\":\"a\"}\n";
   private static final String EXACT = "{\"status\":\"exact\",\"resultId\":\"e\",\"newField\":1}\n";
+  private static final String WRITTEN = "{\"sequence\":1,\"basketCount\":1,\"duplicate\":false}";
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -60,6 +61,44 @@ final class BordermineClientTest {
     assertEquals(
         Collections.nCopies(4, "/v1/sites/s/batches/a%20b%2Fc?date=2024-03-01 Bearer token tea"),
         requests);
+  }
+
+  @Test
+  void rejectsAnUnpairedSurrogateInAUrl() throws IOException {
+    try (BordermineClient client = createClient(startServer(createReply(200, WRITTEN)))) {
+      for (String id : List.of("a\ud800", "a\udc00b")) {
+        assertInvalid("surrogate", () -> client.expireBatch("s", id));
+        assertInvalid("surrogate", () -> client.listBatches("s", Map.of("prefix", id)));
+        assertInvalid("surrogate", () -> client.readResult(id));
+        assertInvalid("surrogate", () -> client.findOverlaps("s", new long[0], List.of(id)));
+      }
+      assertEquals(List.of(), requests);
+      client.expireBatch("s", "a\ud83c\udf75");
+    }
+    assertTrue(requests.getFirst().startsWith("/v1/sites/s/batches/a%F0%9F%8D%B5 "));
+  }
+
+  /** The servers reject the escape. */
+  @Test
+  void keepsAnUnpairedSurrogateInAJsonBody() {
+    for (String text : List.of("a\ud800", "a\ud800b", "a\udc00b", "\udc00\ud800")) {
+      String body = new String(RequestBody.ofJson(List.of(text)).content(), UTF_8);
+      assertEquals(text, Json.MAPPER.readTree(body).get(0).asString());
+    }
+  }
+
+  @Test
+  void rejectsReplaceDatesWithoutParts() throws IOException {
+    try (BordermineClient client = createClient(startServer(createReply(200, WRITTEN)))) {
+      assertInvalid("parts", () -> client.replaceDates("s", "b", List.of()));
+    }
+    assertEquals(List.of(), requests);
+  }
+
+  private static void assertInvalid(String expectedMessagePart, Runnable call) {
+    BordermineException error = assertThrows(BordermineException.class, call::run);
+    assertEquals(ErrorCode.INVALID_ARGUMENT, error.getCode());
+    assertTrue(error.toString().contains(expectedMessagePart), error::toString);
   }
 
   @Test
