@@ -40,6 +40,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L35 | [Rebooted copies forgot a jump of their clocks](bug-l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
 | L39 | [A failed command replaced a saved result](bug-l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
 | L44 | [The Java client sent two batch ids as one](bug-l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
+| L42 | [The order of the host list reset a renamed host's directory](bug-l42-packed-successor-directory.md) | Fixed | `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst` |
+| L43 | [A habitual `--data-dir` selected an abandoned directory](bug-l43-constant-data-directory.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -119,6 +121,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S15 | [`revoke --keep-newest` ignored a serial number](bug-s15-keep-newest-serial.md) | Fixed | `ClusterInitTest.keepNewestRevokesAGivenSerialNumber` |
 | S16 | [Back restored the token through a page without the console](bug-s16-token-after-other-page.md) | Fixed | `sign-out.test.js` |
 | S17 | [An analyst saw counts from before the check of the scope](bug-s17-earlier-counts.md) | Fixed | `DisclosureTest.earlierCountsOfAnAbsentSiteIsolateNoBasket` |
+| S19 | [Clients sent their token to a revoked server](bug-s19-client-revocations.md) | Fixed | `ClusterInitTest.clientSkipsACoordinatorWithARevokedCertificate` |
+| S20 | [A restored authority could not revoke a later token](bug-s20-unlisted-serial-number.md) | Fixed | `ClusterInitTest.restoredAuthorityRevokesALaterToken` |
+| S21 | [Back restored the token through an error page](bug-s21-token-after-error-page.md) | Fixed | `sign-out.test.js` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
@@ -156,6 +161,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C32 | [The itemsets of expired baskets refused a query](bug-c32-obsolete-itemsets.md) | Fixed | `TierMemoryTest.obsoleteItemsetsDoNotRefuseAQuery` |
 | C33 | [A Python program aborted at its exit](bug-c33-python-abort-at-exit.md) | Fixed | `test_parquet_threads.py` |
 | C34 | [A cache held the values of collected keys](bug-c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
+| C39 | [Retiring a packed site as printed stopped its other sites at a restart](bug-c39-packed-retirement.md) | Fixed | None: documents only |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -219,6 +225,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O64 | [A late receipt was refused after an upgrade](bug-o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
 | O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
+| O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |

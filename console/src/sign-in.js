@@ -47,7 +47,8 @@ function isConsoleEntry(entry) {
 /** Returns whether the tab's previous page was this console. Without the Navigation API, only a reload is known to. */
 function continuesVisit() {
   const { activation } = Reflect.get(window, "navigation") ?? {};
-  if (activation) return isConsoleEntry(activation.from);
+  // An error page has the console's path, but no script that records its entry.
+  if (activation) return activation.from?.id === sessionStorage.getItem("lastEntryId");
   const [entry] = performance.getEntriesByType("navigation");
   return /** @type {PerformanceNavigationTiming} */ (entry)?.type === "reload";
 }
@@ -59,6 +60,10 @@ function continuesVisit() {
 function limitTokenToVisit() {
   if (!continuesVisit()) sessionStorage.removeItem("token");
   window.addEventListener("pageswap", (event) => {
+    sessionStorage.setItem(
+      "lastEntryId",
+      Reflect.get(window, "navigation")?.currentEntry?.id ?? "",
+    );
     if (!isConsoleEntry(event.activation?.entry)) sessionStorage.removeItem("token");
   });
   // A page from the back/forward cache still shows its data.

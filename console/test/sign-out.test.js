@@ -26,20 +26,25 @@ for (const [method, navigate] of Object.entries(NAVIGATIONS)) {
   });
 }
 
-test("signs out of a coordinator that the tab left through a page without the console", async () => {
-  const leader = await findLeader();
-  const origin = QUERY_URLS.find((other) => other !== leader.url);
-  await page.goto(`${origin}/?threshold=10%25`);
-  await enterText("Analyst token", readToken("analyst"));
-  await waitForText("#answer-status", "Exact");
-  await page.goto(`${origin}/health/ready`);
-  await openExactAnswer("threshold=10%");
-  await clickButton("Sign out");
-  await waitForText("#sign-in", "This cluster requires a token");
+for (const [description, path] of [
+  ["a page without the console", "/health/ready"],
+  ["an error page", `/?search=${"x".repeat(18_000)}`],
+]) {
+  test(`signs out of a coordinator that the tab left through ${description}`, async () => {
+    const leader = await findLeader();
+    const origin = QUERY_URLS.find((other) => other !== leader.url);
+    await page.goto(`${origin}/?threshold=10%25`);
+    await enterText("Analyst token", readToken("analyst"));
+    await waitForText("#answer-status", "Exact");
+    await page.goto(`${origin}${path}`);
+    await openExactAnswer("threshold=10%");
+    await clickButton("Sign out");
+    await waitForText("#sign-in", "This cluster requires a token");
 
-  await page.goBack();
-  await page.goBack();
+    await page.goBack();
+    await page.goBack();
 
-  assert.equal(page.url(), `${origin}/?threshold=10%25`);
-  assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), null);
-});
+    assert.equal(page.url(), `${origin}/?threshold=10%25`);
+    assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), null);
+  });
+}

@@ -59,6 +59,15 @@ _HEARTBEAT_TIMEOUT_SECONDS = 1.5
 _logger = logging.getLogger("bordermine")
 
 
+def _create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    """Trust ``ca_file``, except for the certificates in a ``revoked.pem`` beside it."""
+    context = ssl.create_default_context(cafile=ca_file)
+    if ca_file and (revocations := Path(ca_file).with_name("revoked.pem")).exists():
+        context.load_verify_locations(revocations)
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    return context
+
+
 class Client(DocumentClient):
     """A blocking client that repeats failed requests and fails over between coordinators.
 
@@ -92,9 +101,7 @@ class Client(DocumentClient):
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"} if token else {},
             transport=httpx.HTTPTransport(
-                verify=ssl.create_default_context(
-                    cafile=ca_file or os.environ.get("BORDERMINE_CA_FILE")
-                ),
+                verify=_create_ssl_context(ca_file or os.environ.get("BORDERMINE_CA_FILE")),
                 socket_options=KEEPALIVE_OPTIONS,
             ),
             # HTTP_PROXY would send baskets out of their site.

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
+import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -148,6 +149,12 @@ final class NodeGroup {
 
   private static BordermineException describeFailure(URI url, IOException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause.getCause() instanceof CertPathValidatorException invalid
+          && invalid.getReason() == CertPathValidatorException.BasicReason.REVOKED) {
+        // The other nodes may be valid.
+        return new BordermineException(
+            ErrorCode.UNAVAILABLE, "cannot use %s: %s".formatted(url, invalid.getMessage()));
+      }
       if (cause instanceof CertificateException) {
         return new BordermineException(
             ErrorCode.UNAUTHENTICATED,

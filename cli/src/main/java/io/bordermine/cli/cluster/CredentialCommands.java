@@ -31,7 +31,11 @@ abstract class CredentialCommands implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    updateDeployment(new Deployment(deploymentDirectory));
+    // A wrong path is refused before the lock creates it.
+    var _ = new Deployment(deploymentDirectory);
+    try (var _ = ConfigurationLock.acquireLock(deploymentDirectory)) {
+      updateDeployment(new Deployment(deploymentDirectory));
+    }
     return 0;
   }
 
@@ -96,6 +100,11 @@ abstract class CredentialCommands implements Callable<Integer> {
     @Option(names = "--keep-newest", description = "Keep the newest credential of each name.")
     private boolean keepNewest;
 
+    @Option(
+        names = "--unlisted",
+        description = "Also accept serial numbers that a restored authority/issued.tsv lacks.")
+    private boolean acceptUnlisted;
+
     @Override
     void updateDeployment(Deployment deployment) throws IOException, GeneralSecurityException {
       List<CertificateAuthority.Issued> issued = deployment.getAuthority().listIssued();
@@ -106,7 +115,16 @@ abstract class CredentialCommands implements Callable<Integer> {
                 .filter(entry -> List.of(entry.name(), entry.serial().toString(16)).contains(name))
                 .map(CertificateAuthority.Issued::serial)
                 .toList();
-        checkArgument(!matches.isEmpty(), "no credential has the name or serial number " + name);
+        // Without the option, a mistyped serial number would pass for a revocation.
+        if (matches.isEmpty() && acceptUnlisted && name.matches("[0-9a-f]{16}")) {
+          serials.add(new BigInteger(name, 16));
+          continue;
+        }
+        checkArgument(
+            !matches.isEmpty(),
+            "no credential has the name or serial number "
+                + name
+                + "; if the directory was restored from an earlier backup, pass the serial number and --unlisted");
         boolean isSerialNumber = matches.getLast().toString(16).equals(name);
         serials.addAll(
             matches.subList(0, matches.size() - (keepNewest && !isSerialNumber ? 1 : 0)));

@@ -1,5 +1,6 @@
 package io.bordermine.cli.cluster;
 
+import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
@@ -48,8 +49,13 @@ final class Deployment {
       // This fails in a directory of another kind, and leaves its file unchanged.
       new Deployment(directory).prepareUpdate(cluster);
     } else {
-      CertificateAuthority.create(
-          Files.createDirectories(directory).resolve(AUTHORITY_DIRECTORY), cluster.clusterId());
+      Path authorityDirectory = Files.createDirectories(directory).resolve(AUTHORITY_DIRECTORY);
+      Validation.checkArgument(
+          !Files.exists(authorityDirectory),
+          ("%s exists without %s. If the first 'cluster init' was interrupted, delete it and repeat"
+                  + " the command. Otherwise copy that file back from a coordinator's bundle")
+              .formatted(authorityDirectory, file));
+      CertificateAuthority.create(authorityDirectory, cluster.clusterId());
     }
     StrictJson.writeFile(file, cluster);
     new Deployment(directory).writeDerivedFiles();

@@ -29,7 +29,9 @@ final class DeploymentLayout {
 
   private final int basePort;
   private final @Nullable Path dataDirectory;
+  private final @Nullable Path selectedParent;
   private final HostHistory history;
+  private final Map<String, ProcessConfiguration> successors = new HashMap<>();
   private final Map<String, ProcessConfiguration> previous = new LinkedHashMap<>();
   private final Map<String, SiteConfiguration> previousSites = new HashMap<>();
   private final Map<String, Integer> nextPorts = new HashMap<>();
@@ -40,7 +42,9 @@ final class DeploymentLayout {
       List<SiteConfiguration> knownSites,
       HostHistory history,
       int basePort,
-      @Nullable Path dataDirectory) {
+      @Nullable Path dataDirectory,
+      @Nullable Path selectedParent) {
+    this.selectedParent = selectedParent;
     this.basePort = basePort;
     this.dataDirectory = dataDirectory;
     this.history = history;
@@ -60,6 +64,37 @@ final class DeploymentLayout {
     addLine(role.toString(), role, previousIds, hosts, index -> role + "-" + index, false);
   }
 
+  /**
+   * Creates the packed processes that take over from a host of {@code site}. Another line that
+   * names their host earlier would otherwise give them a new directory.
+   */
+  void reserveSuccessors(String site, List<String> hosts) {
+    SiteConfiguration existing = previousSites.get(site);
+    if (existing == null || !isPacked(existing)) {
+      return;
+    }
+    List<ProcessConfiguration> current =
+        existing.getProcessIds().stream().map(this::getPrevious).toList();
+    List<ProcessConfiguration> known = history.listProcesses("site " + site, current);
+    List<String> ids =
+        assignIds(
+            hosts,
+            known.stream().filter(current::contains).toList(),
+            List.of(),
+            index -> SiteConfiguration.formatProcessId(site, index));
+    for (int index = 0; index < hosts.size(); index++) {
+      String host = hosts.get(index);
+      if (existing.getProcessIds().contains(ids.get(index))) {
+        String id = formatPackedId(host);
+        successors.put(id, createProcess(id, Role.SITE, host, known, getPrevious(ids.get(index))));
+      }
+    }
+  }
+
+  private boolean isPacked(SiteConfiguration site) {
+    return site.primary().equals(formatPackedId(getPreviousHost(site.primary())));
+  }
+
   /** With {@code packNewSite}, the nodes of a new site join one shared process on each host. */
   SiteConfiguration addSite(String site, List<String> hosts, boolean packNewSite) {
     // One disk failure must not lose both copies. Loopback is for trials.
@@ -68,10 +103,7 @@ final class DeploymentLayout {
     SiteConfiguration existing = previousSites.get(site);
     List<String> previousIds = existing == null ? List.of() : existing.getProcessIds();
     // Changing the packing of an existing site would give both copies an empty data directory.
-    boolean packed =
-        existing == null
-            ? packNewSite
-            : existing.primary().equals(formatPackedId(getPreviousHost(existing.primary())));
+    boolean packed = existing == null ? packNewSite : isPacked(existing);
     IntFunction<String> formatId = index -> SiteConfiguration.formatProcessId(site, index);
     return SiteConfiguration.fromProcessIds(
         site, addLine("site " + site, Role.SITE, previousIds, hosts, formatId, packed), null);
@@ -158,7 +190,7 @@ final class DeploymentLayout {
       List<ProcessConfiguration> known,
       @Nullable ProcessConfiguration replaced) {
     ProcessConfiguration current =
-        findProcess(Stream.of(processes.get(id), previous.get(id)), id, host);
+        findProcess(Stream.of(processes.get(id), successors.get(id), previous.get(id)), id, host);
     if (current != null) {
       return current;
     }
@@ -224,22 +256,24 @@ final class DeploymentLayout {
     if (former != null && earlier.normalize().equals(inherited.normalize())) {
       return earlier;
     }
-    if (dataDirectory == null) {
-      Validation.checkArgument(
-          former == null,
-          ("host %s takes over %s, whose dataDirectory is %s, but had %s before;"
-                  + " pass --data-dir with the parent of the one to use")
-              .formatted(host, replaced.id(), directory, earlier));
-      return inherited;
+    if (former != null) {
+      // --data-dir cannot decide, because an operator may pass the same value to every run.
+      return Stream.of(inherited, earlier)
+          .filter(candidate -> selectedParent != null && hasParent(candidate, selectedParent))
+          .findFirst()
+          .orElseThrow(() ->
+              Validation.createError(
+                  ("host %s takes over %s, whose dataDirectory is %s, but had %s before;"
+                          + " pass --select-data-dir with the parent of the one to use")
+                      .formatted(host, replaced.id(), directory, earlier)));
     }
-    Path selected = hasParent(inherited, dataDirectory) ? inherited : earlier;
     Validation.checkArgument(
-        hasParent(selected, dataDirectory),
+        dataDirectory == null || hasParent(inherited, dataDirectory),
         ("host %s takes over %s, whose dataDirectory %s is not directly in --data-dir %s. Omit"
                 + " --data-dir to keep that directory. To change it, then edit dataDirectory and"
                 + " pidFile in cluster.json and run 'cluster init' again")
             .formatted(host, replaced.id(), directory, dataDirectory));
-    return selected;
+    return inherited;
   }
 
   private static boolean hasParent(Path directory, Path parent) {

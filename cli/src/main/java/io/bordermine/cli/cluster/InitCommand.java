@@ -53,6 +53,13 @@ final class InitCommand implements Callable<Integer> {
   private @Nullable Path dataDirectory;
 
   @Option(
+      names = "--select-data-dir",
+      paramLabel = "DIR",
+      description =
+          "The parent of the directory to use, if a returning host had another one than the process that it takes over.")
+  private @Nullable Path selectedParent;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       defaultValue = "7400",
@@ -94,9 +101,11 @@ final class InitCommand implements Callable<Integer> {
             known.map(FormerSites::sites).orElse(List.of()),
             history,
             basePort,
-            dataDirectory);
+            dataDirectory,
+            selectedParent);
     layout.addProcesses(Role.COORDINATOR, hosts.coordinators());
     layout.addProcesses(Role.AGGREGATOR, hosts.aggregators());
+    hosts.sites().forEach(layout::reserveSuccessors);
     List<SiteConfiguration> sites = new ArrayList<>();
     hosts.sites().forEach((id, siteHosts) -> sites.add(layout.addSite(id, siteHosts, pack)));
     ClusterSettings settings =

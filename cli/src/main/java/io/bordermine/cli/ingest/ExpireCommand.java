@@ -91,9 +91,14 @@ public final class ExpireCommand implements Runnable {
           """
           %s
             The expiry is incomplete: %s.
-            To complete it, remove the cause and repeat the command; to undo it, load the input again\
+            To complete it, remove the cause and repeat the command; to undo it, %s\
           """
-              .formatted(e.getMessage(), formatCounts()));
+              .formatted(
+                  e.getMessage(),
+                  formatCounts(),
+                  batchIds.isEmpty()
+                      ? "load the input again"
+                      : "send the batches again with new batch ids"));
     }
     System.out.println(formatCounts());
   }

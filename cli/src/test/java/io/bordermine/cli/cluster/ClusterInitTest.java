@@ -6,18 +6,30 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.process.NodeBackup;
 import io.bordermine.node.process.SiblingDirectories;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -290,9 +302,13 @@ final class ClusterInitTest {
     runInit("coordinator a2\nsite s x y");
     Path file = directory.resolve("cluster.json");
     Files.writeString(file, Files.readString(file).replace("/disk/coord", "/ssd/coord"));
-    assertRefused("pass --data-dir", () -> runInit("coordinator a\nsite s x y"));
+    assertRefused("pass --select-data-dir", () -> runInit("coordinator a\nsite s x y"));
+    assertRefused(
+        "pass --select-data-dir",
+        () -> runInit("coordinator a\nsite s x y", "--data-dir=" + selected));
     var process =
-        runInit("coordinator a\nsite s x y", "--data-dir=" + selected).getProcess("coordinator-0");
+        runInit("coordinator a\nsite s x y", "--data-dir=/disk", "--select-data-dir=" + selected)
+            .getProcess("coordinator-0");
     assertEquals(selected + "/coordinator-0", process.dataDirectory());
     assertEquals(selected + "/coordinator-0.pid", process.pidFile());
     assertEquals(7400, process.url().getPort());
@@ -400,6 +416,104 @@ final class ClusterInitTest {
         .call();
     node.reloadFiles();
     assertTrue(node.getRevocations().contains(serial));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site new x2 y", "site t y z x2"})
+  void renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst(String firstLine)
+      throws Exception {
+    runInit("coordinator a\nsite t y z\nsite s x y", "--pack", "--data-dir=/ssd");
+    var cluster = runInit("coordinator a\n" + firstLine + "\nsite s x2 y", "--pack");
+    assertEquals("/ssd/sites-x2", cluster.getProcess("sites-x2").dataDirectory());
+  }
+
+  @Test
+  void authorityWithoutAClusterFileIsRefusedWithItsRemedy() throws Exception {
+    Files.createDirectory(directory.resolve("authority"));
+    assertRefused("was interrupted, delete it", () -> runInit(HOST_LIST));
+  }
+
+  @Test
+  void restoredAuthorityRevokesALaterToken() throws Exception {
+    runInit(HOST_LIST);
+    Path issuedFile = directory.resolve("authority/issued.tsv");
+    String backup = Files.readString(issuedFile);
+    runCredentialCommand(new CredentialCommands.IssueToken(), "alice", "--role=ANALYST");
+    Files.writeString(issuedFile, backup);
+    String token = Files.readString(directory.resolve("tokens/alice.token")).strip();
+    var node = new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "a-primary");
+    String serial = node.verifyToken(token).orElseThrow().serial().toString(16);
+    assertRefused(
+        "--unlisted", () -> runCredentialCommand(new CredentialCommands.Revoke(), serial));
+    assertRefused(
+        "alice",
+        () -> runCredentialCommand(new CredentialCommands.Revoke(), "--unlisted", "alice"));
+    runCredentialCommand(new CredentialCommands.Revoke(), "--unlisted", serial);
+    node.reloadFiles();
+    assertTrue(node.verifyToken(token).isEmpty());
+  }
+
+  /** Within one JVM, a second lock of a file fails instead of waiting. */
+  @Test
+  void credentialCommandLocksTheDeployment() throws Exception {
+    runInit(HOST_LIST);
+    try (var _ = ConfigurationLock.acquireLock(directory)) {
+      assertThrows(
+          OverlappingFileLockException.class,
+          () -> runCredentialCommand(new CredentialCommands.RenewCertificate(), "a-primary"));
+    }
+  }
+
+  @Test
+  void clientSkipsACoordinatorWithARevokedCertificate() throws Exception {
+    runInit("coordinator 127.0.0.1 127.0.0.1 127.0.0.1\nsite s x y");
+    runCredentialCommand(new CredentialCommands.Revoke(), "coordinator-0");
+    List<HttpsServer> servers = new ArrayList<>();
+    try {
+      for (String id : List.of("coordinator-0", "coordinator-1")) {
+        servers.add(startIdServer(id));
+      }
+      List<URI> urls =
+          servers.stream()
+              .map(server -> URI.create("https://127.0.0.1:" + server.getAddress().getPort()))
+              .toList();
+      assertEquals("coordinator-1", requestServerId(urls));
+      assertRefused("is revoked", () -> requestServerId(urls.subList(0, 1)));
+    } finally {
+      servers.forEach(server -> server.stop(0));
+    }
+  }
+
+  private HttpsServer startIdServer(String processId) throws Exception {
+    var credentials = new Credentials(directory.resolve("hosts/127.0.0.1/credentials"), processId);
+    var server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(credentials.getSslContext()));
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, processId.length());
+          exchange.getResponseBody().write(processId.getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    server.start();
+    return server;
+  }
+
+  private String requestServerId(List<URI> urls) {
+    Path caFile = directory.resolve("credentials/ca.pem");
+    try (var client =
+        new BordermineClient(new ClientSettings(urls, Map.of(), "secret", caFile, Duration.ZERO))) {
+      return client.callCoordinator(
+          ApiRequest.createGet("/v1/status"),
+          body -> new String(body.readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  private void runCredentialCommand(CredentialCommands command, String... options)
+      throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--deployment-dir=" + directory);
+    CommandLine.populateCommand(command, arguments.toArray(String[]::new)).call();
   }
 
   @Test

@@ -45,6 +45,8 @@ final class ExpireCommandTest {
 
       String message = runRefusedExpiry(arguments);
       assertTrue(message.contains("1 baskets in 1 batches expired"), message);
+      assertEquals(
+          !arguments.contains("--source"), message.contains("with new batch ids"), message);
       assertEquals(List.of("tea"), sites.readBaskets());
       assertFalse(runRefusedExpiry(arguments).contains("batches expired"));
     }

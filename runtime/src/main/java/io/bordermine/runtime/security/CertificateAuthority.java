@@ -192,9 +192,10 @@ public final class CertificateAuthority {
 
   private void writeRevocations(Set<BigInteger> serials)
       throws IOException, GeneralSecurityException {
-    Date now = Date.from(Instant.now());
-    var builder = new JcaX509v2CRLBuilder(certificate, now);
-    serials.forEach(serial -> builder.addCRLEntry(serial, now, CRLReason.unspecified));
+    // OpenSSL refuses every server while the list's date is ahead of the client's clock.
+    Date start = certificate.getNotBefore();
+    var builder = new JcaX509v2CRLBuilder(certificate, start);
+    serials.forEach(serial -> builder.addCRLEntry(serial, start, CRLReason.unspecified));
     FileDisk.replaceFile(
         directory.resolve(Credentials.REVOCATIONS_FILE),
         Pem.formatBlock(Pem.REVOCATION_LIST, builder.build(createSigner(key)).getEncoded()));

@@ -1,28 +1,22 @@
 package io.bordermine.runtime.security;
 
+import io.bordermine.core.RevocationChecker;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CertPathValidatorException;
-import java.security.cert.Certificate;
-import java.security.cert.PKIXBuilderParameters;
-import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,14 +148,9 @@ public final class Credentials {
   }
 
   private TrustManager createTrustManager(boolean refuseRevoked) throws GeneralSecurityException {
-    var parameters = new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
-    parameters.setRevocationEnabled(false);
-    if (refuseRevoked) {
-      parameters.addCertPathChecker(new RevocationChecker());
-    }
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(new CertPathTrustManagerParameters(parameters));
-    return factory.getTrustManagers()[0];
+    return RevocationChecker.createTrustManager(
+        Set.of(new TrustAnchor(authority, null)),
+        certificate -> refuseRevoked && revocations.contains(certificate.getSerialNumber()));
   }
 
   private void installKey(String keyText) throws IOException, GeneralSecurityException {
@@ -179,29 +168,5 @@ public final class Credentials {
         new TrustManager[] {createTrustManager(refuseRevoked)},
         null);
     return context;
-  }
-
-  private final class RevocationChecker extends PKIXCertPathChecker {
-    @Override
-    public void check(Certificate certificate, Collection<String> unresolvedExtensions)
-        throws CertPathValidatorException {
-      var serial = ((X509Certificate) certificate).getSerialNumber();
-      if (revocations.contains(serial)) {
-        throw new CertPathValidatorException("certificate " + serial.toString(16) + " is revoked");
-      }
-    }
-
-    @Override
-    public void init(boolean forward) {}
-
-    @Override
-    public boolean isForwardCheckingSupported() {
-      return true;
-    }
-
-    @Override
-    public Set<String> getSupportedExtensions() {
-      return Set.of();
-    }
   }
 }

@@ -129,7 +129,7 @@ public final class AttachmentStore {
     private BordermineException createLossError() {
       return new BordermineException(
           ErrorCode.UNAVAILABLE,
-          "no reachable coordinator has an intact file of %s; if all of them run, restore it from a backup"
+          "no reachable coordinator has an intact file of %s; if all of them run, restore it from a backup, or delete it"
               .formatted(documentName));
     }
 

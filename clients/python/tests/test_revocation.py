@@ -1,0 +1,49 @@
+"""The client sends its token to no server whose certificate is revoked."""
+
+import contextlib
+import ssl
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from conftest import ROOT, run_command
+
+from bordermine import Client, UnavailableError
+
+
+@contextlib.contextmanager
+def serve_process_id(directory, process_id):
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(f'{{"process": "{process_id}"}}'.encode())
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / f"hosts/127.0.0.1/credentials/{process_id}.pem")
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"https://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_coordinator_with_a_revoked_certificate_is_skipped(tmp_path):
+    hosts = tmp_path / "hosts.txt"
+    hosts.write_text("coordinator 127.0.0.1 127.0.0.1 127.0.0.1\nsite s x.invalid y.invalid\n")
+    for arguments in (["init", "--hosts", hosts], ["revoke", "coordinator-0"]):
+        run_command(ROOT / "bin/bordermine", "cluster", *arguments, "--deployment-dir", tmp_path)
+    options = {"token": "secret", "ca_file": tmp_path / "credentials/ca.pem", "retry_seconds": 0}
+    with (
+        serve_process_id(tmp_path, "coordinator-0") as revoked_url,
+        serve_process_id(tmp_path, "coordinator-1") as valid_url,
+    ):
+        with Client([revoked_url, valid_url], **options) as client:
+            assert client.get_status() == {"process": "coordinator-1"}
+        with (
+            Client(revoked_url, **options) as client,
+            pytest.raises(UnavailableError, match="revoked"),
+        ):
+            client.get_status()
