@@ -3,6 +3,7 @@ package io.bordermine.site.log;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Records and verifies where the log of a backup ends. Segment 0, which no node creates, repeats
@@ -10,7 +11,7 @@ import java.util.List;
  * it.
  */
 final class BackupEnd {
-  private static final long SEGMENT = 0;
+  static final long SEGMENT = 0;
 
   private final Disk disk;
   private final LogIndex index;
@@ -40,35 +41,37 @@ final class BackupEnd {
     if (!files.listSegments().contains(SEGMENT)) {
       return false;
     }
-    List<SegmentFormat.Frame> frames = files.scanSegment(SEGMENT, false).frames();
-    return frames.isEmpty()
-        ? index.getTail().sequence() == 0 && files.listSegments().size() == 1
-        : frames.getLast().header().position().equals(index.getTail());
+    SegmentFormat.Content content = files.scanSegment(SEGMENT, false);
+    int size = files.getSealedSizes().getOrDefault(SEGMENT, 0);
+    if (content.frames().isEmpty()) {
+      return size == content.headerSize() && index.findEntry(index.getTail().sequence()) == null;
+    }
+    SegmentFormat.Frame last = content.frames().getLast();
+    return size == last.offset() + last.size() && last.header().position().equals(index.getTail());
+  }
+
+  /** Without a recorded end, throws if the backup has had one. */
+  void checkSegmentAbsent() throws IOException {
+    if (files.listSegments().contains(SEGMENT)) {
+      throw new IOException(
+          ("%s, which records the end of the backup, is damaged; delete it to restore the records"
+                  + " up to sequence %d, which may not be all")
+              .formatted(SegmentFiles.formatName(SEGMENT), index.getTail().sequence()));
+    }
   }
 
   /** Without a recorded end, throws if the bytes after the tail may be a later, corrupt record. */
   void checkTrailingBytes() throws IOException {
-    long tailSequence = index.getTail().sequence();
-    IndexEntry last = index.findEntry(tailSequence);
-    for (long segment : files.listSegments()) {
-      if (segment == SEGMENT || (last != null && segment < last.segment())) {
-        continue;
-      }
-      SegmentFormat.Content content = files.scanSegment(segment, false);
-      int size = files.getSealedSizes().getOrDefault(segment, 0);
-      int offset = last != null && segment == last.segment() ? last.offset() : content.headerSize();
-      for (SegmentFormat.Frame frame : content.frames()) {
-        if (frame.offset() == offset
-            && (frame.header().getSequence() <= tailSequence || isCutOff(frame))) {
-          offset += frame.size();
-        }
-      }
-      if (offset < size) {
-        throw new IOException(
-            ("record %d of the backup is corrupt; to restore only the earlier records, truncate %s"
-                    + " to %d bytes and delete any later segment")
-                .formatted(tailSequence + 1, SegmentFiles.formatName(segment), offset));
-      }
+    Optional<TrailingBytes> trailing =
+        TrailingBytes.findAfterTail(files, index, BackupEnd::isCutOff);
+    if (trailing.isPresent()) {
+      throw new IOException(
+          ("record %d of the backup is corrupt; to restore only the earlier records, truncate %s"
+                  + " to %d bytes and delete any later segment")
+              .formatted(
+                  index.getTail().sequence() + 1,
+                  SegmentFiles.formatName(trailing.get().segment()),
+                  trailing.get().offset()));
     }
   }
 

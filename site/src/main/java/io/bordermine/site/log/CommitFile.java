@@ -3,12 +3,13 @@ package io.bordermine.site.log;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Stores the committed record, which no frame names until another write follows. Without it, a
- * recovery would take a corrupt last record for a torn one. Only {@link #syncFile} is thread-safe.
+ * recovery would take a corrupt last record for a torn one.
  */
 final class CommitFile {
   static final String NAME = "committed";
@@ -17,7 +18,7 @@ final class CommitFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitFile.class);
 
   private final StateFile file;
-  private volatile boolean unsynced;
+  private boolean directorySynced;
   private boolean hasFailed;
 
   CommitFile(Disk disk) {
@@ -36,8 +37,8 @@ final class CommitFile {
     }
   }
 
-  /** Corrects one wrong bit by the checksum. Returns the origin if {@code bytes} have more. */
-  RecordId decodeRecord(byte[] bytes) throws IOException {
+  /** Corrects one wrong bit by the checksum. Returns null if {@code bytes} have more. */
+  @Nullable RecordId decodeRecord(byte[] bytes) throws IOException {
     byte[] content = file.decodeContent(bytes);
     int bitCount = bytes.length == FILE_SIZE ? FILE_SIZE * Byte.SIZE : 0;
     for (int bit = 0; content == null && bit < bitCount; bit++) {
@@ -46,7 +47,7 @@ final class CommitFile {
       content = file.decodeContent(candidate);
     }
     if (content == null) {
-      return RecordId.ORIGIN;
+      return null;
     }
     ByteBuffer input = ByteBuffer.wrap(content);
     return new RecordId(input.getLong(), input.getLong());
@@ -73,15 +74,18 @@ final class CommitFile {
         .array();
   }
 
-  /** Returns false after a failure, which must not fail a write that is already durable. */
+  /** Returns whether {@code committed} is durable. */
   boolean writeRecord(RecordId committed) {
     try {
       if (hasFailed) {
         // Overwriting part of an unreadable sector fails too.
         deleteFile();
       }
-      file.overwriteWithoutSync(encodeRecord(committed));
-      unsynced = true;
+      file.overwriteWithoutDirectorySync(encodeRecord(committed));
+      if (!directorySynced) {
+        file.disk().syncDirectory();
+        directorySynced = true;
+      }
       hasFailed = false;
     } catch (IOException e) {
       if (!hasFailed) {
@@ -92,16 +96,8 @@ final class CommitFile {
     return !hasFailed;
   }
 
-  boolean isUnsynced() {
-    return unsynced;
-  }
-
-  void syncFile() throws IOException {
-    unsynced = false;
-    file.syncContent();
-  }
-
   void deleteFile() throws IOException {
+    directorySynced = false;
     file.disk().delete(file.name());
   }
 }

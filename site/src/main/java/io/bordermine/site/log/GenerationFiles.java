@@ -14,11 +14,18 @@ import java.util.List;
 final class GenerationFiles {
   static final List<String> NAMES = List.of("generation-1", "generation-2");
 
+  /** Version 1 ends after the committed record. */
+  private static final byte VERSION = 2;
+
   private final List<StateFile> files;
 
-  /** One reconciliation, and the record at which both logs ended. */
-  record Generation(long number, RecordId committed) {
-    static final Generation NONE = new Generation(0, RecordId.ORIGIN);
+  /**
+   * One reconciliation, and the record at which both logs ended.
+   *
+   * @param hasCommitFile whether a {@link CommitFile} was durable, and names the later commits
+   */
+  record Generation(long number, RecordId committed, boolean hasCommitFile) {
+    static final Generation NONE = new Generation(0, RecordId.ORIGIN, false);
   }
 
   private record Stored(StateFile file, Generation generation, boolean readable) {}
@@ -42,8 +49,9 @@ final class GenerationFiles {
   }
 
   void writeGeneration(Generation generation) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES).putLong(generation.number);
+    ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES + 2).putLong(generation.number);
     content.putLong(generation.committed.sequence()).putLong(generation.committed.chainHash());
+    content.put(VERSION).put((byte) (generation.hasCommitFile ? 1 : 0));
     for (Stored stored : readOldestFirst()) {
       if (!stored.readable) {
         // Overwriting part of an unreadable sector fails too.
@@ -78,6 +86,13 @@ final class GenerationFiles {
       return Generation.NONE;
     }
     ByteBuffer input = ByteBuffer.wrap(content);
-    return new Generation(input.getLong(), new RecordId(input.getLong(), input.getLong()));
+    long number = input.getLong();
+    var committed = new RecordId(input.getLong(), input.getLong());
+    int version = input.hasRemaining() ? input.get() : 1;
+    if (version > VERSION) {
+      throw new IOException(
+          file.name() + " has format version " + version + ", expected 1 to " + VERSION);
+    }
+    return new Generation(number, committed, version > 1 && input.get() != 0);
   }
 }

@@ -66,6 +66,10 @@ public final class LogBackup {
         (index, end) -> {
           boolean recorded = end.isRecorded();
           if (!recorded) {
+            // The directory of a restored node keeps the end of its backup.
+            if (STATE_FILES.stream().noneMatch(name -> Files.exists(backup.resolve(name)))) {
+              end.checkSegmentAbsent();
+            }
             end.checkTrailingBytes();
           }
           return new Restored(index.getTail(), recorded);
@@ -151,8 +155,9 @@ public final class LogBackup {
               .filter(
                   insertSequence -> !index.isEmptiedAt(insertSequence, index.getTail().sequence()))
               .toList();
-      if (!index.isComplete() || !missing.isEmpty()) {
-        long sequence = index.isComplete() ? missing.getFirst() : index.getTail().sequence() + 1;
+      boolean complete = index.isComplete() && !store.hasAmbiguousTail();
+      if (!complete || !missing.isEmpty()) {
+        long sequence = complete ? missing.getFirst() : index.getTail().sequence() + 1;
         throw new IOException(
             "record " + sequence + " of the log in " + source + " is corrupt or missing");
       }

@@ -32,9 +32,10 @@ public final class LogStore implements Closeable {
   private final GenerationFiles generationFiles;
   private final CommitFile commitFile;
   private volatile long generation;
+  private volatile long ambiguousSequence;
   private int recoveryCount;
 
-  /** The committed sequence that a recovery after the end of this process would find. */
+  /** The committed sequence that a recovery after a power loss would find. */
   private volatile long storedCommittedSequence;
 
   public LogStore(Disk disk, String site, LogSettings settings) {
@@ -56,8 +57,9 @@ public final class LogStore implements Closeable {
     Generation stored = generationFiles.readGeneration();
     generation = stored.number();
     byte[] commitBytes = commitFile.readBytes(skipUnreadable);
+    RecordId decoded = commitFile.decodeRecord(commitBytes);
     RecordId committed =
-        RecordId.selectLater(stored.committed(), commitFile.decodeRecord(commitBytes));
+        decoded == null ? stored.committed() : RecordId.selectLater(stored.committed(), decoded);
     LogBase base = LogBase.ORIGIN;
     for (long segment : files.listSegments()) {
       SegmentFormat.Content content = files.scanSegment(segment, skipUnreadable);
@@ -78,6 +80,14 @@ public final class LogStore implements Closeable {
       }
     }
     index.resetEntries(entries, committed, base);
+    boolean commitFileLost =
+        stored.hasCommitFile()
+            && decoded == null
+            && !CommitFile.matchesRecord(commitBytes, committed);
+    ambiguousSequence =
+        commitFileLost && TrailingBytes.findAfterTail(files, index, _ -> false).isPresent()
+            ? index.getTail().sequence() + 1
+            : 0;
     storedCommittedSequence = committed.sequence();
     index.unloadMappedBlocks();
   }
@@ -117,35 +127,42 @@ public final class LogStore implements Closeable {
     return generation == 0 && !generationFiles.areBothCorrupt();
   }
 
+  /**
+   * Returns whether damaged bytes follow the tail, and the commit file that would tell a committed
+   * record from a torn one is lost. The next record or generation ends that.
+   */
+  public boolean hasAmbiguousTail() {
+    return index.getTail().sequence() < ambiguousSequence;
+  }
+
   /** Durably records that reconciliation {@code number} ended at the committed record. */
   public void startGeneration(long number) throws IOException {
     RecordId committed = index.getCommitted();
-    generationFiles.writeGeneration(new Generation(number, committed));
+    generationFiles.writeGeneration(
+        new Generation(number, committed, commitFile.writeRecord(committed)));
     generation = number;
     storedCommittedSequence = committed.sequence();
+    ambiguousSequence = 0;
   }
 
   /** Returns whether {@link #storeCommitted} has work to do. Any thread may call it. */
   public boolean hasUnstoredCommit() {
-    return index.getCommitted().sequence() > storedCommittedSequence;
+    // A new commit file would make the next recovery take an ambiguous tail for a torn one.
+    return index.getCommitted().sequence() > storedCommittedSequence && !hasAmbiguousTail();
   }
 
-  /** Stores the committed record without a sync, so that it is never taken for a torn one. */
-  public void storeCommitted() {
-    RecordId committed = index.getCommitted();
-    if (committed.sequence() > storedCommittedSequence && commitFile.writeRecord(committed)) {
-      storedCommittedSequence = committed.sequence();
+  /** Durably stores the committed record, so that it is never taken for a torn one. */
+  public void storeCommitted() throws IOException {
+    if (!hasUnstoredCommit()) {
+      return;
     }
-  }
-
-  /** Returns whether {@link #syncCommitted} has work to do. Any thread may call it. */
-  public boolean hasUnsyncedCommit() {
-    return commitFile.isUnsynced();
-  }
-
-  /** Makes the last {@link #storeCommitted} durable. It may run concurrently with appends. */
-  public void syncCommitted() throws IOException {
-    commitFile.syncFile();
+    RecordId committed = index.getCommitted();
+    if (commitFile.writeRecord(committed)) {
+      storedCommittedSequence = committed.sequence();
+    } else {
+      // The generation files need no free space.
+      startGeneration(generation);
+    }
   }
 
   /**
@@ -292,6 +309,7 @@ public final class LogStore implements Closeable {
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
       storedCommittedSequence = 0;
+      ambiguousSequence = 0;
       index.resetEntries(new EntryTable(disk), RecordId.ORIGIN, LogBase.ORIGIN);
     }
   }

@@ -61,37 +61,28 @@ public record StateFile(Disk disk, String name) {
 
   /** Replaces the file atomically. */
   public void writeContent(byte[] content) throws IOException {
-    writeFile(name + ".tmp", content, true);
+    writeFile(name + ".tmp", content);
     disk.rename(name + ".tmp", name);
     disk.syncDirectory();
   }
 
   /** Needs no free space if the size is unchanged, but a power loss may corrupt the file. */
   public void overwriteContent(byte[] content) throws IOException {
-    writeFile(name, content, true);
+    writeFile(name, content);
     disk.syncDirectory();
   }
 
-  /** Until {@link #syncContent}, the content survives the process but not a power loss. */
-  void overwriteWithoutSync(byte[] content) throws IOException {
-    writeFile(name, content, false);
+  /** Like {@link #overwriteContent}, for a file whose directory entry is already durable. */
+  void overwriteWithoutDirectorySync(byte[] content) throws IOException {
+    writeFile(name, content);
   }
 
-  void syncContent() throws IOException {
-    try (Disk.File file = disk.open(name)) {
-      file.sync();
-    }
-    disk.syncDirectory();
-  }
-
-  private void writeFile(String fileName, byte[] content, boolean sync) throws IOException {
+  private void writeFile(String fileName, byte[] content) throws IOException {
     byte[] bytes = encodeContent(content);
     try (Disk.File file = disk.open(fileName)) {
       file.write(0, ByteBuffer.wrap(bytes));
       file.truncate(bytes.length);
-      if (sync) {
-        file.sync();
-      }
+      file.sync();
     }
   }
 

@@ -35,8 +35,19 @@ record Copy(
         store, settings.log(), records -> runWrite(() -> store.appendRecords(records)));
   }
 
+  /** Runs in the disk queue, before the committed record is confirmed to a client or a copy. */
+  void storeCommitted() throws IOException {
+    // It needs no free space, so its success does not show that an append would succeed.
+    runAndReportFailure(store::storeCommitted);
+  }
+
   /** Runs a write to the store in the disk queue, and records whether the disk failed it. */
   void runWrite(DiskQueue.Action write) throws IOException {
+    runAndReportFailure(write);
+    runtime.loop().execute(state::clearDiskProblem);
+  }
+
+  private void runAndReportFailure(DiskQueue.Action write) throws IOException {
     try {
       write.run();
     } catch (IOException e) {
@@ -44,6 +55,5 @@ record Copy(
       runtime.loop().execute(() -> state.setProblem(Source.DISK, problem));
       throw e;
     }
-    runtime.loop().execute(state::clearDiskProblem);
   }
 }

@@ -57,9 +57,6 @@ final class LogMaintenance implements Cancellable {
     } else if (committed.sequence() != compactedSequence) {
       compactedSequence = committed.sequence();
       queue.submitTask(copy.store()::compactOnce, this::continueCompaction, this::reportFailure);
-    } else if (copy.store().hasUnsyncedCommit()) {
-      // While writes continue, their frames name the committed record.
-      queue.submitAction(copy.store()::syncCommitted, this::scheduleCheck, this::reportFailure);
     } else {
       scheduleCheck();
     }

@@ -161,11 +161,7 @@ final class PrimaryRole implements Cancellable {
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);
-        if (copy.store().hasUnstoredCommit() && !needsDisk(reply)) {
-          copy.queue().submitAction(copy.store()::storeCommitted, () -> {}, _ -> {});
-        }
         copy.state().publishState();
-        writes.acknowledgeWrites(replicaTail.sequence());
       }
       if (needsDisk(reply)) {
         submitReply(reply, false);
@@ -176,6 +172,7 @@ final class PrimaryRole implements Cancellable {
 
     private boolean needsDisk(ReplicationReply reply) {
       return !reconciled
+          || copy.store().hasUnstoredCommit()
           || !Reconciler.getTail(reply).equals(RecordId.of(copy.getIndex().getTail()))
           || reply.getTransfer().getSerializedSize() > 0
           || !copy.getIndex().getMissingPayloads().isEmpty();
@@ -205,6 +202,13 @@ final class PrimaryRole implements Cancellable {
 
     private void continueExchange(
         ReplicationReply reply, ReplicationRequest.Builder request, boolean heartbeatDue) {
+      if (reconciled) {
+        // Both copies have now stored the replica's tail as committed.
+        writes.acknowledgeWrites(reply.getTailSequence());
+        if (session != this) {
+          return;
+        }
+      }
       Transfer transfer = request.getTransfer();
       int recordCount =
           transfer.getRecordsCount()

@@ -81,6 +81,7 @@ final class Reconciler {
     long pushSequence = 0;
     if (index.containsRecord(replicaTail)) {
       index.advanceCommitted(replicaTail);
+      copy.storeCommitted();
       fetchSequence = 0;
       pushSequence = replicaTail.sequence() + 1;
       if (!reconciled && replicaTail.sequence() == index.getTail().sequence()) {
@@ -130,6 +131,18 @@ final class Reconciler {
     if (!copy.isServing() && !reply.getServing() && !surveyed) {
       throw new IOException("both copies have restarted, and wait for the spares' reports");
     }
+    if (!copy.isServing() && !reply.getServing() && isTailAmbiguous(reply)) {
+      throw new IOException(
+          ("sequence %d may have been committed: its record and the file `committed` are damaged,"
+                  + " and neither copy is intact; restore the site from a backup")
+              .formatted(index.getTail().sequence() + 1));
+    }
+  }
+
+  /** An intact copy of the last generation shows that a record which it lacks was torn. */
+  private boolean isTailAmbiguous(ReplicationReply reply) {
+    return (store.hasAmbiguousTail() || store.getGeneration() < reply.getGeneration())
+        && (reply.getAmbiguousTail() || reply.getGeneration() < store.getGeneration());
   }
 
   /** A serving primary holds every committed record of the history that a new replica joins. */

@@ -123,7 +123,6 @@ final class RecordTransfer {
     if (last != null) {
       index.advanceCommitted(last);
     }
-    store.storeCommitted();
     return true;
   }
 

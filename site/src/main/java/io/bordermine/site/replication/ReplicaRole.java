@@ -63,6 +63,7 @@ final class ReplicaRole implements Cancellable {
     if (!transfers.applyTransfer(request.getTransfer())) {
       throw new IOException("the records do not follow sequence " + index.getTail().sequence());
     }
+    copy.storeCommitted();
     if (index.isComplete() && !index.containsRecord(Reconciler.getMinRecord(assignment))) {
       // The log predates the last replacement, so its uncommitted records must not win.
       index.truncateChain(index.getCommitted().sequence());
@@ -77,6 +78,7 @@ final class ReplicaRole implements Cancellable {
         .setTransfer(transfers.readTransfer(request.getTransfer(), request.getFetchSequence()))
         .setGeneration(copy.store().getGeneration())
         .setIncomplete(!index.isComplete())
+        .setAmbiguousTail(copy.store().hasAmbiguousTail())
         .setServing(copy.isServing())
         .setTailSequence(tail.sequence())
         .setTailHash(tail.chainHash())

@@ -332,6 +332,24 @@ class LogStoreTest {
         1, LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off")).tail().sequence());
   }
 
+  @Test
+  void restoreRefusesAShortBackupWhoseEndSegmentIsDamaged(@TempDir Path directory)
+      throws IOException {
+    Path backup = createBackup(directory);
+    Path restored = directory.resolve("restored");
+    Path endSegment = backup.resolve(SegmentFiles.formatName(0));
+    byte[] bytes = Files.readAllBytes(endSegment);
+    byte[] corrupt = bytes.clone();
+    corrupt[bytes.length - 1] ^= 1;
+    for (long lostSegment = 2; lostSegment > 0; lostSegment--) {
+      Files.delete(backup.resolve(SegmentFiles.formatName(lostSegment)));
+      for (byte[] damaged : List.of(corrupt, new byte[0], Arrays.copyOf(bytes, bytes.length - 1))) {
+        Files.write(endSegment, damaged);
+        assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+      }
+    }
+  }
+
   /** Expected to fail: the rest equals a valid earlier backup. */
   @Test
   void backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused(@TempDir Path directory)

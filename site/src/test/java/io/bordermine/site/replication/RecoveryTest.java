@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
@@ -31,7 +30,8 @@ class RecoveryTest {
   private static final String FIRST_SEGMENT = "000000000001.log";
   private static final int FIRST_HEADER_OFFSET = 60;
   private static final int FIRST_PAYLOAD_OFFSET = 150;
-  private static final int GENERATION_BYTES = 64;
+  private static final int GENERATION_BYTES = 2 * 34;
+  private static final int COMMIT_FILE_BYTES = 24;
 
   private final SimulatedSite site = SimulatedSite.startPair(0);
   private final Node primary = site.primary;
@@ -115,7 +115,8 @@ class RecoveryTest {
       replica.start();
       site.waitUntilWritable();
       assertTrue(site.insertBatch("cached-" + round).duplicate());
-      assertEquals(writtenBytes + GENERATION_BYTES, replica.disk.getWrittenBytes());
+      assertEquals(
+          writtenBytes + GENERATION_BYTES + COMMIT_FILE_BYTES, replica.disk.getWrittenBytes());
 
       replica.restartWith(SimulatedDisk::losePower);
       primary.restartWith(SimulatedDisk::wipe);
@@ -193,28 +194,83 @@ class RecoveryTest {
     assertThrows(IOException.class, () -> primary.getLog().readBatch(2));
   }
 
-  /** Expected to fail: both disks equal those after a torn write. */
   @Test
   void lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence() {
-    insertBatches(1);
-    site.runSeconds(5);
-    List<Node> nodes = List.of(primary, replica);
-    List<SimulatedDisk.Snapshot> synced =
-        nodes.stream().map(node -> node.disk.takeSnapshot()).toList();
-    site.insertBatch("last");
-    int lastOffset = (int) primary.getLog().getDiskBytes() - 1;
-    nodes.forEach(node -> node.machine.losePower());
-    for (int index = 0; index < nodes.size(); index++) {
-      SimulatedDisk disk = nodes.get(index).disk;
-      Map<String, byte[]> files = new HashMap<>(disk.takeSnapshot().files());
-      files.put("committed", requireNonNull(synced.get(index).files().get("committed")));
-      disk.restoreSnapshot(new SimulatedDisk.Snapshot(files));
-      disk.corruptFile(FIRST_SEGMENT, lastOffset);
-      nodes.get(index).start();
+    // A power loss keeps a random part of the unsynced writes.
+    for (int round = 0; round < 30; round++) {
+      assertEquals(2L * round + 1, site.insertBatch("first-" + round).sequence());
+      site.insertBatch("last-" + round);
+      List<Node> nodes = List.of(primary, replica);
+      nodes.forEach(node -> node.machine.losePower());
+      nodes.forEach(node -> corruptLastByte(node.disk));
+      if (round % 3 < nodes.size()) {
+        nodes.get(round % 3).disk.wipe();
+      }
+      nodes.forEach(Node::start);
+      site.runSeconds(10);
     }
-    site.runSeconds(10);
-    assertEquals(2, site.insertBatch("next").sequence(), "L15 no longer shows: update the README");
-    abort("known bug L15: sequence 2 was acknowledged twice");
+  }
+
+  @Test
+  void corruptLastRecordWithoutAnyCommitFileStopsTheSite() {
+    insertBatches(2);
+    List<Node> nodes = List.of(primary, replica);
+    nodes.forEach(node -> node.machine.losePower());
+    nodes.forEach(node -> corruptTailAndDeleteCommitFile(node.disk));
+    List<SimulatedDisk.Snapshot> damaged =
+        nodes.stream().map(node -> node.disk.takeSnapshot()).toList();
+    for (List<Node> emptyNodes : List.of(List.<Node>of(), List.of(primary), List.of(replica))) {
+      primary.disk.restoreSnapshot(damaged.getFirst());
+      replica.disk.restoreSnapshot(damaged.getLast());
+      emptyNodes.forEach(node -> node.disk.wipe());
+      for (int restart = 0; restart < 2; restart++) {
+        nodes.forEach(Node::start);
+        site.waitUntil(() -> primary.getProblem().contains("sequence 2 may have been committed"));
+        site.runSeconds(10);
+        assertFalse(primary.isServing() || replica.isServing());
+        nodes.forEach(node -> node.machine.losePower());
+      }
+    }
+  }
+
+  @Test
+  void corruptLastRecordWithoutItsCommitFileIsRepairedFromTheOtherCopy() throws IOException {
+    List<String> batchIds = insertBatches(2);
+    for (Node node : List.of(primary, replica)) {
+      List.of(primary, replica).forEach(copy -> copy.machine.losePower());
+      corruptTailAndDeleteCommitFile(node.disk);
+      List.of(primary, replica).forEach(Node::start);
+      assertBothLogs(batchIds);
+    }
+  }
+
+  @Test
+  void tornRecordWithoutACommitFileIsDroppedBesideACurrentCopy() {
+    insertBatches(1);
+    SimulatedDisk.Snapshot beforeWrite = replica.disk.takeSnapshot();
+    site.insertBatch("torn");
+    List.of(primary, replica).forEach(node -> node.machine.losePower());
+    corruptTailAndDeleteCommitFile(primary.disk);
+    replica.disk.restoreSnapshot(beforeWrite);
+    List.of(primary, replica).forEach(Node::start);
+    site.waitUntilWritable();
+    assertEquals(2, site.insertBatch("next").sequence());
+  }
+
+  private static void corruptTailAndDeleteCommitFile(SimulatedDisk disk) {
+    Map<String, byte[]> files = new HashMap<>(disk.takeSnapshot().files());
+    files.remove("committed");
+    disk.restoreSnapshot(new SimulatedDisk.Snapshot(files));
+    corruptLastByte(disk);
+  }
+
+  private static void corruptLastByte(SimulatedDisk disk) {
+    Map.Entry<String, byte[]> segment =
+        disk.takeSnapshot().files().entrySet().stream()
+            .filter(file -> file.getKey().endsWith(".log"))
+            .max(Map.Entry.comparingByKey())
+            .orElseThrow();
+    disk.corruptFile(segment.getKey(), segment.getValue().length - 1);
   }
 
   @Test
@@ -292,12 +348,13 @@ class RecoveryTest {
   @Test
   void tornFrameThatCorruptionExposesIsSupersededAgain() throws IOException {
     site.runSeconds(1);
+    byte[] commitBytes = requireNonNull(replica.disk.takeSnapshot().files().get("committed"));
     site.simulation.getNetwork().cutLink("replica", "primary");
     site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("torn"));
     replica.restartWith(disk -> {
       // A write that is torn has not reached the file of the committed record.
       var files = new HashMap<>(disk.takeSnapshot().files());
-      files.remove("committed");
+      files.put("committed", commitBytes);
       disk.restoreSnapshot(new SimulatedDisk.Snapshot(files));
       disk.corruptFile(FIRST_SEGMENT, FIRST_PAYLOAD_OFFSET);
     });

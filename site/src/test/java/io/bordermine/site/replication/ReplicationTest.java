@@ -98,7 +98,9 @@ class ReplicationTest {
             .toList();
     site.assertRefused(ErrorCode.OVERLOADED, primary.insertBatch("excess"));
     assertEquals(writes.size(), site.waitFor(writes.getLast()).sequence());
-    assertTrue(primary.disk.getSyncCount() - syncCount < writes.size() / 2);
+    // Each group syncs its segment and the commit file.
+    long groupCount = (primary.disk.getSyncCount() - syncCount) / 2;
+    assertTrue(groupCount < writes.size() / 2);
     assertFalse(site.insertBatch("excess").duplicate());
   }
 
