@@ -2,6 +2,7 @@ package io.bordermine.coordinator;
 
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
@@ -48,6 +49,17 @@ public interface ClusterStateStore {
    * lost, so that a new or restarted cluster answers before every site has started.
    */
   void reportEvidence(List<CopyStatus> copies);
+
+  /** Reports the mark in a heartbeat that has just changed. */
+  void reportChangeEcho(ChangeMark echo);
+
+  /**
+   * Adds the last change to {@code assignment}, and those of {@code echoes} that it may replace.
+   */
+  SiteAssignment describeLastChange(SiteAssignment assignment, List<ChangeMark> echoes);
+
+  /** Sets the listener that runs, on any thread, when the last change is a new one. */
+  void setChangeListener(Runnable listener);
 
   /** Reports that every member has given its position, so no further echo is awaited. */
   void abandonEchoes();

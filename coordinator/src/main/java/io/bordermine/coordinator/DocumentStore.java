@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface DocumentStore {
   String CATALOG_NAME = "catalog";
+  String SITE_GROUP_PREFIX = "site-groups/";
   int MAX_DOCUMENT_BYTES = 4 << 20;
 
   /** Limits the names and contents of all documents, which every snapshot repeats. */

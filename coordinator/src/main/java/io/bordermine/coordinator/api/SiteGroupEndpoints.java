@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  * @param writeLock makes a change atomic with the check of its {@code expectedSites}
  */
 record SiteGroupEndpoints(DocumentStore store, QueryEngine engine, Lock writeLock) {
-  static final String PREFIX = "site-groups/";
+  static final String PREFIX = DocumentStore.SITE_GROUP_PREFIX;
   private static final int FORMAT_VERSION = 1;
 
   private record StoredGroup(int version, List<String> sites) {}

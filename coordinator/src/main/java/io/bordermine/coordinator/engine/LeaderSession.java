@@ -58,6 +58,7 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   private final EngineContext context;
   private final ChildRegistry children;
+  private final ClusterStateStore store;
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
   private final Prober prober;
@@ -87,6 +88,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       ClusterStateStore store,
       LogReplicator replicator) {
     this.children = children;
+    this.store = store;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
@@ -118,6 +120,7 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   void start(StandbyTiers standby, ClusterStateStore.LeaderState state) {
     updateMembership(state);
+    store.setChangeListener(children::sendAssignments);
     tiers.restoreTiers(standby, state.term(), children::sendAssignments);
     runMaintenance();
   }
@@ -182,7 +185,12 @@ final class LeaderSession implements ChildRegistry.Listener {
     SitePosition known =
         Stream.of(verified, children.findCommittedPosition(assignment))
             .reduce(Positions.decode(assignment.getPublished()), SitePosition::max);
-    return Optional.of(assignment.toBuilder().setPublished(Positions.encode(known)).build());
+    return Optional.of(
+        store.describeLastChange(
+            assignment.toBuilder().setPublished(Positions.encode(known)).build(),
+            children.getCopies(assignment.getSite()).stream()
+                .map(copy -> copy.status().getLastChange())
+                .toList()));
   }
 
   Templates getTemplates() {
@@ -343,6 +351,9 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   @Override
   public void onCopyChanged(SiteCopy copy) {
+    if (copy.status().hasLastChange()) {
+      store.reportChangeEcho(copy.status().getLastChange());
+    }
     directory
         .findSite(copy.status().getSite())
         .ifPresent(site -> {

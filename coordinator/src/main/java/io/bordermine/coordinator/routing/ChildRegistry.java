@@ -99,6 +99,7 @@ public final class ChildRegistry {
         .filter(assignment ->
             status.getHealth() != CopyHealth.REPLICATING
                 || status.hasNewerAssignment()
+                || status.getLastChange().getNumber() < assignment.getLastChange().getNumber()
                 || (assignment.getRememberLeadership() && !isEchoed(assignment, status))
                 || status.getInquiryId() != assignment.getInquiryId()
                 || status.getEpoch() != assignment.getEpoch())

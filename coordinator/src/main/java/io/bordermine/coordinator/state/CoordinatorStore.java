@@ -17,6 +17,7 @@ import io.bordermine.coordinator.state.log.DiskWitness;
 import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.membership.MembershipEditor;
+import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.raft.RaftSettings;
@@ -26,6 +27,7 @@ import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -67,6 +69,9 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private volatile long machineId;
   private boolean membershipComplete;
   private boolean lossRecorded;
+  private boolean loggingLostChanges;
+  private volatile List<ChangeMark> lastEchoes = List.of();
+  private volatile Runnable changeListener = () -> {};
 
   private record Subscription(Executor executor, Listener listener) {}
 
@@ -173,6 +178,42 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                 .distinct()
                 .filter(site -> state.findSite(site).isPresent())
                 .count());
+    lastEchoes = copies.stream().map(CopyStatus::getLastChange).toList();
+    loop.execute(() -> recordChangeEchoes(lastEchoes));
+  }
+
+  @Override
+  public void reportChangeEcho(ChangeMark echo) {
+    loop.execute(() -> recordChangeEchoes(List.of(echo)));
+  }
+
+  /** The entry with the notice also logs the lost changes. The next report repeats a failed one. */
+  private void recordChangeEchoes(List<ChangeMark> echoes) {
+    if (leaderTerm != null && leaderTerm.recordChangeEchoes(echoes) && !loggingLostChanges) {
+      loggingLostChanges = true;
+      Tasks.addCallbacks(
+          documents.saveDocument(LossNotice.DOCUMENT_NAME, new byte[0]),
+          loop,
+          _ -> loggingLostChanges = false,
+          _ -> loggingLostChanges = false);
+    }
+  }
+
+  @Override
+  public SiteAssignment describeLastChange(SiteAssignment assignment, List<ChangeMark> echoes) {
+    ChangeHistory changes = log.getState().getChanges();
+    return changes.getLastChange().getNumber() == 0
+        ? assignment
+        : assignment.toBuilder()
+            .setLastChange(changes.getLastChange())
+            .addAllCheckedChanges(
+                echoes.stream().filter(changes::containsChange).distinct().toList())
+            .build();
+  }
+
+  @Override
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
   }
 
   @Override
@@ -184,6 +225,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         }
         leaderTerm.recordEvidence(copies, foundingSites);
       }
+      recordChangeEchoes(copies.stream().map(CopyStatus::getLastChange).toList());
     });
   }
 
@@ -377,6 +419,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
               () -> machineId,
               proof,
               () -> announceLeadership(subscriptions));
+      leaderTerm.setChangeListener(() -> changeListener.run());
       lossRecorded = false;
       if (log.hasLostMajority() && log.getState().isInitialized()) {
         recordLoss(leaderTerm);
@@ -385,6 +428,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
       announceLeadership(subscriptions);
       initializeMembership();
       documents.deleteUnusedAttachments(leaderTerm);
+      recordChangeEchoes(lastEchoes);
     }
 
     @Override

@@ -30,6 +30,7 @@ final class RoleController {
   private final NodeSurvey survey;
   private final ProcessIds processIds;
   private final LeadershipRecord leadership;
+  private final ChangeMarkFile changeMark;
   private final Optional<CommitWitness> witness;
   private Cancellable surveyListener = () -> {};
   private volatile SiteAssignment stored = AssignmentFile.UNKNOWN;
@@ -70,6 +71,7 @@ final class RoleController {
             settings.sharedMemory(),
             copy.queue(),
             copy.state()::notifyListeners);
+    changeMark = new ChangeMarkFile(copy);
     witness =
         Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
     survey = new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), settings.getSite());
@@ -77,6 +79,7 @@ final class RoleController {
 
   void startRecovery() {
     leadership.startRecovery();
+    changeMark.startRecovery();
     witness.ifPresent(present -> copy.state().addListener(present::recordCommit));
     surveyListener = survey.answerRequests(this::createReport);
     updateDisk(
@@ -107,6 +110,7 @@ final class RoleController {
     if (message.getRememberLeadership()) {
       leadership.storeLeadership(message);
     }
+    changeMark.storeMark(message);
     if (inquiryId != message.getInquiryId()) {
       inquiryId = message.getInquiryId();
       copy.state().notifyListeners();
@@ -138,6 +142,8 @@ final class RoleController {
             .clearCoordinatorMachineId()
             .clearFormerDisksFenced()
             .clearMemberNodes()
+            .clearLastChange()
+            .clearCheckedChanges()
             .build();
     boolean wasMoved = isMoved();
     if (message.getEpoch() >= announced.getEpoch()) {
@@ -223,6 +229,7 @@ final class RoleController {
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     leadership.describeLeadership(status);
+    changeMark.describeMark(status);
     processIds.describeProcesses(status);
     if (!status.hasCommitted()
         && phase != Phase.UPDATING_DISK

@@ -44,6 +44,12 @@ class UnwitnessedLossTest {
             .filter(machine -> !machine.equals(leader.machine))
             .toList();
     followers.getFirst().crash();
+    List<SimulatedNode> copies =
+        cluster.sites.stream()
+            .flatMap(site -> site.nodes().stream())
+            .map(node -> node.machine)
+            .toList();
+    copies.forEach(SimulatedNode::crash);
     revertDisksAfter(
         cluster,
         List.of(leader.machine, followers.getLast()),
@@ -52,6 +58,7 @@ class UnwitnessedLossTest {
                 leader.getMembership().retireSite(cluster.sites.getLast().id()),
                 SimulatedCluster.TIMEOUT));
     cluster.startIfStopped(followers.getFirst());
+    copies.forEach(cluster::startIfStopped);
     cluster.simulation.runFor(Duration.ofSeconds(30));
     cluster.waitUntilHealthy();
     Set<String> itemsets = client.queryCounts("0.1").keySet();
@@ -59,7 +66,7 @@ class UnwitnessedLossTest {
   }
 
   /** Runs {@code change}, and reboots {@code machines} with their disks from before it. */
-  private static void revertDisksAfter(
+  static void revertDisksAfter(
       SimulatedCluster cluster, List<SimulatedNode> machines, Runnable change) {
     List<SimulatedDisk.Snapshot> oldDisks =
         machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();

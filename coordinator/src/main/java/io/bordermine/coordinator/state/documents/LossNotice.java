@@ -9,6 +9,10 @@ import java.util.Optional;
  */
 public final class LossNotice {
   public static final String DOCUMENT_NAME = "loss-notice";
+  public static final String REFUSAL =
+      "the coordinators have started from old disks, which lack a confirmed change of the membership,"
+          + " the catalog or a site group. Repeat or restore it. Once no site is uncertain,"
+          + " `bordermine cluster confirm-cut` accepts the current state";
 
   private LossNotice() {}
 

@@ -1,7 +1,9 @@
 package io.bordermine.coordinator.state.leadership;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.LogProof;
@@ -10,6 +12,7 @@ import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
@@ -42,10 +45,12 @@ public final class LeaderTerm {
   private final long leadershipId;
   private final LongSupplier machineId;
   private final CutCertainty certainty;
+  private final ChangeWitnesses witnesses;
   private final Runnable onStateChange;
   private final Queue<Command> commands = new ArrayDeque<>();
   private final List<Publication> publications = new ArrayList<>();
   private List<CompletableFuture<Void>> inFlight = List.of();
+  private Runnable onChangeMarked = () -> {};
   private boolean loggingLeadership;
   private volatile boolean leadershipAnnounced;
   private boolean loggingFirstStart;
@@ -74,6 +79,7 @@ public final class LeaderTerm {
     this.machineId = machineId;
     this.onStateChange = onStateChange;
     certainty = new CutCertainty(proof, log.getState(), leadershipId, machineId);
+    witnesses = new ChangeWitnesses(loop, leadershipId, log instanceof LocalStateLog);
     leadershipAnnounced = proof == LogProof.POSSIBLY_STALE;
   }
 
@@ -157,6 +163,17 @@ public final class LeaderTerm {
     }
   }
 
+  /** Sets the listener that runs when the sites have a new mark to store. */
+  public void setChangeListener(Runnable listener) {
+    onChangeMarked = listener;
+  }
+
+  /** Takes the marks of reachable nodes, and returns whether a loss has yet to be logged. */
+  public boolean recordChangeEchoes(List<ChangeMark> echoes) {
+    witnesses.recordEchoes(log.getState(), echoes);
+    return witnesses.hasUnloggedLoss(log.getState());
+  }
+
   /** Treats a witnessed log as possibly stale, so that the sites may store this leadership's id. */
   public void abandonEchoes() {
     updateCertainty(certainty::abandonEchoes);
@@ -220,7 +237,13 @@ public final class LeaderTerm {
   }
 
   public void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
-    publications.add(new Publication(membershipVersion, cut, result));
+    CompletableFuture<Void> logged = result;
+    if (membershipVersion != ANY_MEMBERSHIP_VERSION && witnesses.isOutdated(log.getState())) {
+      failRequest(result, LossNotice.REFUSAL);
+      // The positions are valid, and confirm their sites.
+      logged = new CompletableFuture<>();
+    }
+    publications.add(new Publication(membershipVersion, cut, logged));
     appendNextChange();
   }
 
@@ -303,6 +326,7 @@ public final class LeaderTerm {
   private void appendChange(
       StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
     certainty.describeDoubt(log.getState(), builder);
+    witnesses.markChange(log.getState(), builder);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();
     Tasks.addCallbacks(
@@ -337,6 +361,12 @@ public final class LeaderTerm {
     if ((!publication && change.getConfirmedSitesCount() > 0) || change.getEventsCount() > 0) {
       onStateChange.run();
     }
-    results.forEach(result -> result.complete(null));
+    Runnable confirmation = () -> results.forEach(result -> result.complete(null));
+    if (change.getChangeMarksCount() == 0) {
+      confirmation.run();
+    } else {
+      onChangeMarked.run();
+      witnesses.waitForEcho(change.getChangeMarksList().getLast(), confirmation);
+    }
   }
 }

@@ -28,13 +28,15 @@ public final class ClusterState {
           new SitePosition[0],
           Set.of(),
           LeadershipHistory.EMPTY,
-          DocumentSet.EMPTY);
+          DocumentSet.EMPTY,
+          ChangeHistory.EMPTY);
 
   private final Members members;
   private final SitePosition[] positions;
   private final Set<String> uncertainSites;
   private final LeadershipHistory leaderships;
   private final DocumentSet documents;
+  private final ChangeHistory changes;
 
   /** The part that a publish does not change. {@code indexes} refers to {@code sites}. */
   private record Members(
@@ -48,7 +50,9 @@ public final class ClusterState {
       SitePosition[] positions,
       Set<String> uncertainSites,
       LeadershipHistory leaderships,
-      DocumentSet documents) {
+      DocumentSet documents,
+      ChangeHistory changes) {
+    this.changes = changes;
     this.leaderships = leaderships;
     this.members = members;
     this.positions = positions;
@@ -110,6 +114,10 @@ public final class ClusterState {
     return leaderships;
   }
 
+  public ChangeHistory getChanges() {
+    return changes;
+  }
+
   public DocumentSet getDocuments() {
     return documents;
   }
@@ -160,6 +168,7 @@ public final class ClusterState {
     StateChange.Builder snapshot =
         leaderships
             .toSnapshot()
+            .mergeFrom(changes.toSnapshot())
             .addAllEvents(members.events)
             .addAllSites(members.sites)
             .addAllUncertainSites(uncertainSites)
@@ -188,7 +197,8 @@ public final class ClusterState {
         nextPositions,
         nextUncertainSites,
         leaderships.applyChange(change),
-        documents.applyChange(change));
+        documents.applyChange(change),
+        changes.applyChange(change));
   }
 
   private SitePosition getRetainedPosition(SiteRecord site) {

@@ -1,0 +1,160 @@
+package io.bordermine.coordinator.state.leadership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.model.ChangeHistory;
+import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.coordinator.state.wire.StoredDocument;
+import io.bordermine.protocol.wire.ChangeMark;
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/**
+ * Marks one leadership's changes for the sites, and finds lost changes in their echoes. Confined to
+ * the event loop. See journal/bug-l14-lost-coordinator-disks.md.
+ */
+final class ChangeWitnesses {
+  private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(2);
+  private static final Comparator<ChangeMark> BY_NUMBER =
+      Comparator.comparingLong(ChangeMark::getNumber);
+
+  /** The configuration repeats the first type, and the sites' epochs the second. */
+  private static final Set<String> RECOVERABLE_EVENT_TYPES = Set.of("create", "replace");
+
+  private final EventLoop loop;
+  private final long leadershipId;
+  private final boolean configurationHasMembers;
+  private final NavigableMap<Long, Runnable> confirmationsByNumber = new TreeMap<>();
+  private final Set<ChangeMark> unloggedLosses = new LinkedHashSet<>();
+  private boolean anyNodeReachable;
+
+  /** With {@code configurationHasMembers}, each start takes the members from the configuration. */
+  ChangeWitnesses(EventLoop loop, long leadershipId, boolean configurationHasMembers) {
+    this.configurationHasMembers = configurationHasMembers;
+    this.loop = loop;
+    this.leadershipId = leadershipId;
+  }
+
+  void recordEchoes(ClusterState state, List<ChangeMark> echoes) {
+    anyNodeReachable = !echoes.isEmpty();
+    for (ChangeMark echo : echoes) {
+      if (echo.getLeadershipId() == leadershipId) {
+        List.copyOf(confirmationsByNumber.headMap(echo.getNumber(), true).keySet())
+            .forEach(this::runConfirmation);
+      } else if (!state.getChanges().containsChange(echo)) {
+        unloggedLosses.add(echo);
+      }
+    }
+  }
+
+  /** Runs {@code confirmation} once a site has stored {@code mark}, or none seems able to. */
+  void waitForEcho(ChangeMark mark, Runnable confirmation) {
+    confirmationsByNumber.put(mark.getNumber(), confirmation);
+    if (anyNodeReachable) {
+      loop.schedule(ECHO_TIMEOUT, () -> runConfirmation(mark.getNumber()));
+    } else {
+      runConfirmation(mark.getNumber());
+    }
+  }
+
+  private void runConfirmation(long number) {
+    Runnable confirmation = confirmationsByNumber.remove(number);
+    if (confirmation != null) {
+      confirmation.run();
+    }
+  }
+
+  boolean hasUnloggedLoss(ClusterState state) {
+    unloggedLosses.removeIf(state.getChanges()::containsChange);
+    return state.isInitialized() && !unloggedLosses.isEmpty();
+  }
+
+  /** Returns whether a site has shown that answers from {@code state} may be wrong. */
+  boolean isOutdated(ClusterState state) {
+    return state.getChanges().outdated()
+        || (hasUnloggedLoss(state)
+            && findLaterLoss(state.getChanges())
+                .filter(lost -> contradictsLoss(createMark(state, 0), lost))
+                .isPresent());
+  }
+
+  /** Adds a new mark to {@code change} if it is irreplaceable. It applies to {@code state}. */
+  void markChange(ClusterState state, StateChange.Builder change) {
+    if (!isIrreplaceable(change)) {
+      return;
+    }
+    ClusterState next = state.applyChange(change.build());
+    ChangeHistory history = state.getChanges();
+    // A site may forget a loss once it is logged, so the notice must not come later.
+    boolean hasNotice = next.getDocuments().findDocument(LossNotice.DOCUMENT_NAME).isPresent();
+    Optional<ChangeMark> laterLoss = Optional.empty();
+    if (hasNotice && hasUnloggedLoss(state)) {
+      unloggedLosses.stream().sorted(BY_NUMBER).forEach(change::addChangeMarks);
+      laterLoss = findLaterLoss(history);
+    }
+    ChangeMark lost = laterLoss.orElse(history.lostChange());
+    ChangeMark mark =
+        createMark(next, Math.max(history.getLastChange().getNumber(), lost.getNumber()) + 1);
+    change
+        .addChangeMarks(mark)
+        .setLostChange(lost)
+        .setOutdated(
+            hasNotice
+                && (history.outdated() || laterLoss.isPresent())
+                && contradictsLoss(mark, lost));
+  }
+
+  private Optional<ChangeMark> findLaterLoss(ChangeHistory history) {
+    return unloggedLosses.stream()
+        .max(BY_NUMBER)
+        .filter(mark -> mark.getNumber() >= history.lostChange().getNumber());
+  }
+
+  /** A log that started empty has the configured members, and no outdated document. */
+  private static boolean contradictsLoss(ChangeMark current, ChangeMark lost) {
+    return current.getLogCreationMillis() == lost.getLogCreationMillis()
+        && current.getContentChecksum() != lost.getContentChecksum();
+  }
+
+  private ChangeMark createMark(ClusterState state, long number) {
+    return ChangeMark.newBuilder()
+        .setLeadershipId(leadershipId)
+        .setNumber(number)
+        .setLogCreationMillis(state.getEvents().getFirst().getTimeMillis())
+        .setContentChecksum(computeContentChecksum(state))
+        .build();
+  }
+
+  private static boolean isIrreplaceable(StateChange.Builder change) {
+    return change.getDocuments().getSavedCount() + change.getDocuments().getDeletedNamesCount() > 0
+        || change.getEventsList().stream()
+            .anyMatch(event -> !RECOVERABLE_EVENT_TYPES.contains(event.getType()));
+  }
+
+  private int computeContentChecksum(ClusterState state) {
+    var checksum = new CRC32C();
+    if (!configurationHasMembers) {
+      checksum.update(String.join(" ", state.getMembership().getSites()).getBytes(UTF_8));
+    }
+    for (StoredDocument document : state.getDocuments().byName().values()) {
+      String name = document.getName();
+      if (name.equals(DocumentStore.CATALOG_NAME)
+          || name.startsWith(DocumentStore.SITE_GROUP_PREFIX)) {
+        checksum.update(name.getBytes(UTF_8));
+        document.getContent().asReadOnlyByteBufferList().forEach(checksum::update);
+      }
+    }
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,184 @@
+package io.bordermine.systemtests.simulation;
+
+import static io.bordermine.systemtests.simulation.UnwitnessedLossTest.revertDisksAfter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.core.BordermineException;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The sites' marks reveal the changes that the coordinators have lost with their disks. */
+class LostChangesTest {
+  private static final Shape SINGLE = Shape.createFlat(2);
+
+  @Test
+  void lostRetirementStopsAnswersUntilItIsRepeated() {
+    var test = new Fixture(SINGLE.withThreeCoordinators());
+    SimulatedNode leader = test.cluster.getLeader().machine;
+    List<SimulatedNode> followers =
+        test.coordinators.stream().filter(machine -> !machine.equals(leader)).toList();
+    followers.getFirst().crash();
+    revertDisksAfter(test.cluster, List.of(leader, followers.getLast()), test::retireLastSite);
+    test.cluster.startIfStopped(followers.getFirst());
+    test.assertRefused();
+    test.retireLastSite();
+    assertEquals(Set.of("milk"), test.client.queryCounts("0.1").keySet());
+  }
+
+  @Test
+  void lostCatalogStopsAnswersAcrossRebootsUntilTheOperatorAcceptsIt() {
+    var test = new Fixture(SINGLE);
+    test.saveDocument("catalog", "first");
+    revertDisksAfter(test.cluster, test.coordinators, () -> test.saveDocument("catalog", "second"));
+    for (int reboot = 0; reboot < 2; reboot++) {
+      test.rebootAllMachines();
+      test.assertRefused();
+    }
+    test.confirmCut();
+    test.rebootAllMachines();
+    test.assertAnswered();
+    assertFalse(test.hasWarning());
+  }
+
+  @Test
+  void laterChangesHideNoLossFromSitesThatWereOff() {
+    var test = new Fixture(SINGLE);
+    revertDisksAfter(
+        test.cluster, test.coordinators, () -> test.saveDocument("site-groups/a", "x"));
+    test.copies.forEach(SimulatedNode::losePower);
+    test.runSeconds(5);
+    List.of("a", "b", "c").forEach(name -> test.saveDocument(name, name));
+    test.copies.forEach(test.cluster::startIfStopped);
+    test.assertRefused();
+    test.saveDocument("site-groups/a", "x");
+    test.assertAnswered();
+    test.saveDocument("site-groups/a", "y");
+    test.assertAnswered();
+  }
+
+  @Test
+  void nodeThatReturnsLateReportsNoAcceptedLossAgain() {
+    var test = new Fixture(SINGLE);
+    revertDisksAfter(
+        test.cluster,
+        test.coordinators,
+        () -> {
+          test.saveDocument("catalog", "first");
+          test.runSeconds(2);
+          test.copies.getLast().crash();
+        });
+    test.assertRefused();
+    test.confirmCut();
+    test.cluster.startIfStopped(test.copies.getLast());
+    test.assertAnswered();
+    assertFalse(test.hasWarning());
+  }
+
+  @Test
+  void lostDocumentThatNoAnswerDependsOnIsOnlyReported() {
+    var test = new Fixture(SINGLE);
+    revertDisksAfter(test.cluster, test.coordinators, () -> test.saveDocument("result", "rows"));
+    test.assertAnswered();
+    assertTrue(test.hasWarning());
+  }
+
+  @Test
+  void emptyDiskIsReportedAfterARebootOfTheSitesAndStillAnswers() {
+    var test = new Fixture(SINGLE);
+    test.saveDocument("catalog", "first");
+    test.coordinators.getFirst().losePower();
+    test.coordinators.getFirst().getDisk().wipe();
+    test.rebootAllMachines();
+    test.assertAnswered();
+    assertTrue(test.hasWarning());
+  }
+
+  @Test
+  void currentDisksAreNeverReported() {
+    for (Shape shape : List.of(SINGLE, SINGLE.withThreeCoordinators())) {
+      var test = new Fixture(shape);
+      for (SimulatedNode copy : test.copies) {
+        copy.crash();
+        test.saveDocument("catalog", copy.getHost());
+        test.rebootAllMachines();
+        test.assertAnswered();
+        assertFalse(test.hasWarning());
+      }
+    }
+  }
+
+  private static final class Fixture {
+    final SimulatedCluster cluster;
+    final RecordingClient client;
+    final List<SimulatedNode> coordinators;
+    final List<SimulatedNode> copies;
+
+    Fixture(Shape shape) {
+      cluster = new SimulatedCluster(1, shape);
+      client = new RecordingClient(cluster);
+      coordinators = cluster.coordinators.stream().map(node -> node.machine).toList();
+      copies =
+          cluster.sites.stream()
+              .flatMap(site -> site.nodes().stream())
+              .map(node -> node.machine)
+              .toList();
+      client.insertBatch(0, "milk");
+      client.insertBatch(1, "tea");
+      assertAnswered();
+    }
+
+    void runSeconds(int seconds) {
+      cluster.simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    void rebootAllMachines() {
+      for (List<SimulatedNode> machines : List.of(coordinators, copies)) {
+        machines.forEach(SimulatedNode::losePower);
+        machines.forEach(cluster::startIfStopped);
+      }
+    }
+
+    void saveDocument(String name, String content) {
+      cluster.simulation.waitFor(
+          cluster.getLeader().getStore().getDocuments().saveDocument(name, content.getBytes(UTF_8)),
+          SimulatedCluster.TIMEOUT);
+    }
+
+    void retireLastSite() {
+      cluster.simulation.waitFor(
+          cluster.getLeader().getMembership().retireSite(cluster.sites.getLast().id()),
+          SimulatedCluster.TIMEOUT);
+    }
+
+    void confirmCut() {
+      cluster.simulation.waitFor(
+          cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
+    }
+
+    boolean hasWarning() {
+      return LossNotice.findWarning(cluster.getLeader().getStore().getDocuments()).isPresent();
+    }
+
+    void assertAnswered() {
+      runSeconds(30);
+      assertEquals(Set.of("milk", "tea"), client.queryCounts("0.1").keySet());
+    }
+
+    void assertRefused() {
+      runSeconds(30);
+      String message =
+          assertThrows(BordermineException.class, () -> client.queryCounts("0.1")).toString();
+      assertTrue(message.contains("lack a confirmed change"), message);
+      assertTrue(hasWarning());
+    }
+  }
+}
