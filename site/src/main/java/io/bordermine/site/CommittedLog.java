@@ -86,6 +86,9 @@ public interface CommittedLog {
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
 
+  /** Reports the reading of that clock before its last forward jump, or 0. */
+  default void observeCoordinatorJump(long timeBeforeJumpMillis) {}
+
   /**
    * Adopts the coordinators' assignment unless its epoch is lower. Call it on the site's event
    * loop.

@@ -130,6 +130,7 @@ public final class Aggregator {
     public Heartbeat createHeartbeat() {
       long oldestNanos = runtime.loop().nanoTime() - MAX_RELAYED_SILENCE.toNanos();
       return Heartbeat.newBuilder()
+          .addAllLastCommits(children.listLastCommits())
           .addAllCopies(
               children
                   .streamCopies()
@@ -152,7 +153,8 @@ public final class Aggregator {
         runtime
             .loop()
             .execute(() -> {
-              uplink.sendHeartbeat(changedCopies.build());
+              uplink.sendHeartbeat(
+                  changedCopies.addAllLastCommits(children.listLastCommits()).build());
               changedCopies.clear();
             });
       }

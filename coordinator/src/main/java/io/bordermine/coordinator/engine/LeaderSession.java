@@ -59,6 +59,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final EngineContext context;
   private final ChildRegistry children;
   private final ClusterStateStore store;
+  private final ClockJumpDetector clock;
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
   private final Prober prober;
@@ -89,6 +90,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       LogReplicator replicator) {
     this.children = children;
     this.store = store;
+    clock = new ClockJumpDetector(runtime.loop());
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
@@ -344,7 +346,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       children.broadcast(
           DownstreamMessage.newBuilder()
-              .setActivePlans(plans.toBuilder().setTimeMillis(context.loop().currentTimeMillis()))
+              .setActivePlans(clock.describeClock(plans.toBuilder()))
               .build());
     }
   }

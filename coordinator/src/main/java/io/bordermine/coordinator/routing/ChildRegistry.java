@@ -138,14 +138,22 @@ public final class ChildRegistry {
         assignment.getSite(), assignment.getAcceptedLossEpoch());
   }
 
-  /** Passes the last commits of the sites that do not serve, and records the returned ones. */
+  /** Returns the last commits of the sites that do not serve. */
+  public List<CopyStatus> listLastCommits() {
+    return committedReports.listHighestReports(site ->
+        getCopies(site).stream()
+            .noneMatch(copy -> copy.isConnected() && copy.status().hasCommitted()));
+  }
+
+  /** Passes those and the recently superseded processes, and records the returned reports. */
   public void exchangeCommitReports(UnaryOperator<List<CopyStatus>> exchange) {
-    exchange
-        .apply(
-            committedReports.listHighestReports(site ->
-                getCopies(site).stream()
-                    .noneMatch(copy -> copy.isConnected() && copy.status().hasCommitted())))
-        .forEach(committedReports::recordPeerReport);
+    List<CopyStatus> reports =
+        exchange.apply(
+            Stream.concat(
+                    listLastCommits().stream(), supersededProcesses.listRecentReports().stream())
+                .toList());
+    reports.stream().filter(CopyStatus::hasCommitted).forEach(committedReports::recordPeerReport);
+    supersededProcesses.recordPeerReports(reports);
   }
 
   public Stream<SiteCopy> streamCopies() {
@@ -178,6 +186,9 @@ public final class ChildRegistry {
         link.close();
         return;
       }
+      message.getHeartbeat().getLastCommitsList().stream()
+          .filter(report -> checkPermission(report.getSite()))
+          .forEach(committedReports::recordPeerReport);
       message.getHeartbeat().getCopiesList().forEach(this::recordStatus);
       if (listener == null) {
         return;

@@ -1,8 +1,12 @@
 package io.bordermine.coordinator.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.wire.CopyStatus;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The processes whose peer has since reconciled with another process of the same node. One that
@@ -12,11 +16,18 @@ final class SupersededProcesses {
   /** Each restart of a copy adds an entry. */
   private static final int CAPACITY = 1 << 16;
 
+  /** The coordinators exchange reports once a second. */
+  private static final int EXCHANGE_COUNT = 60;
+
   private final Map<Key, Supersession> processes = new RecentMap<>(CAPACITY);
 
   private final Map<NodeKey, Pairing> pairings = new RecentMap<>(CAPACITY);
 
+  /** The supersessions that this process has found, with the exchanges that each has left. */
+  private final Map<Key, Integer> remainingExchanges = new RecentMap<>(CAPACITY);
+
   private final CommittedReports committedReports;
+  private Set<CopyStatus> lastPeerReports = Set.of();
 
   private record Key(String site, long processId) {}
 
@@ -41,12 +52,47 @@ final class SupersededProcesses {
     Supersession supersession = processes.get(peer);
     if (supersession != null && status.getEpoch() >= supersession.epoch && isCurrentCopy(status)) {
       processes.remove(peer);
+      remainingExchanges.remove(peer);
     }
     if (status.getSupersededProcessId() != 0) {
-      processes.put(
+      addSupersession(
           new Key(status.getSite(), status.getSupersededProcessId()),
           new Supersession(status.getEpoch(), false));
     }
+  }
+
+  private void addSupersession(Key key, Supersession supersession) {
+    if (processes.put(key, supersession) == null) {
+      remainingExchanges.put(key, EXCHANGE_COUNT);
+    }
+  }
+
+  /** Returns the reports for one exchange with coordinators that may not hear the copies. */
+  List<CopyStatus> listRecentReports() {
+    remainingExchanges.replaceAll((_, count) -> count - 1);
+    remainingExchanges
+        .entrySet()
+        .removeIf(entry -> entry.getValue() < 0 || !processes.containsKey(entry.getKey()));
+    return remainingExchanges.keySet().stream()
+        .map(key ->
+            CopyStatus.newBuilder()
+                .setSite(key.site)
+                .setEpoch(requireNonNull(processes.get(key)).epoch)
+                .setSupersededProcessId(key.processId)
+                .build())
+        .toList();
+  }
+
+  /** Applies each report once, because the copy may have accepted the process again since. */
+  void recordPeerReports(List<CopyStatus> reports) {
+    for (CopyStatus report : reports) {
+      if (report.getSupersededProcessId() != 0 && !lastPeerReports.contains(report)) {
+        processes.putIfAbsent(
+            new Key(report.getSite(), report.getSupersededProcessId()),
+            new Supersession(report.getEpoch(), true));
+      }
+    }
+    lastPeerReports = Set.copyOf(reports);
   }
 
   /** A spare or a superseded process still names its last peer, which may have a successor. */
@@ -74,7 +120,7 @@ final class SupersededProcesses {
     if (former != null
         && former.processId != status.getProcessId()
         && former.peerProcessId != status.getPeerProcessId()) {
-      processes.put(
+      addSupersession(
           new Key(status.getSite(), former.peerProcessId),
           new Supersession(status.getEpoch(), true));
     }

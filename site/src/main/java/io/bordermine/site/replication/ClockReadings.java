@@ -14,6 +14,8 @@ public final class ClockReadings {
   /** The origin of a reading. */
   public enum Source {
     COORDINATOR,
+    /** The coordinator's clock just before its last forward jump; near 0 without one. */
+    COORDINATOR_BEFORE_JUMP,
     /** The replica's clock, on the primary. */
     REPLICA,
     /** The primary's {@link #TRUSTED} reading, on the replica. */

@@ -161,6 +161,9 @@ final class ClockMonitor {
     if (needsPeerReading()) {
       adoptPeerReading();
     }
+    if (!isNearTrusted(nowMillis) && mayFollowShutdown(nowMillis) && hasCoordinatorJumped()) {
+      shutdownExcluded = true;
+    }
     if (!isPlausible(nowMillis)) {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
         return "the node was off, and waits for a coordinator's clock";
@@ -205,6 +208,12 @@ final class ClockMonitor {
         && !shutdownExcluded
         && gapMillis > 0
         && gapMillis <= MAX_SHUTDOWN_MILLIS;
+  }
+
+  /** Returns whether the coordinator's clock has jumped forward since the trusted reading. */
+  private boolean hasCoordinatorJumped() {
+    return clocks.estimateTime(Source.COORDINATOR_BEFORE_JUMP).stream()
+        .anyMatch(millis -> millis >= getTrustedMillis() - MAX_JUMP_MILLIS);
   }
 
   private boolean agreesWith(Source source, long millis) {

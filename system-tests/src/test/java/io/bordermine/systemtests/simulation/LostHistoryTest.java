@@ -104,6 +104,17 @@ class LostHistoryTest extends SimulatedClusterTest {
   }
 
   @Test
+  void writesThatOnlyAnAggregatorHasHeardOfStopTheSite() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withAggregators(2));
+    cluster.getLeader().machine.crash();
+    insertTea();
+    runSeconds(2);
+    restoreOldDisks(SimulatedNode::losePower);
+    runSeconds(15);
+    assertStoppedUntilRestore();
+  }
+
+  @Test
   void writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators() {
     startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
     // An idle leader has no long poll, and no request reaches the site, so no tier counts the

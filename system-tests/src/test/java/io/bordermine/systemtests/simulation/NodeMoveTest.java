@@ -389,6 +389,24 @@ class NodeMoveTest {
                 "an exact answer counts the expired batch"));
   }
 
+  @Test
+  void replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy() throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    List<SimulatedNode> copies = List.of(machine, test.getMachine(REPLICA));
+    String leaderHost = test.cluster.getLeader().machine.getHost();
+    copies.forEach(copy -> test.simulation.getNetwork().cutLink(copy.getHost(), leaderHost));
+    SiteNode successor = test.startNode(PRIMARY, machine);
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    copies.forEach(SimulatedNode::pause);
+    test.getMachine(PRIMARY).resume();
+    test.runForSeconds(15);
+    assertEquals(leaderHost, test.cluster.getLeader().machine.getHost());
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
   private static void assertRefused(String expectedMessagePart, Runnable command) {
     String message = assertThrows(CompletionException.class, command::run).toString();
     assertTrue(message.contains(expectedMessagePart), message);
