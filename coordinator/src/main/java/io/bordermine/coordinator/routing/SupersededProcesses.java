@@ -23,7 +23,7 @@ final class SupersededProcesses {
 
   private final Map<NodeKey, Pairing> pairings = new RecentMap<>(CAPACITY);
 
-  /** The supersessions that this process has found, with the exchanges that each has left. */
+  /** The supersessions to report to the peers, with the exchanges that each has left. */
   private final Map<Key, Integer> remainingExchanges = new RecentMap<>(CAPACITY);
 
   private final CommittedReports committedReports;
@@ -133,6 +133,8 @@ final class SupersededProcesses {
         || !processes.containsKey(new Key(status.getSite(), status.getProcessId()))) {
       return copy;
     }
+    // A peer may have restarted since the first reports.
+    remainingExchanges.put(new Key(status.getSite(), status.getProcessId()), EXCHANGE_COUNT);
     return new SiteCopy(
         status.toBuilder()
             .clearCommitted()
