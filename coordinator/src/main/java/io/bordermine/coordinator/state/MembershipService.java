@@ -11,6 +11,8 @@ import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
@@ -161,10 +163,26 @@ public final class MembershipService {
               .planReplacement(nodeId, replacement, store.getState().getEvents())
               .map(change ->
                   change.next().hasPending()
-                      ? reassignSite(change).thenCompose(_ -> retryLater.get())
+                      ? freezeSite(observation, change).thenCompose(_ -> retryLater.get())
                       : reassignSite(change))
               .orElseGet(this::readMembership);
         });
+  }
+
+  /** The leader would ignore a survivor that cannot store the new epoch. */
+  private CompletableFuture<Snapshot> freezeSite(
+      SiteObservation observation, SiteObservation.Reassignment change) {
+    String survivor = change.next().getPending().getAssignment().getPrimary().getId();
+    if (observation.reports().nodes().stream()
+        .map(EngineStatus.NodeStatus::report)
+        .anyMatch(report -> report.getNode().equals(survivor) && report.getDiskProbeFailed())) {
+      throw new BordermineException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "a test write has failed on the surviving node %s; free space on its disk first"
+              .formatted(survivor),
+          List.of(change.next().getAssignment().getSite()));
+    }
+    return reassignSite(change);
   }
 
   private CompletableFuture<Snapshot> reassignSite(SiteObservation.Reassignment change) {

@@ -20,6 +20,7 @@ final class DiskProbe {
   private final StateFile file;
   private boolean running;
   private boolean writable;
+  private boolean failed;
 
   DiskProbe(Copy copy) {
     this.copy = copy;
@@ -29,6 +30,10 @@ final class DiskProbe {
   /** Returns whether a probe has just succeeded. None runs while both copies are healthy. */
   boolean isWritable() {
     return writable;
+  }
+
+  boolean hasFailed() {
+    return failed;
   }
 
   void startIfNeeded() {
@@ -73,7 +78,9 @@ final class DiskProbe {
   }
 
   private void setWritable(boolean value) {
-    if (writable != value) {
+    boolean probeFailed = running && !value;
+    if (writable != value || failed != probeFailed) {
+      failed = probeFailed;
       writable = value;
       copy.state().notifyListeners();
     }

@@ -259,7 +259,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   @Override
   public void describeAssignment(CopyStatus.Builder status) {
-    status.setDiskWritable(diskProbe.isWritable());
+    status.setDiskWritable(diskProbe.isWritable()).setDiskProbeFailed(diskProbe.hasFailed());
     status.setHealth(copy.state().getHealth()).setFollowedNode(copy.state().getFollowedNode());
     roles.describeAssignment(status.setCorrupt(!index.getMissingPayloads().isEmpty()));
   }

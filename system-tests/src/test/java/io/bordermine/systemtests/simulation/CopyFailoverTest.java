@@ -134,6 +134,10 @@ class CopyFailoverTest extends SpareSiteTest {
     second.machine.getDisk().setFull(false);
     runSeconds(30);
     assertSecondBatchCounts();
+    if (primaryDies) {
+      assertEquals(Map.of("tea", 1L), query.getCounts());
+      return;
+    }
     expectFailure(
         "C14", () -> assertEquals(Map.of("tea", 1L), assertDoesNotThrow(query::getCounts)));
   }
