@@ -28,8 +28,10 @@ The leader started a replacement, neither copy could store the new epoch, and th
 Two fixes were considered and not tried. A reserved file covers one epoch, but a replacement takes two or more. Overwriting `assignment` in place can tear the only
 record of the epoch when it grows. Either would also make a primary of a copy that cannot write.
 
-An automatic replacement now needs a survivor whose [test write](bug-c26-survivor-disk.md) has just succeeded. A disk that fills in the second after that test, or before an operator's
-`replace-node`, still stops exact answers until it has space. Test: `CopyFailoverTest.copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement`.
+An automatic replacement now needs a survivor whose [test write](bug-c26-survivor-disk.md) has just succeeded. Test: `CopyFailoverTest.copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement`.
 
-The manual case reproduces in `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers`, which is expected to fail, with a dead and with a running primary. Answers and writes
-resume once the survivor has space. Requiring the test write for `replace-node` is no small fix: none runs while the peer is healthy, so the leader would have to request one. It was not tried.
+`replace-node` is refused if the survivor's last test write has failed, which covers a dead or failing peer. None runs while the peer is healthy, so that replacement still stops exact answers until the survivor has space.
+So does a disk that fills in the second after its test. `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers` passes with a dead primary, and is expected to fail with a running one.
+
+**Failed attempt.** The leader requested a test write with the assignment, and refused the command after 5 s without a success. Two cases of `MembershipSimulationTest` failed; one requires that a replacement
+starts while the leader's messages reach neither copy. The case with a running primary failed too, because that primary's disk stays full, so its writes need the replacement.

@@ -25,7 +25,8 @@ the same days and no shared memory.
 ## What remains
 
 If all machines reboot and every clock returns up to 31 days ahead, each disk and memory equals that after a real shutdown, which must
-resume expiry without an operator. If both copies restart with a clock that is ahead, their batches are now dated late instead of by
+resume expiry without an operator. One machine that stays up can tell, and is used if it has [a copy](bug-l27-reboot-during-clock-jump.md) or
+[the leader](bug-l38-jump-known-to-the-leader.md). Any other, such as a follower, a spare or another site, could tell too, and is not asked. If both copies restart with a clock that is ahead, their batches are now dated late instead of by
 the coordinator. That takes two wrong clocks and deletes nothing.
 
 ## Cost

@@ -15,8 +15,7 @@
 
 Neither value is written before the commit, so a torn file matches an uncommitted record only by a collision of 32 bits.
 
-**What remains.** The file is lost or unreadable, or both its checksum and its chain hash are damaged, or it has several wrong bits and the record's header is corrupt too. A power loss can leave
-the same disk after a torn write, so this is the open part of L15.
+**More damage.** If the file names no record at all, the tail is ambiguous; see [L15](bug-l15-corrupt-last-record.md).
 
 **Cost.** No write and no format changes. A recovery with a corrupt file computes up to 192 checksums of 20 bytes, and one for each frame.
 

@@ -18,7 +18,10 @@ that ended at 1 of 5 was backed up, with the untrue warning that some nodes did 
 **Wrong first idea.** A manifest file. It sorts after the segments, so an interrupted `rsync` loses it together with the last segments, and the rest looks like an old backup. Segment 0 is copied
 first and needs no new format, and the recovery of any release verifies it.
 
-**What remains.** An earlier backup that lacks whole last segments or is cut off equals a valid shorter one. `restore` says that it cannot verify the end, and names the sequence.
+**What remains.** Take an earlier release's backup with segments 1 to n, and one with 1 to n + 1 that has lost the last. A sealed segment has no trailer and names no successor, so both have the same files and bytes, and P88 requires
+that the first opens. Likewise, one that was cut off within its last payload equals the backup of a running node during that write. `restore` says that it cannot verify the end, and names the sequence.
+Any other damage leaves bytes after the last intact record, or a frame that names a missing one, and is refused, as is a [damaged segment 0](bug-l36-damaged-backup-end.md). If any node knows of a later record, the
+restored site [stops](bug-w1-lost-history.md).
 
 **Tests.** `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`, `backupOfAnEarlierReleaseIsRestoredUnlessItsEndIsCorrupt`, `backupRefusesAStoppedLogThatLacksItsCommittedRecord`;
 `BackupTest.backupOfAnOldDiskFailsWhileNoCopyServes`.

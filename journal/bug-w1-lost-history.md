@@ -18,6 +18,7 @@ Restarted copies had to contain only the *published* position. Three other place
 | The reply log, after a restart or failover | The same, but only once the tiers are restored | Copies of which none serves get no assignment until then |
 | Heartbeats at any coordinator | Overwritten by the restarted node's first heartbeat | `CommittedReports` keeps the last one with a position |
 | The site machine's memory | Nothing was kept | `CommitWitness` writes the committed record to `/dev/shm` before each acknowledgement |
+| An aggregator | The heartbeats that it relayed | It [reports the highest](bug-l37-writes-known-to-an-aggregator.md) |
 | A spare | Its log | Was already asked |
 
 Copies that both restart need a leader's assignment, so that message is the one gate. Copies that lack its position stop until
@@ -36,10 +37,10 @@ is used only if its member has that epoch; otherwise the discarded position woul
 
 ## What no node can know
 
-A write is acknowledged while no coordinator and no spare hears the site, or less than a heartbeat before the fault. Both machines then
+A write is acknowledged while no coordinator, aggregator or spare hears the site, or less than a heartbeat before the fault. Both machines then
 reboot and return with disks from before it. Every disk and every memory is now equal to that of a history without the write, in which
 the site must go on. Only a third copy before the acknowledgement would tell them apart, and P43 promises writes without coordinators.
-A coordinator that restarts also forgets the heartbeats; it keeps what it has counted or published.
+A process that restarts also forgets the heartbeats, and then has no byte of them either. A coordinator keeps what it has counted or published.
 
 One lead remains, and was not reproduced. With three coordinators, leader B may lack the end of A's reply log and have heard no
 heartbeat, release the rebooted copies, and be replaced by A before A has followed B and while no peer answers A. A then holds a position

@@ -22,16 +22,20 @@ paused during a write, both copies paused during the next query, and an exact an
 | It boots while the new one is silent | It takes over, as after a restart. The new one stops serving when the replica refuses it. |
 | The old process was only paused or cut off, and cannot reach its peer | The peer has reported it as superseded, and each coordinator withdraws its position until the peer names it again |
 | The peer has restarted meanwhile (W48, found by the independent test of this fix) | It cannot name the old process, so each coordinator remembers whom the peer's former process named. Superseding every other process of the node was rejected: a late heartbeat would withdraw a healthy copy. |
+| Only a follower has heard the peer | It reports the old process to the other coordinators for 60 s, and for as long as it hears that process. Each report is applied once, so that a dead follower's last one withdraws no process that was accepted again. |
 | The same for a replica | The primary reports it. A replica that boots is never dialled, so it never serves. |
 
 The id comes from the clocks and not from the random generator, which keeps the seeds of the simulations.
 
-**Not covered.** The leader must have heard the peer after the change. If both current copies have been cut off from it since the replacement, or a restarted coordinator
-has heard neither, while the old process has kept running without reaching its peer, that process looks exactly like a survivor whose peer is down, which must answer. Closing
-that needs the leader's consent for every start of a copy, but a copy may restart without a coordinator. For two primaries behind one aggregator that does not hear the
+**Not covered.** Take two histories. In the first, the replica is cut off from every other node, and the primary must answer (P39). In the second, the replica and a new primary are cut off in the same way, and
+acknowledge a write, as they must without a coordinator (P43). The old process and all coordinators and aggregators receive the same messages in both, so they answer in both. A restarted coordinator that has heard neither
+copy is in the same position.
+
+Two short cases are outside that proof. A follower's report takes a few seconds to reach the leader. For two primaries behind one aggregator that does not hear the
 replica, a request can also reach the old one between two heartbeats.
 
 **Cost.** Up to 30 bytes in each heartbeat. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
 
-**Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`.
+**Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`,
+`replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy`.
 The case that is not covered reproduces in `replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy`, which is expected to fail: the old process answers although its only batch has expired.

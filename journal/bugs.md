@@ -17,8 +17,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L10 | [A changed request was taken for a repeat](bug-l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
 | L11 | [Expiring a replacement of a date emptied that date](bug-l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
 | L13, O18 | [Wrong clocks misdated and expired batches](bug-l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
-| L14 | [Lost coordinator disks undid changes in silence](bug-l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt` |
-| L15 | [A corrupt last record was dropped as torn](bug-l15-corrupt-last-record.md) | Partly fixed | `RecoveryTest.lastRecordThatIsCorruptOnBothCopiesKeepsItsSequence`; expected to fail: `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
+| L14 | [Lost coordinator disks undid changes in silence](bug-l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt` |
+| L15 | [A corrupt last record was dropped as torn](bug-l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
 | L16 | [A passing disk fault discarded the Raft logs](bug-l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
 | L17 | [Ids and directories followed the order of the host list](bug-l17-host-order.md) | Fixed | `ClusterInitTest` |
 | L18 | [The console deletes a site group, or loses an edit or a save](bug-l18-console-lost-work.md) | Fixed | `concurrent-edits.test.js` |
@@ -36,8 +36,11 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L30 | [Renamed hosts got other data directories](bug-l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
 | L31 | [The expiry of one file removed the other files of its directory](bug-l31-source-of-another-file.md) | Fixed | `IngestCommandTest.newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile` |
 | L32, L33 | [`cluster init` chose a directory that the operator had left](bug-l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
-| L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed; a destroyed file is part of L15 | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
+| L34 | [A corrupt `committed` file let a corrupt last record pass as torn](bug-l34-corrupt-commit-file.md) | Fixed | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
 | L35 | [Rebooted copies forgot a jump of their clocks](bug-l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
+| L36 | [A backup with a damaged end segment was restored short](bug-l36-damaged-backup-end.md) | Fixed | `LogStoreTest.restoreRefusesAShortBackupWhoseEndSegmentIsDamaged` |
+| L37 | [Writes that only an aggregator had heard of were lost unnoticed](bug-l37-writes-known-to-an-aggregator.md) | Fixed | `LostHistoryTest.writesThatOnlyAnAggregatorHasHeardOfStopTheSite` |
+| L38 | [A clock jump that the leader had seen expired batches](bug-l38-jump-known-to-the-leader.md) | Fixed | `LeaderClockJumpTest` |
 | L39 | [A failed command replaced a saved result](bug-l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
 | L44 | [The Java client sent two batch ids as one](bug-l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
 | L42 | [The order of the host list reset a renamed host's directory](bug-l42-packed-successor-directory.md) | Fixed | `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst` |

@@ -447,6 +447,9 @@ class MonotonicCutTest extends SimulatedClusterTest {
       cluster.startIfStopped(machines.get(index));
     }
     runSeconds(30);
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
     client.queryCounts("0.1");
     addSite(south);
     assertWaitingForSite();
