@@ -179,7 +179,12 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                 .filter(site -> state.findSite(site).isPresent())
                 .count());
     lastEchoes = copies.stream().map(CopyStatus::getLastChange).toList();
-    loop.execute(() -> recordChangeEchoes(lastEchoes));
+    LeaderTerm current = leaderTerm;
+    if (copies.stream().anyMatch(CopyStatus::hasLastChange)) {
+      loop.execute(() -> recordChangeEchoes(lastEchoes));
+    } else if (current != null) {
+      current.setAnyNodeReachable(!copies.isEmpty());
+    }
   }
 
   @Override

@@ -37,7 +37,7 @@ final class ChangeWitnesses {
   private final boolean configurationHasMembers;
   private final NavigableMap<Long, Runnable> confirmationsByNumber = new TreeMap<>();
   private final Set<ChangeMark> unloggedLosses = new LinkedHashSet<>();
-  private boolean anyNodeReachable;
+  private volatile boolean anyNodeReachable;
 
   /** With {@code configurationHasMembers}, each start takes the members from the configuration. */
   ChangeWitnesses(EventLoop loop, long leadershipId, boolean configurationHasMembers) {
@@ -46,8 +46,13 @@ final class ChangeWitnesses {
     this.leadershipId = leadershipId;
   }
 
+  /** Any thread may call it. */
+  void setAnyNodeReachable(boolean reachable) {
+    anyNodeReachable = reachable;
+  }
+
   void recordEchoes(ClusterState state, List<ChangeMark> echoes) {
-    anyNodeReachable = !echoes.isEmpty();
+    setAnyNodeReachable(!echoes.isEmpty());
     for (ChangeMark echo : echoes) {
       if (echo.getLeadershipId() == leadershipId) {
         List.copyOf(confirmationsByNumber.headMap(echo.getNumber(), true).keySet())

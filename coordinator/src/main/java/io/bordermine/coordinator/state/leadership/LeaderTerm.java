@@ -168,6 +168,11 @@ public final class LeaderTerm {
     onChangeMarked = listener;
   }
 
+  /** Sets whether a change waits for a site's echo. Any thread may call it. */
+  public void setAnyNodeReachable(boolean reachable) {
+    witnesses.setAnyNodeReachable(reachable);
+  }
+
   /** Takes the marks of reachable nodes, and returns whether a loss has yet to be logged. */
   public boolean recordChangeEchoes(List<ChangeMark> echoes) {
     witnesses.recordEchoes(log.getState(), echoes);
