@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.StateFile;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ final class ChangeMarkFile {
   /** On the disk, and in shared memory, which outlasts the restore of an old disk. */
   private final List<StateFile> files;
 
-  private ChangeMark stored = ChangeMark.getDefaultInstance();
+  private volatile ChangeMark stored = ChangeMark.getDefaultInstance();
 
   ChangeMarkFile(Copy copy) {
     queue = copy.queue();
@@ -33,19 +34,23 @@ final class ChangeMarkFile {
             .toList();
   }
 
-  /** A corrupt or unreadable file is no evidence, and the leader sends its mark again. */
-  void startRecovery() {
-    for (StateFile file : files) {
-      queue.submitTask(
-          () -> readMark(file),
-          mark -> stored = mark.getNumber() > stored.getNumber() ? mark : stored,
-          _ -> {});
-    }
+  /** Runs in the disk queue, before the log's recovery, so a serving copy has its echo. */
+  void recoverMark() {
+    stored =
+        files.stream()
+            .map(ChangeMarkFile::readMark)
+            .max(Comparator.comparingLong(ChangeMark::getNumber))
+            .orElseThrow();
   }
 
-  private static ChangeMark readMark(StateFile file) throws IOException {
-    byte[] content = file.readContent();
-    return content == null ? ChangeMark.getDefaultInstance() : ChangeMark.parseFrom(content);
+  /** A corrupt or unreadable file is no evidence, and the leader sends its mark again. */
+  private static ChangeMark readMark(StateFile file) {
+    try {
+      byte[] content = file.readContent();
+      return content == null ? ChangeMark.getDefaultInstance() : ChangeMark.parseFrom(content);
+    } catch (IOException _) {
+      return ChangeMark.getDefaultInstance();
+    }
   }
 
   void describeMark(CopyStatus.Builder status) {
@@ -74,7 +79,7 @@ final class ChangeMarkFile {
             || message.getCheckedChangesList().contains(stored));
   }
 
-  /** Runs in the disk queue, whose earlier callbacks are the only writers of {@link #stored}. */
+  /** Runs in the disk queue, after the callbacks of the earlier writes. */
   private ChangeMark writeMark(SiteAssignment message) throws IOException {
     if (!replacesStoredMark(message)) {
       return stored;

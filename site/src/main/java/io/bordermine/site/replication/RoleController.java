@@ -79,12 +79,12 @@ final class RoleController {
 
   void startRecovery() {
     leadership.startRecovery();
-    changeMark.startRecovery();
     witness.ifPresent(present -> copy.state().addListener(present::recordCommit));
     surveyListener = survey.answerRequests(this::createReport);
     updateDisk(
         "recover the log",
         () -> {
+          changeMark.recoverMark();
           copy.store().recoverIndex();
           if (copy.store().hasNeverReconciled()) {
             // This disk has never accepted a write, so its records were copied or restored.
