@@ -35,6 +35,7 @@ public record MembershipApi(
     LeaderRouter router,
     BiPredicate<String, String> isConfigured,
     RetirementRecord retirements) {
+  private static final int MAX_UNUSED_BODY_BYTES = 1 << 20;
   private static final String SITE_PATH = "/v1/membership/sites/{site}";
 
   /** Stores outside the coordinator's state which of the configured sites are retired. */
@@ -76,8 +77,11 @@ public record MembershipApi(
 
   private Handler createHandler(Operation operation) {
     return router.requireLeader(context -> {
-      MembershipService.Snapshot snapshot =
-          ClientConnection.of(context).awaitResult(operation.start(context));
+      CompletableFuture<MembershipService.Snapshot> result = operation.start(context);
+      ClientConnection connection = ClientConnection.of(context);
+      // An unread body would pass for a pipelined request, and the client would repeat the change.
+      var _ = connection.readBytes(context.req().getInputStream(), MAX_UNUSED_BODY_BYTES);
+      MembershipService.Snapshot snapshot = connection.awaitResult(result);
       context.json(
           new MembershipJson(
               snapshot.version(),

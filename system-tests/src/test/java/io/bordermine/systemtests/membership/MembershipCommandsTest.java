@@ -13,6 +13,8 @@ import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.Commands;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +127,36 @@ class MembershipCommandsTest {
               .at("/membership/joinedVersions/site-000")
               .asLong());
       assertEquals(2, client.insertBatch("site-000", "new", null, basket).sequence());
+    }
+  }
+
+  @Test
+  void slowChangeWithAnUnusedBodyGetsItsReply() throws Exception {
+    List<String> nodes =
+        List.of("site-000-primary", "site-000-replica", "site-001-primary", "site-001-replica");
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=2")) {
+      // The leader notes once a second that it hears a node, and then waits for a node's echo.
+      Thread.sleep(1500);
+      for (String node : nodes) {
+        cluster.pauseProcess(node);
+      }
+      URI url = cluster.getUrl("coordinator-0");
+      try (var socket = new Socket(url.getHost(), url.getPort())) {
+        socket.setSoTimeout(60_000);
+        String header =
+            "POST /v1/membership/sites/site-001/restore HTTP/1.1\r\nHost: %s\r\nContent-Length: 2\r\n\r\n"
+                .formatted(url.getAuthority());
+        for (String part : List.of(header + "{", "}")) {
+          socket.getOutputStream().write(part.getBytes(StandardCharsets.UTF_8));
+          Thread.sleep(500);
+        }
+        assertEquals(
+            "HTTP/1.1", new String(socket.getInputStream().readNBytes(8), StandardCharsets.UTF_8));
+      } finally {
+        for (String node : nodes) {
+          cluster.resumeProcess(node);
+        }
+      }
     }
   }
 
