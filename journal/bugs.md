@@ -226,6 +226,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O62 | [A refused fork discards an absent site's vector](bug-o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
 | O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](bug-o63-appended-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay` |
 | O64 | [A late receipt was refused after an upgrade](bug-o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
+| O67 | [A slow `restore-site` ran twice](bug-o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
 | O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
