@@ -24,11 +24,12 @@ from bordermine.records import (
     parse_basket_count_bounds,
     to_snake_case,
 )
-from bordermine.spellings import resolve_fields
+from bordermine.spellings import check_saved_spellings, resolve_fields
 from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
 _READ_TIMEOUT_SECONDS = 300.0
+_SAVED_ID_PREFIX = "saved."
 _FILTER_NAMES = frozenset(Filters.__annotations__)
 # The names that mlxtend uses.
 _COLUMN_NAMES = {"items": "itemsets", "antecedent": "antecedents", "consequent": "consequents"}
@@ -109,18 +110,33 @@ class Answer:
         """
         return self._fetch_frame("substitutes", options)
 
+    def _has_item(self, item: str) -> bool:
+        request = {"include": [item], "limit": 1, "format": "ndjson"}
+        body = self._coordinators.fetch_bytes(
+            "POST",
+            f"/v1/results/{self.result_id}",
+            json=request,
+            read_timeout=_READ_TIMEOUT_SECONDS,
+        )
+        return bool(body)
+
     @convert_errors()
     def _fetch_frame(self, row_type: str, options: Mapping[str, Any]) -> pd.DataFrame:
         defaults = dict(self.view)
         if defaults.pop("type", "itemsets") != row_type:
             defaults = {name: defaults[name] for name in _FILTER_NAMES.intersection(defaults)}
-        fields = encode_options(defaults | dict(options))
+        # A view has the spellings with which it was saved.
+        view = encode_options({name: defaults[name] for name in defaults if name not in options})
+        fields = encode_options(options)
         if "level" not in self.scope:
-            fields = resolve_fields(self._coordinators, fields)
+            if self.result_id.startswith(_SAVED_ID_PREFIX):
+                check_saved_spellings(fields, self._has_item)
+            else:
+                fields = resolve_fields(self._coordinators, fields, self._has_item)
         body = self._coordinators.fetch_bytes(
             "POST",
             f"/v1/results/{self.result_id}" + ("" if row_type == "itemsets" else f"/{row_type}"),
-            json=fields | {"format": "parquet"},
+            json=view | fields | {"format": "parquet"},
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
         # A thread of Arrow that releases ``body`` while Python exits would abort the process.

@@ -46,7 +46,12 @@ from bordermine.records import (
     parse_basket_count_bounds,
     parse_count,
 )
-from bordermine.spellings import has_level, resolve_fields, resolve_item
+from bordermine.spellings import (
+    check_watched_spellings,
+    find_replacements,
+    has_level,
+    resolve_fields,
+)
 from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
 from bordermine.writes import Bodies, Insert, encode_batches, plan_date_replacements, plan_inserts
 
@@ -282,10 +287,10 @@ class Client(DocumentClient):
         """Count itemsets, frequent or not, in total and per site."""
         request = {"timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | encode_options(options)
         named = [format_named_items("itemsets", itemset) for itemset in itemsets]
-        stored = {
-            item: item if has_level(request) else resolve_item(self._coordinators, item)
-            for item in set().union(*named)
-        }
+        stored = {item: item for items in named for item in items}
+        if not has_level(request):
+            fields = {"allowLag": "none"} | request
+            stored |= find_replacements(self._coordinators, set(stored), fields)
         request["itemsets"] = [sorted({stored[item] for item in items}) for items in named]
         read_timeout = max(0.0, float(request["timeoutMs"]) / 1000) + _TIMEOUT_MARGIN_SECONDS
         reply = self._coordinators.fetch_json(
@@ -311,7 +316,8 @@ class Client(DocumentClient):
 
     def watch_itemsets(self, **options: Unpack[WatchOptions]) -> Generator[Change, None, None]:
         """Yield the frequent itemsets as one change, then every later change, across failures."""
-        request = resolve_fields(self._coordinators, encode_options(options))
+        request = encode_options(options)
+        check_watched_spellings(self._coordinators, request)
         frequent: set[frozenset[str]] = set()
         awaited_sites: list[str] = []
         last_state: tuple[bool, list[str], bool] | None = None
@@ -361,8 +367,8 @@ class Client(DocumentClient):
         self.close()
 
     def _stream_answers(self, path: str, fields: dict[str, Any]) -> Generator[Answer, None, None]:
-        fields = resolve_fields(self._coordinators, fields)
         request = {"limit": 0, "heartbeats": True, "timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS} | fields
+        request = resolve_fields(self._coordinators, request)
         start_time: float | None = None
         has_timed_out = False
 

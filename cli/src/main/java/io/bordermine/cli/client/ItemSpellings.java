@@ -2,6 +2,7 @@ package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.ItemArguments;
 import io.bordermine.client.ApiRequest;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.formats.CellValues;
 import java.util.HashMap;
@@ -23,32 +24,98 @@ final class ItemSpellings {
 
   private ItemSpellings() {}
 
-  /** Changes {@code fields}, unless they name a level: the server refuses a value that it lacks. */
-  static void resolveItems(ConnectionOptions connection, Map<String, Object> fields) {
-    if (!hasLevel(fields)) {
-      ITEM_FIELDS.forEach(
-          name -> fields.computeIfPresent(name, (_, value) -> resolveValue(connection, value)));
-    }
+  static void resolveItems(ConnectionOptions connection, Map<String, Object> request) {
+    resolveItems(connection, request, request);
   }
 
   /**
-   * Normalizes an item as {@code ingest} does, unless the HTTP API has stored this very spelling.
+   * Normalizes an item of {@code fields} as {@code ingest} does, if exact counts show that the
+   * window has only the normalized spelling. The server refuses a value that a level lacks.
    */
-  private static Object resolveValue(ConnectionOptions connection, Object value) {
+  static void resolveItems(
+      ConnectionOptions connection, Map<String, Object> fields, Map<String, Object> request) {
+    if (hasLevel(request)) {
+      return;
+    }
+    Map<String, Object> lagFields = new HashMap<>(request);
+    boolean waitsForAllSites =
+        "none".equals(request.get("allowLag"))
+            && !(request.get("scope") instanceof Map<?, ?> scope
+                && (scope.containsKey("sites") || scope.containsKey("siteGroup")));
+    lagFields.keySet().retainAll(waitsForAllSites ? Set.of("allowLag", "timeoutMs") : Set.of());
+    for (String item : listUnnormalizedItems(fields)) {
+      String normalized = CellValues.normalizeItem(item);
+      JsonNode reply = fetchCountReply(connection, List.of(item, normalized), lagFields);
+      JsonNode counts = reply.path("itemsets");
+      if (!listPresentItems(counts).equals(Set.of(normalized))) {
+        continue;
+      }
+      if (AnswerSummary.getBounds(counts.path(0)).getLast().asLong() > 0
+          || !reply.path("laggingSites").isEmpty()
+          || !reply.path("unreachableSites").isEmpty()) {
+        throw createSpellingError(item, "an absent site or a masked count may hide the former");
+      }
+      ITEM_FIELDS.forEach(
+          name -> fields.computeIfPresent(name, (_, value) -> normalizeValue(value, item)));
+    }
+  }
+
+  /** A watch replaces no item, because no count shows the spellings of later baskets. */
+  static void checkWatchedSpellings(ConnectionOptions connection, Map<String, Object> request) {
+    for (String item : hasLevel(request) ? List.<String>of() : listUnnormalizedItems(request)) {
+      String normalized = CellValues.normalizeItem(item);
+      Set<String> presentItems =
+          listPresentItems(fetchCounts(connection, List.of(item, normalized), Map.of()));
+      if (presentItems.isEmpty()) {
+        System.err.printf(
+            "warning: '%s' is watched as typed, but ingest would store it as '%s'%n",
+            escapeItem(item), normalized);
+      } else if (!presentItems.contains(item)) {
+        throw createSpellingError(item, "later baskets may have the former");
+      }
+    }
+  }
+
+  /** Omits an item that {@code fields} name in both spellings, and thus tell apart. */
+  private static List<String> listUnnormalizedItems(Map<String, Object> fields) {
+    List<String> items =
+        ITEM_FIELDS.stream()
+            .flatMap(name -> streamItems(fields.getOrDefault(name, List.of())))
+            .distinct()
+            .toList();
+    Set<String> namedItems = Set.copyOf(items);
+    return items.stream()
+        .filter(item -> {
+          String normalized = CellValues.normalizeItem(item);
+          return !normalized.isEmpty() && !namedItems.contains(normalized);
+        })
+        .toList();
+  }
+
+  private static Stream<String> streamItems(Object value) {
+    return value instanceof List<?> values
+        ? values.stream().flatMap(ItemSpellings::streamItems)
+        : Stream.of(value.toString());
+  }
+
+  private static Object normalizeValue(Object value, String item) {
     if (value instanceof List<?> values) {
-      return values.stream().map(element -> resolveValue(connection, element)).toList();
+      return values.stream().map(element -> normalizeValue(element, item)).toList();
     }
-    String normalized = CellValues.normalizeItem(value.toString());
-    if (normalized.equals(value) || normalized.isEmpty()) {
-      return value;
-    }
-    return AnswerSummary.getBounds(
-                    fetchCounts(connection, List.of(value.toString()), Map.of()).path(0))
-                .getFirst()
-                .asLong()
-            > 0
-        ? value
-        : normalized;
+    return value.equals(item) ? CellValues.normalizeItem(item) : value;
+  }
+
+  private static BordermineException createSpellingError(String item, String reason) {
+    return Validation.createError(
+        "the item '%s' differs only invisibly from the stored item '%s', and %s; pass the stored spelling, or both"
+            .formatted(escapeItem(item), CellValues.normalizeItem(item), reason));
+  }
+
+  private static String escapeItem(String item) {
+    return item.chars()
+        .mapToObj(code ->
+            code >= ' ' && code <= '~' ? Character.toString(code) : "<U+%04X>".formatted(code))
+        .collect(Collectors.joining());
   }
 
   /** Refuses a resolved item of {@code request} that is empty, or is a list of items. */
@@ -77,6 +144,11 @@ final class ItemSpellings {
    */
   static void checkSavedItems(
       ConnectionOptions connection, Map<String, Object> fields, Predicate<String> isInRows) {
+    for (String item : listUnnormalizedItems(fields)) {
+      if (!isInRows.test(item) && isInRows.test(CellValues.normalizeItem(item))) {
+        throw createSpellingError(item, "the former may have been below the result's threshold");
+      }
+    }
     for (String name : ITEM_FIELDS) {
       Object value = fields.getOrDefault(name, List.of());
       for (Object element : value instanceof List<?> values ? values : List.of(value)) {
@@ -140,17 +212,15 @@ final class ItemSpellings {
 
   private static JsonNode fetchCounts(
       ConnectionOptions connection, List<String> items, Map<?, ?> scope) {
-    Map<String, Object> request =
-        Map.of(
-            "itemsets",
-            items.stream().map(List::of).toList(),
-            "scope",
-            scope,
-            "allowLag",
-            "unreachable");
-    return connection
-        .callCoordinator(ApiRequest.createPost("/v1/counts", request))
-        .path("itemsets");
+    return fetchCountReply(connection, items, Map.of("scope", scope)).path("itemsets");
+  }
+
+  private static JsonNode fetchCountReply(
+      ConnectionOptions connection, List<String> items, Map<String, Object> fields) {
+    Map<String, Object> request = new HashMap<>(fields);
+    request.put("itemsets", items.stream().map(List::of).toList());
+    request.putIfAbsent("allowLag", "unreachable");
+    return connection.callCoordinator(ApiRequest.createPost("/v1/counts", request));
   }
 
   private static boolean hasLevel(Map<String, Object> fields) {

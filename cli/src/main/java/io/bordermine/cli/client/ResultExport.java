@@ -134,9 +134,9 @@ final class ResultExport {
     downloadFields.put("names", selection.hasNames());
     Map<String, Object> fields = new HashMap<>(search);
     (savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
-    ItemSpellings.resolveItems(connection, fields);
-    ItemSpellings.resolveItems(connection, downloadFields);
     if (savedName == null) {
+      ItemSpellings.resolveItems(connection, fields);
+      ItemSpellings.resolveItems(connection, downloadFields, fields);
       ItemSpellings.checkItems(connection, fields);
       ItemSpellings.checkItems(connection, downloadFields, fields);
     }

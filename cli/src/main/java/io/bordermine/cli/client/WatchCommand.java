@@ -46,7 +46,7 @@ public final class WatchCommand implements Runnable {
     Map<String, Object> fields = selection.toFilterFields();
     fields.putAll(selection.toSearchFields(true));
     fields.put("allowLag", allowLag);
-    ItemSpellings.resolveItems(connection, fields);
+    ItemSpellings.checkWatchedSpellings(connection, fields);
     ItemSpellings.checkItems(connection, fields);
     if (resumeToken != null) {
       fields.put("resumeToken", resumeToken);

@@ -8,6 +8,7 @@ import io.bordermine.core.BordermineException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,48 @@ final class ItemSpellingsTest {
     return Map.of("items", items, "lowerBound", count, "upperBound", count + width);
   }
 
+  private static HttpServer startServer(Cluster cluster) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", exchange -> sendReply(exchange, cluster));
+    server.start();
+    return server;
+  }
+
+  /** An underscore stands for a no-break space. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          COMPLETE     | tea_     | [tea]
+          COMPLETE     | rye_     | [rye_]
+          COMPLETE     | tea_ tea | [tea_, tea]
+          SOUTH_ABSENT | rye_     | [rye_]
+          MASKED       | rye_     | [rye_]
+          SOUTH_ABSENT | tea_     | the item 'tea<U+00A0>' differs only invisibly
+          MASKED       | tea_     | the item 'tea<U+00A0>' differs only invisibly
+          """)
+  void replacesOnlyASpellingThatIsProvedAbsent(
+      Cluster cluster, String items, String expectedOutcome) throws IOException {
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("exclude", List.of(items.replace('_', '\u00A0').split(" ", -1)));
+    HttpServer server = startServer(cluster);
+    String outcome;
+    try {
+      ItemSpellings.resolveItems(
+          CommandLine.populateCommand(
+              new ConnectionOptions(), "--url=http://127.0.0.1:" + server.getAddress().getPort()),
+          fields);
+      outcome = String.valueOf(fields.get("exclude")).replace('\u00A0', '_');
+    } catch (BordermineException e) {
+      outcome = String.valueOf(e.getMessage()).replaceAll(" from .*", "");
+    } finally {
+      server.stop(0);
+    }
+    assertEquals(expectedOutcome, outcome);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -72,10 +115,7 @@ final class ItemSpellingsTest {
           """)
   void refusesOnlyLists(Cluster cluster, String argument, String site, String expectedOutcome)
       throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    server.createContext("/", exchange -> sendReply(exchange, cluster));
-    server.start();
+    HttpServer server = startServer(cluster);
     String outcome = "accepted";
     try {
       ItemSpellings.checkItems(
