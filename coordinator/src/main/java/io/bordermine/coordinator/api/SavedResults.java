@@ -70,7 +70,9 @@ record SavedResults(DocumentStore store, ResultStore results, ResourceLimit load
             .put("name", document.name().substring(DOCUMENT_PREFIX.length()))
             .put("resultId", getResultId(document))
             .setAll(stored.description());
-    return stored.view() == null ? description : description.set("view", stored.view());
+    return stored.view() == null
+        ? description
+        : description.set("view", SavedView.describeView(stored.view()));
   }
 
   static String getResultId(DocumentStore.Document document) {

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.results.Result;
+import io.bordermine.core.Surrogates;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.CatalogMatches;
 import io.bordermine.core.analysis.ItemCatalog;
@@ -8,11 +9,14 @@ import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetSort;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Validates the view of a saved result: a type of rows, and the parameters of their download. */
 final class SavedView {
@@ -40,6 +44,31 @@ final class SavedView {
   }
 
   private SavedView() {}
+
+  /**
+   * Returns a stored view as every client can apply it: with its type in lower case, and with the
+   * unpaired surrogates of earlier releases escaped like those of the catalog.
+   */
+  static JsonNode describeView(JsonNode view) {
+    ObjectNode description = JsonNodeFactory.instance.objectNode();
+    view.forEachEntry((name, value) -> description.set(name, escapeSurrogates(value)));
+    if (view.path("type").isString()) {
+      description.put("type", view.path("type").asString().toLowerCase(Locale.ROOT));
+    }
+    return description;
+  }
+
+  private static JsonNode escapeSurrogates(JsonNode value) {
+    JsonNodeFactory factory = JsonNodeFactory.instance;
+    if (value.isArray()) {
+      return factory
+          .arrayNode()
+          .addAll(value.valueStream().map(SavedView::escapeSurrogates).toList());
+    }
+    return value.isString()
+        ? factory.stringNode(Surrogates.escapeUnpaired(value.asString()))
+        : value;
+  }
 
   static boolean hasRules(@Nullable JsonNode view) {
     return view != null

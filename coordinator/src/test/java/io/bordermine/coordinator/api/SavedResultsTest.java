@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(120)
 final class SavedResultsTest {
@@ -104,6 +105,22 @@ final class SavedResultsTest {
     assertEquals(savedId, replaced.path("resultId").asString());
     parseReply(sendPut(savedId, ", 'view': {'kind': 'closed'}"));
     assertEquals(10, ApiFixture.parseLines(api.sendGet("/v1/results/" + savedId)).size());
+  }
+
+  @Test
+  void describesTheViewTypeInLowerCase() throws Exception {
+    parseReply(sendPut(resultId, ", 'view': {'type': 'RULES', 'minLift': 1.5}"));
+    ApiFixture.assertJson(
+        "{'type': 'rules', 'minLift': 1.5}", parseReply(api.sendGet(PATH)).path("view"));
+  }
+
+  @Test
+  void downloadAcceptsAnEarlierViewWithAnUnpairedSurrogate() throws Exception {
+    var view = JsonMapper.shared().createObjectNode();
+    view.putArray("exclude").add("tea" + (char) 0xD83C).add("i000001");
+    HttpResponse<String> response =
+        api.sendRequest("POST", "/v1/results/" + resultId, SavedView.describeView(view).toString());
+    assertEquals(9, ApiFixture.parseLines(response).size(), response.body());
   }
 
   @Test
