@@ -3,6 +3,7 @@ import os
 import signal
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -63,6 +64,35 @@ def test_request_finds_the_stored_spelling(client: Client, cluster_directory: Pa
         assert reply["itemsets"][0]["count"] == 1
     options = ("--min-count=1", "--include", typed, "--format=ndjson")
     assert len(run_command(command, "query", *options, *connection).splitlines()) == 2
+
+
+def test_absent_spelling_is_not_replaced(client: Client, cluster_directory: Path) -> None:
+    marked = "\u202a4011\u202c"
+    client.insert_baskets([["tea"]], site="site-000", batch_id="before-marked")
+    with closing(client.watch_itemsets(min_count=1, exclude=[marked])) as watch:
+        next(watch)
+        client.insert_baskets(
+            [[marked, "jam"]], site="site-000", batch_id="marked", item_formatting="keep"
+        )
+        added = next(change.added for change in watch if change.added)
+        assert set(added) == {frozenset(["jam"])}
+    command, connection = ROOT / "bin/bordermine", ("--cluster", cluster_directory)
+    options = ("--consequent", marked, "--format=ndjson", *connection)
+    run_command(
+        command, "rules", "--min-count=1", "--min-confidence=50%", "--save=marked", *options
+    )
+    client.expire_batch("site-000", "marked")
+    saved = client.get_saved_result("marked")
+    assert len(saved.fetch_rules()) == 1
+    client.insert_baskets([["4011"]], site="site-000", batch_id="unmarked")
+    assert len(saved.fetch_itemsets(include=marked)) == 2
+    assert len(run_command(command, "rules", "--saved=marked", *options).splitlines()) == 1
+    with pytest.raises(InvalidInputError, match="threshold"):
+        saved.fetch_itemsets(include="jam\u200b")
+    with pytest.raises(InvalidInputError, match="later baskets"):
+        next(client.watch_itemsets(min_count=1, exclude=[marked]))
+    assert list(client.count_itemsets([[marked], ["4011"]]).counts.values()) == [0, 1]
+    client.delete_saved_result("marked")
 
 
 def test_large_input_is_split_into_batches(client: Client) -> None:
@@ -185,3 +215,15 @@ def test_undated_insert_of_loaded_receipts_creates_its_batch(client: Client) -> 
     insert_frame(frame.assign(receipt="U2"), "next")
     client.expire_batch("site-000", "again")
     assert fetch_counts(client) == {"plum": 2}
+
+
+def test_id_stored_with_control_characters_counts_once(client: Client) -> None:
+    frame = pd.DataFrame({"Bill": ["\x021\x03"], "SKU": "egg", "Date": "2025-06-01"})
+    insert = partial(
+        client.insert_receipts, frame, basket_column="Bill", item_column="SKU", site="site-000"
+    )
+    insert(batch_id="control-kept", item_formatting="keep")
+    insert(batch_id="control-kept-again", item_formatting="keep")
+    with pytest.raises(InvalidInputError, match="item_formatting='keep'"):
+        insert(batch_id="control-trimmed")
+    assert fetch_counts(client) == {"egg": 1}

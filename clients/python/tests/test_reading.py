@@ -130,6 +130,20 @@ def test_item_that_an_earlier_release_stored_differently_needs_a_parameter(
     assert read_item(item, "remove") == "4011"
 
 
+def test_basket_id_with_direction_marks_needs_a_parameter() -> None:
+    frame = pd.DataFrame({"Bill": ["1", "\u202d1\u202c"], "SKU": ["egg", "ham"]})
+    with pytest.raises(InvalidInputError, match=r"invisible.*item_formatting"):
+        format_receipts(frame, item_formatting=None)
+    assert format_receipts(frame, item_formatting="keep") == "egg + ham"
+
+
+def test_category_with_direction_marks_needs_a_parameter() -> None:
+    item = {"code": "5", "category": "\u202bFruit\u202c"}
+    with pytest.raises(InvalidInputError, match="item_formatting"):
+        read_catalog_items(pd.DataFrame([item]), [], None, False)
+    assert read_catalog_items(pd.DataFrame([item]), [], None, False, "keep") == [item]
+
+
 @pytest.mark.parametrize("column", ["Bill", "SKU"])
 @pytest.mark.parametrize("text", ["a\x85", "\u2028a", "a\u2029\u200b "])
 def test_line_separator_that_ingest_keeps_is_refused(column, text):

@@ -10,7 +10,6 @@ from bordermine.cells import (
     check_float_codes,
     check_not_null,
     format_item,
-    normalize_item,
     read_text_column,
 )
 from bordermine.errors import create_input_error
@@ -40,7 +39,10 @@ def read_catalog_items(
         check_float_codes(codes)
     items: list[dict[str, Any]] = [{"code": code} for code in codes]
     for name in _FIELDS.intersection(frame.columns).union(levels):
-        cells = list(map(normalize_item, read_text_column(frame, name, is_code=False)))
+        # Requests and saved views refer to codes, categories and level values, but not to names.
+        formatting = "remove" if name == "name" and item_formatting is None else item_formatting
+        texts = read_text_column(frame, name, is_code=False)
+        cells = [format_item(text, formatting) for text in texts]
         check_not_null(cells, null_value)
         for item, cell in zip(items, cells, strict=True):
             if cell not in ("", null_value):

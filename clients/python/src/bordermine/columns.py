@@ -9,8 +9,8 @@ from typing import Any
 
 import pandas as pd
 
-from bordermine.cells import format_value
-from bordermine.dates import is_date
+from bordermine.cells import normalize_text
+from bordermine.dates import is_date, states_date
 from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.quantities import is_negative
 
@@ -22,24 +22,39 @@ _USUAL_NAMES = {
     r"(date|datetime|timestamp)",
     "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
 }
+_DAY_NAME = "(?!is(?!sue)).*(?<!week|holi|work)(?<!pay|per)day|dayofmonth|dd|d"
+_DATE_NAME = "ds|.*((?<!per)day|(?<!to)date|(?<!sta)dt)(key|id|sk)?"
+_TIME_NAME = (
+    "(event|sales?|txn|trans|order)?ts|.*time(stamp)?|(created|sold|ordered|purchased|paid)at"
+)
 _NUMERIC_DATE_NAMES = (
-    (".*year|yr|yyyy|y", ".*month|mm|m", ".*(?<!week|holi)day|dayofmonth|dd|d"),
-    (".*month|ym", ".*(?<!week|holi)day|dayofmonth|dd|d"),
-    ("dt|ds|.*(day|date)(key|id|sk)?",),
+    (".*year|yr|yyyy|y", ".*month|monthname|mm|m", _DAY_NAME),
+    (".*month|ym", _DAY_NAME),
+    (_DATE_NAME,),
+    (_TIME_NAME,),
+)
+# Names a date of a product or a person, which is never that of the sale.
+_ATTRIBUTE_WORD = re.compile(
+    "birth|expir|bestbefore|useby|sellby|valid(from|to|until)|signup|join|membership"
+    "|launch|release|candidate|mandate"
 )
 _MAX_COLUMNS_PER_PATTERN = 8
-_NUMERIC_DATE = re.compile(r"((?:19|20)\d\d|\d\d(?=-))(?:-(\d\d?)-(\d\d?)|(\d\d)(\d\d))")
+_ZERO_FRACTION = re.compile(r"^(\d+)[.,]0+$")
+_DATE_PARTS = re.compile(r"((?:19|20)\d\d|\d\d(?=-))-?(\d\d?|[A-Za-z]{3,9})-(\d\d?)")
 _TILL_NAME = r"(till|register|lane|terminal)(id|no|nr|number)?|(pos|checkout)(id|no|nr|number)"
 _TYPE_NAME = (
     r"(transaction|trans|txn|line|record|sales?|order|receipt|doc|document|invoice)?"
     r"(type|status|kind|flag)"
 )
 _REVERSAL_WORD = re.compile(
-    r"return(?!able|ing)|refund|\bvoid|^isvoid|cancel|revers(al|ed)|storn|retour", re.IGNORECASE
+    r"return(?!able|ing)|refund(?!able)|\bvoid|^isvoid|cancel(?!l?able)|revers(al|ed)|storn|retour",
+    re.IGNORECASE,
 )
 _SMALL_INTEGER = re.compile(r"(\d{1,3}([.,]0+)?)?")
 _POSITIVE = re.compile(r"[0.,]*[1-9]")
 _QUANTITY_WORD = re.compile(r"quantit|qty|^units$")
+# Names a number whose sign marks no return.
+_MEASURE_WORD = re.compile("^temp|temperature|celsius|latitude|longitude|altitude|offset")
 _TRUE_VALUES = {"1", "1.0", "true", "t", "yes", "y", "x"}
 # A value within a list or a mapping, or with the colon a field name.
 _NESTED_TOKEN = re.compile(r"""(?:"([^"]*)"|'([^']*)'|([^\s,:\[\]{}]+))(\s*:)?""")
@@ -61,10 +76,15 @@ def find_usual_columns(names: Iterable[str], parameter: str) -> list[str]:
 
 
 def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -> None:
-    """Refuse columns that state a date as numbers, such as the partitions year, month and day."""
+    """Refuse columns with the name of a date, such as dt, that state one in any row."""
 
     def find_columns(pattern: str) -> list[str]:
-        matches = [name for name in frame.columns if re.fullmatch(pattern, normalize_name(name))]
+        matches = [
+            name
+            for name in frame.columns
+            if re.fullmatch(pattern, normalize_name(name))
+            and not _ATTRIBUTE_WORD.search(normalize_name(name))
+        ]
         return matches[:_MAX_COLUMNS_PER_PATTERN]
 
     groups = [
@@ -75,17 +95,18 @@ def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -
     for names in groups:
         if not any(name in unused_names for name in names):
             continue
+        allows_day_numbers = not re.fullmatch(_TIME_NAME, normalize_name(names[0]))
         for row in frame[names].itertuples(index=False):
-            cells = (format_value(cell) if isinstance(cell, float) else str(cell) for cell in row)
-            match = _NUMERIC_DATE.fullmatch("-".join(cells))
-            if not match:
-                continue
-            date = ("20" if len(match[1]) == 2 else "") + "-".join(filter(None, match.groups()))
-            if is_date(date):
+            date = "-".join(_ZERO_FRACTION.sub(r"\1", normalize_text(str(cell))) for cell in row)
+            if len(names) > 1:
+                if not (match := _DATE_PARTS.fullmatch(date)):
+                    continue
+                date = ("20" if len(match[1]) == 2 else "") + "-".join(match.groups())
+            if states_date(date, allows_day_numbers):
                 raise create_input_error(
-                    f"the columns {names} state the date {date}, but the receipts would get none;"
-                    " pass a date_column (if the frame has been loaded, expire its batches first),"
-                    " or date_column='none' to ignore the date"
+                    f"the columns {names} state the date {date}, but the receipts would get none."
+                    " If it is not the date of the sales, pass date_column='none'; otherwise pass"
+                    " a date_column (if the frame has been loaded, expire its batches first)"
                 )
 
 
@@ -95,6 +116,7 @@ class UnusedColumn:
     def __init__(self, name: str, cells: Sequence[str], items: Sequence[Hashable]) -> None:
         self._name = name
         self._cells = cells
+        self._nested_till_name: str | None = None
         self._value_counts = Counter(cells)
         first_values: dict[Hashable, str] = {}
         self._different_item_count = sum(
@@ -141,22 +163,21 @@ class UnusedColumn:
         key_names = [
             _USUAL_NAMES[role] for role in ("site_column", "date_column") if role not in roles
         ]
-        key_name = re.compile("|".join([*key_names, _TILL_NAME]))
         for cell in self._value_counts:
             name = normalize_name(self._name)
             for *parts, colon in _NESTED_TOKEN.findall(cell) if cell.startswith(("[", "{")) else ():
                 text = "".join(parts)
                 name = normalize_name(text) if colon else name
                 if (
-                    key_name.fullmatch(name)
+                    any(re.fullmatch(pattern, name) for pattern in key_names)
                     if colon
                     else _is_return(name, text, "quantity_column" not in roles)
                     or ("date_column" not in roles and cell == self._cells[0] and is_date(text))
                 ):
-                    raise self._create_error(
-                        f"has the nested {'field' if colon else 'value'} {text!r}",
-                        "a frame with a flat column for each site, date, till, quantity and type",
-                    )
+                    raise self._create_nested_error("field" if colon else "value", text)
+                # Like a flat column, a till matters only if the cells differ within a receipt.
+                if colon and re.fullmatch(_TILL_NAME, name):
+                    self._nested_till_name = text
 
     def check_not_key(self, keys: Sequence[Any], basket_columns: Collection[str]) -> None:
         """A part of the key is constant in runs of rows, and is no attribute of the item.
@@ -187,6 +208,8 @@ class UnusedColumn:
                     values.append(cell)
         if not different_count + resumption_count:
             return
+        if self._nested_till_name:
+            raise self._create_nested_error("field", self._nested_till_name)
         run_count = len(keys) - equal_count - different_count
         # Any column that seldom changes agrees with the items; an attribute does where it changes.
         is_attribute = self._equal_item_count > 10 * self._different_item_count and (
@@ -240,6 +263,12 @@ class UnusedColumn:
         ):
             _logger.warning("all rows count as sales, although %s", error.message)
 
+    def _create_nested_error(self, kind: str, text: str) -> InvalidInputError:
+        return self._create_error(
+            f"has the nested {kind} {text!r}",
+            "a frame with a flat column for each site, date, till, quantity and type",
+        )
+
     def _create_error(self, evidence: str, advice: str) -> InvalidInputError:
         return create_input_error(
             f"column {self._name!r} {evidence}; pass {advice}, or ignore_columns=[{self._name!r}]"
@@ -263,8 +292,9 @@ def _has_id_ranges(receipt_values: Iterable[list[str]]) -> bool:
 def _is_return(name: str, value: str, quantity_missing: bool) -> bool:
     negative = is_negative(value)
     is_zero = value.startswith("0") and not _POSITIVE.match(value)
+    is_short_integer = len(value) <= _MAX_RETURN_LENGTH and "." not in value
     return bool(
-        (quantity_missing and negative and len(value) <= _MAX_RETURN_LENGTH and "." not in value)
+        (quantity_missing and negative and is_short_integer and not _MEASURE_WORD.search(name))
         or (quantity_missing and (negative or is_zero) and _QUANTITY_WORD.search(name))
         or (value.lower() in _TRUE_VALUES and _REVERSAL_WORD.search(name))
         or (re.fullmatch(_TYPE_NAME, name) and _REVERSAL_WORD.search(value))

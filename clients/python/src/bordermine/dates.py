@@ -41,6 +41,17 @@ def is_date(text: str) -> bool:
     return bool(match and len(re.findall(r"[-/., ]+", match[1])) > 1 and _parse_date(match[1]))
 
 
+def states_date(text: str, allows_day_numbers: bool) -> bool:
+    """Also accept a number that has a time, and with ``allows_day_numbers`` one without."""
+    if re.fullmatch(r"[3-6]\d{4}([.,]\d+)?", text):
+        return allows_day_numbers
+    if re.fullmatch(r"1\d{9}(\d{3}){0,3}", text):
+        return True
+    if re.fullmatch(r"(19|20)\d{6}([T _]?\d{2,9}Z?)?", text):
+        return (allows_day_numbers or len(text) > 8) and bool(_parse_date(text[:8]))
+    return is_date(text)
+
+
 def read_date_column(
     frame: pd.DataFrame, name: str, time_zone: str | None, date_order: str | None = None
 ) -> list[datetime.datetime]:

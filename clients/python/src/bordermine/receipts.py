@@ -138,7 +138,7 @@ def read_receipts(
 def has_non_ascii_ids(frame: pd.DataFrame, basket_columns: Sequence[str]) -> bool:
     """Return whether normalization may change an id."""
     return not all(
-        str(value).isascii()
+        str(value).isascii() and str(value).isprintable()
         for name in basket_columns
         for value in (frame[name] if name in frame else frame.index.get_level_values(name)).unique()
     )
@@ -280,7 +280,8 @@ def _read_keys(
     sites: list[str],
     options: ReceiptOptions,
 ) -> list[_Key]:
-    id_columns = [read_text_column(frame, name, is_code=True) for name in basket_columns]
+    formatting = options.get("item_formatting")
+    id_columns = [_read_id_column(frame, name, formatting) for name in basket_columns]
     if not options.get("allow_float_codes"):
         check_float_codes(set().union(*id_columns))
     for column in id_columns:
@@ -300,13 +301,29 @@ def _read_keys(
     return list(zip(sites, dates, ids, strict=True))
 
 
+def _read_id_column(frame: pd.DataFrame, name: str, formatting: ItemFormatting | None) -> list[str]:
+    """No frame shows whether the cluster has its ids with their direction marks and joiners."""
+    cells = read_text_column(frame, name, is_code=True)
+    if formatting == "keep":
+        return cells
+    ids = {}
+    for text in set(cells):
+        plain = text if text.isascii() else FORMATTING.sub("", text)
+        if formatting is None and plain != text:
+            raise create_input_error(
+                f"the basket id {text!r} has invisible characters, which releases before 0.4.0"
+                " stored; pass item_formatting='keep' if the cluster has its ids with them, or"
+                " else item_formatting='remove'"
+            )
+        ids[text] = normalize_text(plain).strip(CONTROL_CHARACTERS)
+        if ids[text] != text and MISSING_VALUE.fullmatch(ids[text]):
+            index = frame.index[cells.index(text)]
+            raise create_input_error(f"column {name!r} has no value at index {index}")
+    return [ids[text] for text in cells]
+
+
 def _check_id_spelling(distinct_ids: Collection[str]) -> None:
     for text in distinct_ids:
-        if text != text.strip(CONTROL_CHARACTERS) or FORMATTING.search(text):
-            raise create_input_error(
-                f"the basket id {text!r} has an invisible character, which may divide a receipt;"
-                " remove it, and expire the batches first if the frame has been loaded"
-            )
         if not text.isascii() and any(part.isdecimal() and not part.isascii() for part in text):
             raise create_input_error(f"the basket id {text!r} has non-ASCII digits; use 0 to 9")
     numbers = [text for text in distinct_ids if text.isdigit()]

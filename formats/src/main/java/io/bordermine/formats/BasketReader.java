@@ -37,6 +37,7 @@ public final class BasketReader {
   private boolean hasPlainCells;
   private boolean hasBaskets;
   private boolean datedByDirectories;
+  private boolean hasConvertedHour24;
   private boolean belowDateDirectories;
   private @Nullable Path chunkFile;
   private volatile @Nullable InputFile openFile;
@@ -143,6 +144,11 @@ public final class BasketReader {
     return belowDateDirectories;
   }
 
+  /** Returns whether the releases before 0.4.0 may have dated a row at 24:00 one day earlier. */
+  public boolean hasConvertedHour24() {
+    return hasConvertedHour24;
+  }
+
   /** Returns the fraction of the current file that has been read, or NaN. Thread-safe. */
   public double getProgress() {
     InputFile file = openFile;
@@ -185,6 +191,7 @@ public final class BasketReader {
             output.accept(chunk);
           };
       emitReceipts(grouper, datesUsed, new ChunkBuilder(groupedOutput, emptyReceiptConsumer));
+      hasConvertedHour24 = grouper.hasConvertedHour24();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

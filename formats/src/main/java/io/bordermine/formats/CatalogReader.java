@@ -166,10 +166,11 @@ public final class CatalogReader {
   }
 
   private String readCell(TextRow row, int column) {
+    // Requests and saved views refer to codes, categories and level values, but not to names.
     String cell =
-        Objects.equals(fieldColumns.get(Field.CODE), column)
-            ? CellValues.readItem(row.getCell(column), settings.itemFormatting())
-            : CellValues.normalizeItem(row.getCell(column));
+        settings.itemFormatting() == null && Objects.equals(fieldColumns.get(Field.NAME), column)
+            ? CellValues.normalizeItem(row.getCell(column))
+            : CellValues.readItem(row.getCell(column), settings.itemFormatting());
     ItemCheck.checkNotNull(cell, settings.nullValue());
     return cell.equals(settings.nullValue()) ? "" : cell;
   }

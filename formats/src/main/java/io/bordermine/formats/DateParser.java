@@ -38,6 +38,7 @@ final class DateParser {
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
   private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("[3-6]\\d{4}([.,]\\d+)?");
   private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
+  private static final Pattern COMPACT_TIME = Pattern.compile("(19|20)\\d{6}([T _]?\\d{2,9}Z?)?");
   private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
   private static final int MAX_CACHE_SIZE = 1 << 17;
   private static final DateTimeFormatter TIME =
@@ -73,6 +74,7 @@ final class DateParser {
   private final List<Map<DateOrder, LocalDate>> candidatesByCode =
       new ArrayList<>(List.of(Map.of()));
   private @Nullable LocalTime lastTime;
+  private boolean hasConvertedHour24;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
   DateParser(InputSettings.Dates settings, boolean datesUsed) {
@@ -94,6 +96,31 @@ final class DateParser {
     return SEPARATORS.matcher(date).results().count() >= 2 && !parseCandidates(date).isEmpty();
   }
 
+  /**
+   * Returns the dates that {@code text} can mean in any order of its fields and any time zone. A
+   * number counts only if it has a time, or with {@code allowsDayNumbers}.
+   */
+  static List<LocalDate> listDates(String text, boolean allowsDayNumbers) {
+    if (allowsDayNumbers && SPREADSHEET_SERIAL.matcher(text).matches()) {
+      return List.of(SPREADSHEET_EPOCH.plusDays(Long.parseLong(text, 0, 5, 10)));
+    }
+    if (EPOCH_TIME.matcher(text).matches()) {
+      var time = LocalDateTime.ofEpochSecond(Long.parseLong(text, 0, 10, 10), 0, ZoneOffset.UTC);
+      return time.toLocalTime().equals(LocalTime.MIDNIGHT)
+          ? List.of(time.toLocalDate())
+          : List.of(
+              time.toLocalDate(),
+              time.minusHours(12).toLocalDate(),
+              time.plusHours(14).toLocalDate());
+    }
+    if (COMPACT_TIME.matcher(text).matches() && (allowsDayNumbers || text.length() > 8)) {
+      return List.copyOf(parseCandidates(text.substring(0, 8)).values());
+    }
+    return isDate(text)
+        ? List.copyOf(parseCandidates(text.substring(0, findTimeIndex(text))).values())
+        : List.of();
+  }
+
   /** Returns the code of the date in {@code text}. */
   int parseDate(String text) {
     try {
@@ -113,6 +140,11 @@ final class DateParser {
     throw new InputException(
         "'%s' is not a date%s; pass --date-format with a pattern such as dd.MM.yyyy, or --date-column none"
             .formatted(text, possibleOrders.size() == 1 ? " in the order " + possibleOrders : ""));
+  }
+
+  /** Returns whether a time zone or the start of the day has been applied to the time 24:00. */
+  boolean hasConvertedHour24() {
+    return hasConvertedHour24;
   }
 
   /** Returns the local time of the last parsed cell, if it has one. */
@@ -205,10 +237,8 @@ final class DateParser {
   private Map<DateOrder, LocalDate> applyTime(
       Map<DateOrder, LocalDate> candidates, TemporalAccessor fields, String text) {
     // 24:00 is parsed as 00:00 and an excess day, but it ends the date that the cell shows.
-    LocalTime time =
-        fields.query(DateTimeFormatter.parsedExcessDays()).isZero()
-            ? fields.query(TemporalQueries.localTime())
-            : LocalTime.MAX;
+    boolean isHour24 = !fields.query(DateTimeFormatter.parsedExcessDays()).isZero();
+    LocalTime time = isHour24 ? LocalTime.MAX : fields.query(TemporalQueries.localTime());
     ZoneId zone = fields.query(TemporalQueries.zone());
     lastTime = time;
     if (time == null) {
@@ -233,6 +263,7 @@ final class DateParser {
       checkAbbreviation(text, settings.zone());
       zone = null;
     }
+    hasConvertedHour24 |= isHour24;
     Map<DateOrder, LocalDate> moved = new EnumMap<>(DateOrder.class);
     for (var candidate : candidates.entrySet()) {
       LocalDateTime local = candidate.getValue().atTime(time);

@@ -1,10 +1,10 @@
 package io.bordermine.formats;
 
-import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,17 +13,38 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects an undated table whose columns state a date as numbers, such as the partitions {@code
- * year=2026/month=03/day=01} and {@code dt=20260301}. Only the names tell these from other numbers.
+ * Rejects an undated table whose columns have the name of a date, and state one in any row and any
+ * spelling, such as the partitions {@code year=2026/month=03/day=01} and {@code dt=20260301}. Only
+ * the names tell these from other numbers. The Python client's columns.py has the same patterns.
  */
 final class NumericDateCheck {
+  private static final String DAY_NAME =
+      "(?!is(?!sue)).*(?<!week|holi|work)(?<!pay|per)day|dayofmonth|dd|d";
+  private static final String DATE_NAME = "ds|.*((?<!per)day|(?<!to)date|(?<!sta)dt)(key|id|sk)?";
+  private static final Pattern TIME_NAME =
+      Pattern.compile(
+          "(event|sales?|txn|trans|order)?ts|.*time(stamp)?|(created|sold|ordered|purchased|paid)at");
   private static final List<List<String>> NAME_PATTERNS =
       List.of(
-          List.of(".*year|yr|yyyy|y", ".*month|mm|m", ".*(?<!week|holi)day|dayofmonth|dd|d"),
-          List.of(".*month|ym", ".*(?<!week|holi)day|dayofmonth|dd|d"),
-          List.of("dt|ds|.*(day|date)(key|id|sk)?"));
-  private static final Pattern NUMERIC_DATE =
-      Pattern.compile("((?:19|20)\\d\\d|\\d\\d(?=-))(?:-(\\d\\d?)-(\\d\\d?)|(\\d\\d)(\\d\\d))");
+          List.of(".*year|yr|yyyy|y", ".*month|monthname|mm|m", DAY_NAME),
+          List.of(".*month|ym", DAY_NAME),
+          List.of(DATE_NAME),
+          List.of(TIME_NAME.pattern()));
+
+  /** Names a date of a product or a person, which is never that of the sale. */
+  private static final Pattern ATTRIBUTE_WORD =
+      Pattern.compile(
+          "birth|expir|bestbefore|useby|sellby|valid(from|to|until)|signup|join|membership|launch|release|candidate|mandate");
+
+  /** Names a date that may differ from that of the sale, and so contradicts no stated date. */
+  private static final Pattern PROCESSING_WORD =
+      Pattern.compile(
+          "load|export|extract|import|^etl|updat|modif|ship|deliver|due|return|refund|fiscal(year|month|day)");
+
+  private static final Pattern ZERO_FRACTION = Pattern.compile("^(\\d+)[.,]0+$");
+  private static final Pattern DATE_PARTS =
+      Pattern.compile("((?:19|20)\\d\\d|\\d\\d(?=-))-?(\\d\\d?|[A-Za-z]{3,9})-(\\d\\d?)");
+  private static final int MAX_CACHE_SIZE = 4096;
 
   /** Bounds the groups that each row is checked for. */
   private static final int MAX_COLUMNS_PER_PATTERN = 8;
@@ -31,6 +52,9 @@ final class NumericDateCheck {
   private final List<String> header;
   private final List<int[]> columnGroups;
   private final @Nullable LocalDate statedDate;
+  private final Map<GroupCells, List<LocalDate>> dateCache = new HashMap<>();
+
+  private record GroupCells(int firstColumn, List<String> cells) {}
 
   NumericDateCheck(TableLayout layout, @Nullable LocalDate statedDate) {
     this(layout.header(), IntStream.of(layout.unusedColumns()).boxed().toList(), statedDate);
@@ -56,27 +80,20 @@ final class NumericDateCheck {
             IntStream.range(0, values.size()).boxed().toList(),
             null);
     return values.stream().anyMatch(DateParser::isDate)
-        || check.columnGroups.stream().anyMatch(columns -> readDate(columns, values) != null);
+        || check.columnGroups.stream()
+            .anyMatch(columns -> !check.readDates(columns, values).isEmpty());
   }
 
   void checkRow(List<?> cells) {
-    // A group such as fiscal_year, month and day is no second date beside year, month and day.
-    List<Integer> statedColumns =
-        statedDate == null
-            ? List.of()
-            : columnGroups.stream()
-                .filter(columns -> Objects.equals(statedDate, readDate(columns, cells)))
-                .flatMapToInt(IntStream::of)
-                .boxed()
-                .toList();
     for (int[] columns : columnGroups) {
-      LocalDate date = readDate(columns, cells);
-      if (date != null && IntStream.of(columns).noneMatch(statedColumns::contains)) {
+      List<LocalDate> dates = readDates(columns, cells);
+      if (!dates.isEmpty() && !hasStatedDay(columns[columns.length - 1], cells)) {
         throw new InputException(
-            ("the date %s is in '%s', but the baskets would get %s; pass --date-column '%2$s'%s,"
-                    + " or --date-column none to ignore it. To date a loaded input, expire its source first")
+            ("the date %s is in '%s', but the baskets would get %s. If it is not the date of the sales,"
+                    + " pass --date-column none or --ignore-column '%2$s'; otherwise pass --date-column '%2$s'%s."
+                    + " To date a loaded input, expire its source first")
                 .formatted(
-                    date,
+                    dates.getFirst(),
                     String.join(",", IntStream.of(columns).mapToObj(header::get).toList()),
                     statedDate == null ? "none" : statedDate,
                     columns.length == 1
@@ -86,13 +103,23 @@ final class NumericDateCheck {
     }
   }
 
-  private static @Nullable LocalDate readDate(int[] columns, List<?> cells) {
-    StringJoiner text = new StringJoiner("-");
+  /** A group such as tax_year, month and day is no second date beside year, month and day. */
+  private boolean hasStatedDay(int dayColumn, List<?> cells) {
+    return statedDate != null
+        && columnGroups.stream()
+            .filter(columns -> columns[columns.length - 1] == dayColumn)
+            .anyMatch(columns -> readDates(columns, cells).contains(statedDate));
+  }
+
+  private List<LocalDate> readDates(int[] columns, List<?> cells) {
+    List<String> texts = new ArrayList<>(columns.length);
     for (int column : columns) {
-      text.add(column < cells.size() ? cells.get(column).toString() : "");
+      texts.add(column < cells.size() ? cells.get(column).toString() : "");
     }
-    // A single column with separators is the case of UnusedColumnCheck.
-    return columns.length == 1 && text.toString().contains("-") ? null : parseDate(text.toString());
+    if (dateCache.size() == MAX_CACHE_SIZE) {
+      dateCache.clear();
+    }
+    return dateCache.computeIfAbsent(new GroupCells(columns[0], texts), this::parseDates);
   }
 
   /** Returns each choice of one column for each of {@code namePatterns}. */
@@ -102,8 +129,12 @@ final class NumericDateCheck {
     }
     List<int[]> rests = findColumnGroups(namePatterns.subList(1, namePatterns.size())).toList();
     return IntStream.range(0, header.size())
-        .filter(
-            index -> ColumnRole.normalizeName(header.get(index)).matches(namePatterns.getFirst()))
+        .filter(index -> {
+          String name = ColumnRole.normalizeName(header.get(index));
+          return name.matches(namePatterns.getFirst())
+              && !ATTRIBUTE_WORD.matcher(name).find()
+              && (statedDate == null || !PROCESSING_WORD.matcher(name).find());
+        })
         .limit(MAX_COLUMNS_PER_PATTERN)
         .boxed()
         .flatMap(index ->
@@ -111,22 +142,17 @@ final class NumericDateCheck {
                 .map(rest -> IntStream.concat(IntStream.of(index), IntStream.of(rest)).toArray()));
   }
 
-  private static @Nullable LocalDate parseDate(String text) {
-    Matcher fields = NUMERIC_DATE.matcher(text);
-    if (!fields.matches()) {
-      return null;
+  private List<LocalDate> parseDates(GroupCells group) {
+    StringJoiner text = new StringJoiner("-");
+    group.cells.forEach(cell -> text.add(ZERO_FRACTION.matcher(cell).replaceFirst("$1")));
+    if (group.cells.size() == 1) {
+      String name = ColumnRole.normalizeName(header.get(group.firstColumn));
+      return DateParser.listDates(text.toString(), !TIME_NAME.matcher(name).matches());
     }
-    int monthGroup = fields.start(2) >= 0 ? 2 : 4;
-    int[] numbers =
-        Stream.of(1, monthGroup, monthGroup + 1)
-            .map(fields::group)
-            .mapToInt(Integer::parseInt)
-            .toArray();
-    try {
-      return LocalDate.of(
-          numbers[0] < 100 ? 2000 + numbers[0] : numbers[0], numbers[1], numbers[2]);
-    } catch (DateTimeException e) {
-      return null;
-    }
+    Matcher parts = DATE_PARTS.matcher(text.toString());
+    return parts.matches()
+        ? DateParser.listDates(
+            parts.replaceFirst(parts.group(1).length() == 2 ? "20$1-$2-$3" : "$1-$2-$3"), false)
+        : List.of();
   }
 }

@@ -88,6 +88,10 @@ final class ReceiptGrouper implements Closeable {
     return dateParser;
   }
 
+  boolean hasConvertedHour24() {
+    return dateParser != null && dateParser.hasConvertedHour24();
+  }
+
   QuantityParser getQuantityParser() {
     return quantityParser;
   }

@@ -394,10 +394,14 @@ final class TableReader {
       return "";
     }
     String previous = keyValues[column];
-    if (cells.get(column).equals(previous)) {
+    Object cell = cells.get(column);
+    if (cell.equals(previous)) {
       return previous;
     }
-    if (!(cells.get(column) instanceof String value)
+    if (role == ColumnRole.BASKET && cell instanceof String id) {
+      cell = applyIdFormatting(id);
+    }
+    if (!(cell instanceof String value)
         || ((value.isEmpty() || !Character.isDigit(value.charAt(value.length() - 1)))
             && CellValues.MISSING_VALUE.matcher(value).matches())) {
       throw new InputException(
@@ -416,6 +420,21 @@ final class TableReader {
     checkSpelling(value, role);
     keyValues[column] = value;
     return value;
+  }
+
+  /** No file shows whether the cluster has its ids with their direction marks and joiners. */
+  private String applyIdFormatting(String id) {
+    if (settings.itemFormatting() == InputSettings.ItemFormatting.KEEP
+        || !TextNormalization.hasFormatting(id)) {
+      return id;
+    }
+    if (settings.itemFormatting() == null) {
+      throw new InputException(
+          ("the basket id %s has invisible formatting characters, which releases before 0.4.0 stored;"
+                  + " pass --item-formatting keep if the cluster has its ids with them, or else --item-formatting remove")
+              .formatted(CellValues.quoteValue(id)));
+    }
+    return TextNormalization.removeFormatting(id);
   }
 
   /** Rejects an id with leading zeros in a column that also has a shorter id without them. */
@@ -439,11 +458,6 @@ final class TableReader {
         throw new InputException(
             "the site column has both '%s' and '%s'; use one spelling".formatted(other, value));
       }
-    }
-    if (role == ColumnRole.BASKET && TextNormalization.hasFormatting(value)) {
-      throw new InputException(
-          "the basket id %s has an invisible character, which may divide a receipt; remove it, and expire the source first if the file has been loaded"
-              .formatted(CellValues.quoteValue(value)));
     }
     for (int index = 0; role == ColumnRole.BASKET && index < value.length(); index++) {
       if (value.charAt(index) > '9' && Character.isDigit(value.charAt(index))) {

@@ -25,11 +25,15 @@ final class UnusedColumnCheck {
           "(transaction|trans|txn|line|record|sales?|order|receipt|doc|document|invoice)?(type|status|kind|flag)");
   private static final Pattern REVERSAL_WORD =
       Pattern.compile(
-          "(?i)return(?!able|ing)|refund|\\bvoid|^isvoid|cancel|revers(al|ed)|storn|retour");
+          "(?i)return(?!able|ing)|refund(?!able)|\\bvoid|^isvoid|cancel(?!l?able)|revers(al|ed)|storn|retour");
 
   private static final Pattern SMALL_INTEGER = Pattern.compile("(\\d{1,3}([.,]0+)?)?");
 
   private static final Pattern QUANTITY_WORD = Pattern.compile("quantit|qty|^units$");
+
+  /** Names a number whose sign marks no return. */
+  private static final Pattern MEASURE_WORD =
+      Pattern.compile("^temp|temperature|celsius|latitude|longitude|altitude|offset");
 
   /** A value within a list or an object, or with the colon a field name. */
   private static final Pattern NESTED_TOKEN =
@@ -65,6 +69,7 @@ final class UnusedColumnCheck {
     boolean hasDates;
     boolean hasOnlyStatedDate = true;
     boolean hasTimes;
+    @Nullable String nestedTillName;
     long equalPairCount;
     long differentPairCount;
 
@@ -201,18 +206,25 @@ final class UnusedColumnCheck {
       boolean isName = token.start(4) >= 0;
       name = isName ? ColumnRole.normalizeName(text) : name;
       if (isName ? isKeyName(name) : isDateOrReturn(name, text)) {
-        throw createError(
-            column,
-            "has the nested " + (isName ? "field " : "value ") + CellValues.quoteValue(text),
-            "the table with a flat column for each site, date, till, quantity and type");
+        throw createNestedError(column, isName ? "field" : "value", text);
+      }
+      // Like a flat column, a till matters only if the cells differ within a basket.
+      if (isName && layout.basketColumns().length > 0 && TILL_NAME.matcher(name).matches()) {
+        column.nestedTillName = text;
       }
     }
   }
 
+  private static InputException createNestedError(Column column, String kind, String text) {
+    return createError(
+        column,
+        "has the nested " + kind + " " + CellValues.quoteValue(text),
+        "the table with a flat column for each site, date, till, quantity and type");
+  }
+
   private boolean isKeyName(String name) {
     return (siteMissing && ColumnRole.SITE.isUsualName(name))
-        || (dateMissing && ColumnRole.DATE.isUsualName(name))
-        || (layout.basketColumns().length > 0 && TILL_NAME.matcher(name).matches());
+        || (dateMissing && ColumnRole.DATE.isUsualName(name));
   }
 
   private boolean isDateOrReturn(String name, String value) {
@@ -221,7 +233,8 @@ final class UnusedColumnCheck {
         || (quantityMissing
             && negative
             && value.length() <= MAX_RETURN_LENGTH
-            && !value.contains("."))
+            && !value.contains(".")
+            && !MEASURE_WORD.matcher(name).find())
         || (quantityMissing
             && (negative || (value.startsWith("0") && !isPositive(value)))
             && QUANTITY_WORD.matcher(name).find())
@@ -238,6 +251,9 @@ final class UnusedColumnCheck {
       }
       if (column.hasDates) {
         throw createDateError(column);
+      }
+      if (column.nestedTillName != null) {
+        throw createNestedError(column, "field", column.nestedTillName);
       }
       if (TILL_NAME.matcher(ColumnRole.normalizeName(column.name)).matches()
           || isKey(column, statistics)) {

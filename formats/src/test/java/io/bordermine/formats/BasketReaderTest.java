@@ -544,6 +544,32 @@ final class BasketReaderTest {
   }
 
   @Test
+  void categoryWithDirectionMarksNeedsAnOption() throws IOException {
+    Path file = writeFile("a.csv", "code,category\n5,\u202BFruit\u202C\n");
+    var unstated = InputSettings.createForCatalog(null, null, null, null, false, null);
+    assertRejected(
+        "--item-formatting",
+        () -> new CatalogReader(Map.of(), List.of(), unstated).readItems(file));
+    var keeping =
+        InputSettings.createForCatalog(
+            null, null, null, null, false, InputSettings.ItemFormatting.KEEP);
+    assertEquals(
+        List.of(new ItemCatalog.Item("5", null, "\u202BFruit\u202C")),
+        new CatalogReader(Map.of(), List.of(), keeping).readItems(file));
+  }
+
+  @Test
+  void basketIdWithDirectionMarksNeedsAnOption() throws IOException {
+    Path file = writeFile("a.csv", "Bill,SKU\nB1,egg\n\u202DB1\u202C,ham\n");
+    var unstated = InputSettings.createForCatalog(null, null, null, null, false, null);
+    assertRejected("--item-formatting keep", () -> readBaskets(file, unstated));
+    var keeping =
+        InputSettings.createForCatalog(
+            null, null, null, null, false, InputSettings.ItemFormatting.KEEP);
+    assertEquals(2, readBaskets(file, keeping).size());
+  }
+
+  @Test
   void catalogNullValueIsNoCategory() throws IOException {
     var settings = InputSettings.createForCatalog(null, null, null, "NA", false, null);
     assertEquals(

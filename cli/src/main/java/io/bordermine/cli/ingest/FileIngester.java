@@ -440,17 +440,23 @@ final class FileIngester {
       }
       if (date != null && !settings.additional) {
         // Receipts do not arrive before their date, so a nightly job needs no further lookup.
-        earlierSourcesByDate
-            .tailMap(date, false)
-            .forEach((arrivalDate, sources) -> {
-              if (found.nextClearBit(partition.start()) < partition.end()) {
-                BitSet omitted = findEqualReceipts(partition, arrivalDate);
-                omitted.or(found);
-                sendLookups(siteClient, site, arrivalDate, partition, omitted).stream()
-                    .filter(StoredReceipts.Reply::hasMostlyEqualReceipts)
-                    .forEach(reply -> replies.add(reply.withMisdatedSources(sources)));
-              }
-            });
+        var sourcesByDate = new TreeMap<>(earlierSourcesByDate.tailMap(date, false));
+        for (StoredBatch batch : input.hasConvertedHour24() ? listing : List.<StoredBatch>of()) {
+          if (batch.earlierRelease() && batch.entry().date().equals(date.minusDays(1))) {
+            sourcesByDate
+                .computeIfAbsent(date.minusDays(1), _ -> new TreeSet<>())
+                .add(batch.source());
+          }
+        }
+        sourcesByDate.forEach((arrivalDate, sources) -> {
+          if (found.nextClearBit(partition.start()) < partition.end()) {
+            BitSet omitted = findEqualReceipts(partition, arrivalDate);
+            omitted.or(found);
+            sendLookups(siteClient, site, arrivalDate, partition, omitted).stream()
+                .filter(StoredReceipts.Reply::hasMostlyEqualReceipts)
+                .forEach(reply -> replies.add(reply.withMisdatedSources(sources)));
+          }
+        });
       }
     }
     return replies;

@@ -91,7 +91,8 @@ public final class IngestCommand implements Runnable {
   @Option(
       names = "--item-formatting",
       paramLabel = "keep|remove",
-      description = "For direction marks and joiners in ASCII items. Default: refuse them.")
+      description =
+          "For direction marks and joiners in ASCII items and in basket ids. Default: refuse them.")
   private @Nullable ItemFormatting itemFormatting;
 
   @Mixin private InputOptions input;

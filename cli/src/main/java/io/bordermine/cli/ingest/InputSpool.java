@@ -128,6 +128,7 @@ final class InputSpool implements Closeable {
         filesByStart,
         reader.isDatedByDirectories(),
         reader.isBelowDateDirectories(),
+        reader.hasConvertedHour24(),
         false);
   }
 

@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
  * @param filesByStart the file of each of {@code fileStarts}
  * @param datedByDirectories whether it has dates that the releases before 0.4.0 ignored
  * @param belowDateDirectories whether its directories state a date in parts, or an unread one
+ * @param hasConvertedHour24 whether the releases before 0.4.0 may have dated rows a day earlier
  * @param hasDroppedIds whether {@code lines} have ids that must not be sent
  */
 record SpooledInput(
@@ -40,6 +41,7 @@ record SpooledInput(
     NavigableMap<Integer, Path> filesByStart,
     boolean datedByDirectories,
     boolean belowDateDirectories,
+    boolean hasConvertedHour24,
     boolean hasDroppedIds) {
   // The columns of a row.
   static final int LINE_BYTES = 0;
@@ -83,6 +85,7 @@ record SpooledInput(
         filesByStart,
         datedByDirectories,
         belowDateDirectories,
+        hasConvertedHour24,
         hasIds);
   }
 

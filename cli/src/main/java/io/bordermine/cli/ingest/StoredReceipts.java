@@ -94,7 +94,7 @@ final class StoredReceipts {
       if (!reply.misdatedSources.isEmpty()) {
         throw Validation.createError(
             """
-            site %s has receipts of %s under %s; an earlier release may have loaded them without their dates, as the source %s.
+            site %s has receipts of %s under %s; an earlier release may have loaded them %5$s, as the source %s.
               If they are other receipts, pass --additional
               If you still have all files of that source, run this and load them again: bordermine expire --source SOURCE --date %3$s\
             """
@@ -102,7 +102,10 @@ final class StoredReceipts {
                     reply.request.site(),
                     partition.date(),
                     reply.request.date(),
-                    String.join(" or ", reply.misdatedSources)));
+                    String.join(" or ", reply.misdatedSources),
+                    input.hasConvertedHour24()
+                        ? "without their dates, or with 24:00 as the start of the day"
+                        : "without their dates"));
       }
       int basketCount = reply.request.baskets().size();
       for (ReceiptMatches.Match match : reply.result.matches()) {

@@ -562,6 +562,19 @@ final class IngestCommandTest {
   }
 
   @Test
+  void receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused() throws IOException {
+    insertEarlierReceipts(DATE, 0, 20);
+    insertEarlierReceipts(DATE.minusDays(1), 20, 25);
+    writeFile(
+        "x.csv",
+        HEADER + formatReceipts(1, 20) + formatReceipts(20, 30).replace("-01,", "-01 24:00,"));
+    assertRefused("24:00", () -> runIngest("x.csv --day-start=04:00"));
+    assertBaskets(formatBaskets(0, 25));
+    writeFile("y.csv", HEADER + formatReceipts(25, 30).replace("-01,", "-01 24:00,"));
+    assertContains("5 baskets inserted", runIngest("y.csv --day-start=04:00"));
+  }
+
+  @Test
   void nextDayWithEqualReceiptsIsAcceptedAfterUpgrade() throws IOException {
     insertEarlierReceipts(DATE.minusDays(1), 0, 30);
     writeFile("x.csv", HEADER + formatReceipts(0, 30));

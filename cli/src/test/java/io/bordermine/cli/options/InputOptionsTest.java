@@ -263,6 +263,32 @@ final class InputOptionsTest {
         "2025-05-30", writeFile("export_date=20250601/date_key=20250530/a.dat", "egg ham"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          load_date | 20260302 | true
+          fiscal_year,fiscal_month,fiscal_day | 2025,12,1 | true
+          tax_year,year,month,day,is_sunday | 2025,2026,3,1,2 | true
+          event_date | 46082 | true
+          event_date | 46083 | false
+          event_date | 1772409600000 | false
+          event_time | 1772416800 | true
+          event_time | 1772503200 | false
+          year,month,day,export_day | 2026,3,2,1 | false
+          year,month,day,report_day | 2026,3,2,1 | false
+          """)
+  void onlyAPossibleDateOfSaleContradictsTheStatedDate(String names, String cells, boolean accepted)
+      throws IOException {
+    statedDate = LocalDate.of(2026, 3, 1);
+    Path file = writeFile("a.csv", "Bill,SKU," + names + "~1,egg," + cells);
+    if (!accepted) {
+      assertRefused("--date-column none", file);
+    }
+    assertEquals("egg", readBaskets(accepted ? null : "--date-column none", file));
+  }
+
   @Test
   void otherCalendarColumnsNeedNoOption() throws IOException {
     Path undated = writeFile("a.csv", "Bill,SKU,Year,Month,Weekday~1,egg,2025,6,7~1,ham,2025,6,7");

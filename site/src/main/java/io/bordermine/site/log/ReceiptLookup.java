@@ -159,7 +159,7 @@ public final class ReceiptLookup {
   }
 
   private static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
-    if (ids == null || isAscii(ids.getBytes())) {
+    if (ids == null || isPrintableAscii(ids.getBytes())) {
       return idHashes;
     }
     return BasketHashes.hashIds(
@@ -172,9 +172,9 @@ public final class ReceiptLookup {
                 .toArray(String[]::new)));
   }
 
-  private static boolean isAscii(byte[] bytes) {
+  private static boolean isPrintableAscii(byte[] bytes) {
     for (byte value : bytes) {
-      if (value < 0) {
+      if (value < ' ' && value != ID_FIELD_SEPARATOR.charAt(0)) {
         return false;
       }
     }
