@@ -108,6 +108,10 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W66 | [Removed files returned when their directory gained a file](bug-w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
 | W67 | [A directory's small source counted twice under another name](bug-w67-small-source-of-directory.md) | Fixed | `IngestCommandTest.appendedConcatenationOfTwoSourcesCountsOnce` |
 | W68 | [`--replace-dates` repeated a file that was loaded undated](bug-w68-replacement-of-undated-file.md) | Fixed | `IngestCommandTest.replacementByAFileThatWasLoadedUndatedIsRefused` |
+| W73 | [The clients replaced a correctly spelled item](bug-w73-stored-spelling-replaced.md) | Fixed | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
+| W74 | [Unix times and serials in unused columns were ignored](bug-w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
+| W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
+| W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -228,6 +232,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O64 | [A late receipt was refused after an upgrade](bug-o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
 | O67 | [A slow `restore-site` ran twice](bug-o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
 | O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
+| O75 | [Nightly files of 0.3.0 were refused without an upgrade step](bug-o75-refusals-without-upgrade-step.md) | Fixed | `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
+| O76 | [Python refused rows that `ingest` loads](bug-o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
+| O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
