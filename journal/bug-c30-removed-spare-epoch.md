@@ -16,7 +16,6 @@ leader and those spares know; any other loss still needs `restore-site`.
 
 **Cost.** The copies reconcile again, and the removed node's log is abandoned even if it only extends theirs.
 
-**Not covered**, by reading and not reproduced: another spare is silent during the removal and later denies the epoch; or the node with the unknown epoch leaves by
-`--with`, or as a copy that is declared lost. Each also needs two old disks.
+**Not covered:** [C41](bug-c41-replaced-spare-epoch.md); and, by reading, a node with the unknown epoch that leaves as a copy that is declared lost. The fix caused [L40](bug-l40-accepted-losses.md).
 
 **Test.** `NodeMoveTest.removedSpareDoesNotImposeItsEpoch`, with a restarted and a paused spare.

@@ -42,6 +42,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L37 | [Writes that only an aggregator had heard of were lost unnoticed](bug-l37-writes-known-to-an-aggregator.md) | Fixed | `LostHistoryTest.writesThatOnlyAnAggregatorHasHeardOfStopTheSite` |
 | L38 | [A clock jump that the leader had seen expired batches](bug-l38-jump-known-to-the-leader.md) | Fixed | `LeaderClockJumpTest` |
 | L39 | [A failed command replaced a saved result](bug-l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
+| L40 | [Three commands accepted a loss that a running node knew of](bug-l40-accepted-losses.md) | Fixed | `LostNodeTest` |
+| L41 | [`replace-node SPARE --with` skipped the check of a removal](bug-l41-spare-replacement.md) | Fixed | `LostNodeTest.spareThatMayHoldTheOnlyLaterEpochIsNotReplaced` |
 | L44 | [The Java client sent two batch ids as one](bug-l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
 | L42 | [The order of the host list reset a renamed host's directory](bug-l42-packed-successor-directory.md) | Fixed | `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst` |
 | L43 | [A habitual `--data-dir` selected an abandoned directory](bug-l43-constant-data-directory.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
@@ -169,6 +171,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C33 | [A Python program aborted at its exit](bug-c33-python-abort-at-exit.md) | Fixed | `test_parquet_threads.py` |
 | C34 | [A cache held the values of collected keys](bug-c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
 | C39 | [Retiring a packed site as printed stopped its other sites at a restart](bug-c39-packed-retirement.md) | Fixed | None: documents only |
+| C41 | [A replaced spare returned with its epoch and stopped the site](bug-c41-replaced-spare-epoch.md) | Partly fixed | `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; expected to fail: `NodeMoveTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -239,4 +242,4 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
-| T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed, except the run on 2 cores | `HistoryCheckerTest` |
+| T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |

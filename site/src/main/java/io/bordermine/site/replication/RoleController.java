@@ -240,6 +240,7 @@ final class RoleController {
     if (!status.hasCommitted() && logRecovered) {
       status.setKnownSequence(copy.getIndex().getCommitted().sequence());
       status.setRequiredEpoch(copy.spareRecords().getMaxHistoryEpoch());
+      status.putAllRequiredSequences(copy.spareRecords().getRequiredSequences(stored));
     }
     if (stored.getEpoch() > coordinatorEpoch) {
       status.setNewerAssignment(stored);

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,13 @@ final class SpareRecords {
     return logsByNode.values().stream()
         .mapToLong(SpareLog::historyEpoch)
         .reduce(ownFormerLog == null ? 0 : ownFormerLog.historyEpoch, Math::max);
+  }
+
+  /** Returns the sequence of each record that this copy lacks, by the node that reported it. */
+  synchronized Map<String, Long> getRequiredSequences(SiteAssignment assignment) {
+    return Stream.concat(logsByNode.values().stream(), Stream.ofNullable(ownFormerLog))
+        .filter(log -> !isResolved(log, assignment))
+        .collect(Collectors.toMap(SpareLog::node, log -> log.committed.sequence(), Math::max));
   }
 
   /** Throws unless this copy has every committed record that it or a spare has reported. */

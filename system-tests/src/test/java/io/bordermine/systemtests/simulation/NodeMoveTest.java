@@ -343,6 +343,40 @@ class NodeMoveTest {
     assertEquals(Map.of("tea", 1L, "rye", 2L), test.client.queryCounts("0.1"));
   }
 
+  @Test
+  void replacedSpareDoesNotImposeItsEpoch() throws IOException {
+    var test = new Fixture(FLAT, true);
+    loseReplacementOfReplica(test, false);
+    test.configureNode("other", "other-host");
+    test.configureSite(PRIMARY, REPLICA, SPARE, "other");
+    test.replaceNode(SPARE, "other");
+    test.startNode("other", "other-host");
+    test.client.insertBatch(0, "rye");
+    test.cluster.startIfStopped(test.getMachine(SPARE));
+    test.runForSeconds(30);
+    assertEquals(List.of(PRIMARY, REPLICA, "other"), test.readNodes().listNodeIds());
+    assertEquals(Map.of("tea", 1L, "rye", 1L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch() throws IOException {
+    var test = new Fixture(FLAT, true);
+    test.configureNode("other", "other-host");
+    test.configureSite(PRIMARY, REPLICA, SPARE, "other");
+    test.waitFor(
+        test.getService()
+            .addSite(test.configuration.createSiteNodes(test.configuration.sites().getFirst())));
+    loseReplacementOfReplica(test, false);
+    test.replaceNode(SPARE, null);
+    test.startNode("other", "other-host");
+    test.client.insertBatch(0, "rye");
+    test.cluster.startIfStopped(test.getMachine(SPARE));
+    test.runForSeconds(30);
+    List<String> nodeIds = test.readNodes().listNodeIds();
+    expectFailure(
+        "C41", () -> assertFalse(nodeIds.contains(SPARE), "the removed spare is a member again"));
+  }
+
   /** Afterwards only the silent spare has the later epoch and the batch that was written in it. */
   private static void loseReplacementOfReplica(Fixture test, boolean sparePauses) {
     List<SimulatedNode> machines =

@@ -101,8 +101,15 @@ public record SiteObservation(
     }
     if (peer.isEmpty()) {
       requireConfirmedEpoch(listCopies(), _ -> false);
-      // No role changes, so the node recovers as after any restart.
-      return createReassignment(createNextEpoch(changed), "replaced " + summary);
+      NodeEndpoint spare = nodes.findNode(nodeId).orElseThrow();
+      requireLogsWithoutSpare(spare);
+      // No role changes, so a moved node recovers as after any restart, and may bring a later
+      // epoch.
+      return createReassignment(
+          !sameId && isOnlyUnverifiedSpare(spare)
+              ? skipUnverifiedEpochs(changed)
+              : createNextEpoch(changed),
+          "replaced " + summary);
     }
     if (isSpare && !reports.isLive(replacement)) {
       throw createRefusal(
@@ -207,7 +214,23 @@ public record SiteObservation(
           "spare %s was heard in the last 5 s; stop it to remove it, or name a replacement"
               .formatted(spare.getId()));
     }
+    requireLogsWithoutSpare(spare);
+    SiteRecord.Builder next =
+        record.toBuilder()
+            .clearSpares()
+            .addAllSpares(
+                record.getSparesList().stream().filter(node -> !node.equals(spare)).toList());
+    return createReassignment(
+        isOnlyUnverifiedSpare(spare)
+            ? skipUnverifiedEpochs(SiteNodes.fromRecord(next.build()))
+            : next,
+        "removed lost node " + spare.getId() + " from the spares");
+  }
+
+  /** Throws if an empty copy may have forgotten an epoch that only the silent {@code spare} has. */
+  private void requireLogsWithoutSpare(NodeEndpoint spare) {
     if (!epochVerified
+        && !reports.isLive(spare)
         && !requireConfirmedEpoch(listCopies(), _ -> false).stream()
             .allMatch(SiteObservation::hasLog)) {
       throw createRefusal(
@@ -215,38 +238,44 @@ public record SiteObservation(
                   + " Start it, with an empty data directory if its disk is lost")
               .formatted(spare.getId()));
     }
-    List<NodeEndpoint> remaining =
-        record.getSparesList().stream().filter(node -> !node.equals(spare)).toList();
-    // While another spare is silent, the verification must still be able to find its later epoch.
-    SiteRecord.Builder next =
-        !epochVerified && remaining.stream().allMatch(this::hasReportedLog)
-            ? skipUnverifiedEpochs(remaining)
-            : record.toBuilder();
-    return createReassignment(
-        next.clearSpares().addAllSpares(remaining),
-        "removed lost node " + spare.getId() + " from the spares");
+  }
+
+  /** While another spare is silent, the verification must still be able to find its later epoch. */
+  private boolean isOnlyUnverifiedSpare(NodeEndpoint spare) {
+    return !epochVerified
+        && !reports.isLive(spare)
+        && record.getSparesList().stream()
+            .allMatch(node -> node.equals(spare) || hasReportedLog(node));
   }
 
   /**
    * A removed spare may be a copy in an epoch that no other node knows, so the site continues above
-   * it and abandons its log. A loss that another node can see still needs a restore.
+   * it and abandons its log. A loss that a {@code remaining} node can see still needs a restore.
    */
-  private SiteRecord.Builder skipUnverifiedEpochs(List<NodeEndpoint> remainingSpares) {
+  private SiteRecord.Builder skipUnverifiedEpochs(SiteNodes remaining) {
     long epoch = getEpoch() + UNVERIFIED_EPOCH_INCREMENT;
-    SiteRecord.Builder next = createNextEpoch(getNodes());
+    SiteRecord.Builder next = createNextEpoch(remaining);
     next.getAssignmentBuilder().setEpoch(epoch);
+    List<CopyStatus> statuses =
+        remaining.listNodes().stream().flatMap(node -> reports.findReport(node).stream()).toList();
     long knownSequence =
-        remainingSpares.stream()
-            .flatMap(node -> reports.findReport(node).stream())
+        statuses.stream()
             .mapToLong(CopyStatus::getKnownSequence)
             .reduce(latest.sequence(), Math::max);
-    if (listCopies().stream()
-        .anyMatch(node ->
-            reports.hasCurrentReport(
-                node, report -> report.getLoggedSequence() >= knownSequence))) {
+    if (statuses.stream().allMatch(SiteObservation::lacksNoRecord)
+        && listCopies().stream()
+            .anyMatch(node ->
+                reports.hasCurrentReport(
+                    node, report -> report.getLoggedSequence() >= knownSequence))) {
       next.getAssignmentBuilder().setAcceptedLossEpoch(epoch);
     }
     return next;
+  }
+
+  /** A node that has not read its log yet cannot tell. */
+  private static boolean lacksNoRecord(CopyStatus report) {
+    return report.hasCommitted()
+        || (report.hasKnownSequence() && report.getRequiredSequencesCount() == 0);
   }
 
   private BordermineException createRefusal(String message) {
@@ -280,6 +309,7 @@ public record SiteObservation(
         report ->
             report.hasStoredSequence()
                 && !report.getIncomplete()
+                && lacksNoRecord(report)
                 && report.getLoggedSequence() >= knownSequence)) {
       cause = "has an empty, old or damaged disk";
     } else if (reports.getSilenceMillis(lost) < SiteReports.LIVE_SILENCE_MILLIS) {
@@ -337,16 +367,25 @@ public record SiteObservation(
             .reduce(getEpoch(), Math::max);
   }
 
-  /** Throws unless all nodes run, and no spare knows of more records than the copies hold. */
+  /** Throws unless all nodes run, and no spare holds records that the copies lack. */
   public void requireRestorable() {
     // At another address, a node with a log may be a former host, and an empty one is a new host.
-    long sequence =
-        requireConfirmedEpoch(listCopies(), report -> !hasLog(report)).stream()
-            .mapToLong(CopyStatus::getLoggedSequence)
-            .min()
-            .orElseThrow();
+    List<CopyStatus> copies = requireConfirmedEpoch(listCopies(), report -> !hasLog(report));
+    long sequence = copies.stream().mapToLong(CopyStatus::getLoggedSequence).min().orElseThrow();
     for (NodeEndpoint spare : record.getSparesList()) {
       long spareSequence = reports.findReport(spare).map(CopyStatus::getKnownSequence).orElse(0L);
+      // A log that is no longer than the copies' may still have other records.
+      if (spareSequence <= sequence
+          && copies.stream()
+              .anyMatch(copy ->
+                  copy.getRequiredSequencesOrDefault(spare.getId(), Long.MAX_VALUE)
+                      <= spareSequence)) {
+        throw createRefusal(
+            ("spare %s holds other committed records than the copies, up to sequence %d. Restore"
+                    + " its log on both copies; to give those records up, start it with an empty"
+                    + " data directory, or stop it and run replace-node")
+                .formatted(spare.getId(), spareSequence));
+      }
       if (spareSequence > sequence || !hasReportedLog(spare)) {
         throw createRefusal(
             ("the copies end at sequence %d, but spare %s %s. Start it, so that they fetch its"

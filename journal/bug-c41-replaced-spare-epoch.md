@@ -1,0 +1,11 @@
+# C41: a replaced spare returned with its epoch and stopped the site
+
+**Found by** the independent tests of the core and of client histories, in the two cases that the fix of [C30](bug-c30-removed-spare-epoch.md) had left. Both need two old disks.
+
+**`--with` another id: fixed.** It now skips epochs as a removal does. A move does not: the new host may yet start with the spare's disk, and a skip would abandon that log.
+
+**A second silent spare: open.** The removal cannot skip, because the other spare may hold a later epoch with acknowledged writes. It cannot be refused either, because two lost spares
+could then never be removed (O30). The untried fix stores the removal, and skips once the other spare has denied the epoch. That accepts a loss without a command at that moment, and
+the last automatic acceptance caused [L40](bug-l40-accepted-losses.md). When the removed node returns, the site stops, and both logs are kept.
+
+**Cost.** As C30's. **Tests.** `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; `spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` is expected to fail.
