@@ -86,7 +86,8 @@ public record EngineStatus(
       if (!connected) {
         return "not connected";
       }
-      return serving || report.getHealth() != CopyHealth.REPLICATING
+      boolean withdrawn = !report.hasCommitted() && !report.getProblem().isEmpty();
+      return serving || withdrawn || report.getHealth() != CopyHealth.REPLICATING
           ? report.getProblem()
           : "not serving: epoch %d, last heartbeat %d ms ago".formatted(epoch(), silenceMillis);
     }

@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final Map<String, Connection.Peer> identities = new HashMap<>();
+  private final Map<String, String> hostsByName = new HashMap<>();
   private final Map<String, Long> releaseTimes = new HashMap<>();
   private final Map<Link, Long> bytesPerSecondByLink = new HashMap<>();
   private final List<Consumer<Message>> taps = new ArrayList<>();
@@ -117,6 +118,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Resolves {@code name} to {@code host} for new connections, as a changed DNS record does. */
+  public void reassignHostName(String name, String host) {
+    hostsByName.put(name, host);
+  }
+
   /** Restores every link and ends loss, repeats and reordering. */
   public void clearFaults() {
     cutLinks.clear();
@@ -139,7 +145,8 @@ public final class SimulatedNetwork {
 
       @Override
       public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
-        Endpoint client = new Endpoint(process, address.host(), address.service(), loop);
+        String host = hostsByName.getOrDefault(address.host(), address.host());
+        Endpoint client = new Endpoint(process, host, address.service(), loop);
         client.handler = handler;
         client.acceptTime = client.drawOrderedArrivalTime();
         if (process.isRunning()) {

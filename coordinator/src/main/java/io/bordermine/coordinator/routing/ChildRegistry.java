@@ -42,13 +42,16 @@ public final class ChildRegistry {
   /** The last heartbeat from each address of each node, by site. */
   private final Map<String, SortedMap<String, SiteCopy>> reportsBySite = new HashMap<>();
 
-  /** Those reports that are not {@linkplain #isDisplaced displaced}. */
+  /**
+   * Those reports that are not {@linkplain #isDisplaced displaced}, without uncertain positions.
+   */
   private final Map<String, List<SiteCopy>> copiesBySite = new LinkedHashMap<>();
 
   private final Function<String, Optional<SiteAssignment>> memberships;
   private final Function<String, Optional<SiteAssignment>> assignments;
   private final CommittedReports committedReports = new CommittedReports();
   private final SupersededProcesses supersededProcesses = new SupersededProcesses(committedReports);
+  private final ConcurrentProcesses concurrentProcesses;
   private @Nullable Listener listener;
 
   /** Receives the children's messages on the event loop. */
@@ -75,6 +78,8 @@ public final class ChildRegistry {
     this.memberships = memberships;
     this.runtime = runtime;
     this.assignments = assignments;
+    concurrentProcesses =
+        new ConcurrentProcesses(committedReports, supersededProcesses, runtime.loop()::nanoTime);
   }
 
   public void start() {
@@ -117,12 +122,42 @@ public final class ChildRegistry {
     return copiesBySite.getOrDefault(site, List.of());
   }
 
-  /** Returns the connected nodes of {@code site} that the membership has at another address. */
+  /** Returns the connected processes of {@code site} that do not stand for their nodes. */
   public List<SiteCopy> listDisplacedCopies(String site) {
     Collection<SiteCopy> copies = getCopies(site);
-    return reportsBySite.getOrDefault(site, Collections.emptySortedMap()).values().stream()
-        .filter(copy -> copy.isConnected() && !copies.contains(copy))
+    return Stream.concat(
+            reportsBySite.getOrDefault(site, Collections.emptySortedMap()).values().stream(),
+            concurrentProcesses.listLiveProcesses(site).stream())
+        .distinct()
+        .filter(report ->
+            report.isConnected() && copies.stream().noneMatch(copy -> isSameProcess(copy, report)))
+        .map(this::withdrawIfUncertain)
         .toList();
+  }
+
+  private static boolean isSameProcess(SiteCopy first, SiteCopy second) {
+    return formatKey(first.status()).equals(formatKey(second.status()))
+        && first.status().getProcessId() == second.status().getProcessId();
+  }
+
+  private static String formatKey(CopyStatus status) {
+    return status.getNode() + " " + status.getAddress();
+  }
+
+  private SiteCopy withdrawIfUncertain(SiteCopy report) {
+    // Both must see the position, because each remembers that the process has offered one.
+    SiteCopy compared = concurrentProcesses.withdrawIfUncertain(report);
+    SiteCopy checked = supersededProcesses.withdrawIfSuperseded(report);
+    return compared.status().hasCommitted() ? checked : compared;
+  }
+
+  /** Returns whether {@code report} is from a rejected process of a node that has a serving one. */
+  private boolean hidesServingProcess(SiteCopy report, SiteCopy previous) {
+    return !isSameProcess(report, previous)
+        && concurrentProcesses.isLive(previous)
+        && withdrawIfUncertain(previous).status().hasCommitted()
+        && report.status().getPeerProcessId() != 0
+        && !withdrawIfUncertain(report).status().hasCommitted();
   }
 
   /** A higher epoch shows that the membership, and not the address, is outdated. */
@@ -219,7 +254,7 @@ public final class ChildRegistry {
       }
       Map<String, SiteCopy> copies =
           reportsBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>());
-      String key = status.getNode() + " " + status.getAddress();
+      String key = formatKey(status);
       SiteCopy previous = copies.get(key);
       boolean sameLink = previous != null && previous.link() == link;
       if (status.getDisconnected() && !sameLink) {
@@ -236,25 +271,32 @@ public final class ChildRegistry {
                   ? previous.servingSinceNanos()
                   : now);
       committedReports.recordStatus(status);
-      copies.put(key, copy);
       supersededProcesses.recordStatus(status);
-      copies.replaceAll((_, other) -> supersededProcesses.withdrawIfSuperseded(other));
-      copy = copies.getOrDefault(key, copy);
+      concurrentProcesses.recordHeartbeat(copy);
+      if (previous == null || !hidesServingProcess(copy, previous)) {
+        copies.put(key, copy);
+      }
+      Collection<SiteCopy> formerCopies = getCopies(status.getSite());
       SiteAssignment membership =
           memberships.apply(status.getSite()).orElse(SiteAssignment.getDefaultInstance());
       copiesBySite.put(
           status.getSite(),
           copies.values().stream()
               .filter(other -> !isDisplaced(other.status(), membership))
+              .map(ChildRegistry.this::withdrawIfUncertain)
               .toList());
       nodesBySite.put(status.getSite(), status.getNode());
       // The answer to an inquiry may release the assignment for all nodes of the site.
       (status.getInquiryId() == 0 ? List.of(copy) : copies.values())
           .forEach(ChildRegistry.this::sendAssignmentIfNeeded);
-      if (listener != null
-          && !isDisplaced(status, membership)
-          && (previous == null || !sameLink || !previous.status().equals(copy.status()))) {
-        listener.onCopyChanged(copy);
+      // One heartbeat can also withdraw or restore the other copy.
+      for (SiteCopy current : getCopies(status.getSite())) {
+        if (listener != null
+            && formerCopies.stream()
+                .noneMatch(former ->
+                    former.link() == current.link() && former.status().equals(current.status()))) {
+          listener.onCopyChanged(current);
+        }
       }
     }
 

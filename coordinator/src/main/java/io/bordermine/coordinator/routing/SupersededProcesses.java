@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.wire.CopyStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,8 @@ import java.util.Set;
  * still runs, as on a machine that was replaced under its host name, misses acknowledged writes.
  */
 final class SupersededProcesses {
+  static final String PROBLEM = "another process has replaced this one; stop the former machine";
+
   /** Each restart of a copy adds an entry. */
   private static final int CAPACITY = 1 << 16;
 
@@ -22,6 +25,9 @@ final class SupersededProcesses {
   private final Map<Key, Supersession> processes = new RecentMap<>(CAPACITY);
 
   private final Map<NodeKey, Pairing> pairings = new RecentMap<>(CAPACITY);
+
+  /** A later heartbeat of one of these shows no restart, only that the process still runs. */
+  private final Set<Key> pairedProcesses = Collections.newSetFromMap(new RecentMap<>(CAPACITY));
 
   /** The supersessions to report to the peers, with the exchanges that each has left. */
   private final Map<Key, Integer> remainingExchanges = new RecentMap<>(CAPACITY);
@@ -117,13 +123,20 @@ final class SupersededProcesses {
         pairings.put(
             new NodeKey(status.getSite(), status.getNode(), status.getEpoch()),
             new Pairing(status.getProcessId(), status.getPeerProcessId()));
-    if (former != null
+    if (pairedProcesses.add(new Key(status.getSite(), status.getProcessId()))
+        && former != null
         && former.processId != status.getProcessId()
         && former.peerProcessId != status.getPeerProcessId()) {
       addSupersession(
           new Key(status.getSite(), former.peerProcessId),
           new Supersession(status.getEpoch(), true));
     }
+  }
+
+  /** Returns whether the other copy has itself named the process as superseded. */
+  boolean isReportedByPeer(CopyStatus status) {
+    Supersession supersession = processes.get(new Key(status.getSite(), status.getProcessId()));
+    return supersession != null && !supersession.inferred;
   }
 
   /** Returns {@code copy}, or a copy that does not serve if its process is superseded. */
@@ -135,13 +148,6 @@ final class SupersededProcesses {
     }
     // A peer may have restarted since the first reports.
     remainingExchanges.put(new Key(status.getSite(), status.getProcessId()), EXCHANGE_COUNT);
-    return new SiteCopy(
-        status.toBuilder()
-            .clearCommitted()
-            .setProblem("another process has replaced this one; stop the former machine")
-            .build(),
-        copy.link(),
-        copy.heardNanos(),
-        copy.servingSinceNanos());
+    return copy.withdrawPosition(PROBLEM);
   }
 }
