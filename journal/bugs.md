@@ -114,6 +114,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W74 | [Unix times and serials in unused columns were ignored](bug-w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
+| W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
