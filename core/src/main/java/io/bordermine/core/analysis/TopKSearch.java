@@ -1,13 +1,13 @@
 package io.bordermine.core.analysis;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountMemoryException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Finds a threshold at which at least {@code topK} itemsets match, without mining far below it. */
 public final class TopKSearch {
@@ -56,14 +56,22 @@ public final class TopKSearch {
       int topK, double initialSupport, long lowestMinCount, Function<Threshold, Attempt> miner) {
     Attempt matches = mineAtOrAbove(initialSupport, miner);
     long tooLargeMinCount = 0;
+    ErrorCode refusalCode = ErrorCode.RESULT_TOO_LARGE;
     while (matches.matchCount() < topK && matches.minCount() > lowestMinCount) {
       long minCount = matches.minCount();
       if (minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION)) {
         throw new BordermineException(
-            ErrorCode.RESULT_TOO_LARGE,
+            refusalCode,
             ("topK is %d, but only %d itemsets match at minCount %d, and the frequent itemsets at"
-                    + " minCount %d exceed the result size limit")
-                .formatted(topK, matches.matchCount(), minCount, tooLargeMinCount));
+                    + " minCount %d exceed %s")
+                .formatted(
+                    topK,
+                    matches.matchCount(),
+                    minCount,
+                    tooLargeMinCount,
+                    refusalCode == ErrorCode.RESULT_TOO_LARGE
+                        ? "the result size limit"
+                        : "the free memory; retry later, or lower topK"));
       }
       double step = Math.pow((double) topK / matches.matchCount(), 1 / GROWTH_EXPONENT);
       long next =
@@ -71,11 +79,12 @@ public final class TopKSearch {
       if (tooLargeMinCount > 0) {
         next = Math.max(next, (tooLargeMinCount + minCount) / 2);
       }
-      Attempt lower = tryMining(new Threshold.MinCount(next), miner);
-      if (lower == null) {
+      try {
+        matches = miner.apply(new Threshold.MinCount(next));
+      } catch (BordermineException e) {
+        rethrowUnlessSizeRefusal(e);
         tooLargeMinCount = next;
-      } else {
-        matches = lower;
+        refusalCode = e.getCode();
       }
     }
     return matches.minCount();
@@ -83,23 +92,18 @@ public final class TopKSearch {
 
   private static Attempt mineAtOrAbove(double initialSupport, Function<Threshold, Attempt> miner) {
     for (double support = initialSupport; support < 1; support *= MAX_STEP) {
-      Attempt matches = tryMining(new Threshold.MinSupport(BigDecimal.valueOf(support)), miner);
-      if (matches != null) {
-        return matches;
+      try {
+        return miner.apply(new Threshold.MinSupport(BigDecimal.valueOf(support)));
+      } catch (BordermineException e) {
+        rethrowUnlessSizeRefusal(e);
       }
     }
     return miner.apply(new Threshold.MinSupport(BigDecimal.ONE));
   }
 
-  private static @Nullable Attempt tryMining(
-      Threshold threshold, Function<Threshold, Attempt> miner) {
-    try {
-      return miner.apply(threshold);
-    } catch (BordermineException e) {
-      if (e.getCode() == ErrorCode.RESULT_TOO_LARGE) {
-        return null;
-      }
-      throw e;
+  private static void rethrowUnlessSizeRefusal(BordermineException error) {
+    if (error.getCode() != ErrorCode.RESULT_TOO_LARGE && !(error instanceof CountMemoryException)) {
+      throw error;
     }
   }
 }

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountMemoryException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import java.math.BigDecimal;
@@ -199,8 +200,7 @@ public final class TierPolicy {
   }
 
   private static BordermineException createMemoryError() {
-    return new BordermineException(
-        ErrorCode.OVERLOADED,
+    return new CountMemoryException(
         "other queries and watches, or the last counts of an unreachable site, use the memory that"
             + " the counts for this threshold need; retry later, or raise the threshold");
   }

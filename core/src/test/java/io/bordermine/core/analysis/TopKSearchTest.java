@@ -1,0 +1,47 @@
+package io.bordermine.core.analysis;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountMemoryException;
+import io.bordermine.core.ErrorCode;
+import org.junit.jupiter.api.Test;
+
+class TopKSearchTest {
+  /** The fourth count is 6000, and each threshold up to 1500 fails with {@code refusal}. */
+  private static long findMinCount(int topK, BordermineException refusal) {
+    return TopKSearch.findMinCount(
+        topK,
+        0.01,
+        1,
+        threshold -> {
+          long minCount = threshold.getMinCount(100_000);
+          if (minCount <= 1500) {
+            throw refusal;
+          }
+          return new TopKSearch.Attempt(minCount, minCount <= 6000 ? 4 : 3);
+        });
+  }
+
+  @Test
+  void raisesTheThresholdAfterARefusalForMemory() {
+    assertEquals(3000, findMinCount(4, new CountMemoryException("no memory")));
+  }
+
+  @Test
+  void refusalOfARequiredThresholdStaysRetryable() {
+    var refusal = new CountMemoryException("no memory");
+    var error = assertThrows(BordermineException.class, () -> findMinCount(5, refusal));
+    assertEquals(ErrorCode.OVERLOADED, error.getCode());
+    assertTrue(error.toString().contains("retry later, or lower topK"));
+  }
+
+  @Test
+  void otherOverloadEndsTheSearch() {
+    var refusal = new BordermineException(ErrorCode.OVERLOADED, "too many queries");
+    assertSame(refusal, assertThrows(BordermineException.class, () -> findMinCount(4, refusal)));
+  }
+}
