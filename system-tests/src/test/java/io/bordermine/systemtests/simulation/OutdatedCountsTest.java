@@ -168,6 +168,33 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
+  void watchReportsItsLossOfExactnessWhileASiteIsUnreachable() {
+    startCluster(
+        Shape.createFlat(2)
+            .withEngine(EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA)));
+    client.insertBatch(0, "1000x milk tea");
+    client.insertBatch(1, "18500x milk tea / 500x jam");
+    AnswerStream watch =
+        client.startWatch(
+            cluster.getLeader().getEngine(),
+            new Threshold.MinCount(1000),
+            AllowLag.UNREACHABLE,
+            ALL);
+    runSeconds(2);
+    applyToSecondSite(SimulatedNode::crash);
+    runSeconds(12);
+    // The tier takes a step without the second site.
+    String batchId = client.insertBatch(0, "1200x oil");
+    runSeconds(2);
+    client.expireBatch(0, batchId);
+    runSeconds(3);
+    assertTrue(watch.answers.getLast().isExact());
+    client.insertBatch(0, "800x jam");
+    runSeconds(10);
+    assertTrue(watch.answers.getLast().converged());
+  }
+
+  @Test
   void refusalEndsWithTheExpiryOfADenseBatch() {
     startSites(1);
     client.insertBatch(0, "30000x tea / 30000x jam");

@@ -157,7 +157,8 @@ public final class TierSnapshot {
   }
 
   /**
-   * Returns by how much polls must go below {@code minCount} to cover what absent sites may add.
+   * Returns by how much polls must go below {@code minCount} to cover what absent sites may add. It
+   * is capped, so only {@link #getUntrackedBound} proves that no itemset is missing.
    */
   public long getAllowedWidth(long minCount, CutChanges widening) {
     return Math.min(

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.monitor;
 
-import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.DriftSteps;
@@ -26,9 +25,9 @@ record DriftEstimate(TierSnapshot snapshot, DriftSteps steps, int movedSiteCount
     return new DriftEstimate(snapshot, new DriftSteps(new byte[0], 0), 0);
   }
 
-  /** Returns whether the plan appears too small for {@code threshold}, whatever the steps are. */
-  boolean needsGrowth(Threshold threshold) {
-    return snapshot.needsGrowth(getMinCount(threshold), CutChanges.NONE);
+  /** Returns whether an untracked itemset may reach {@code threshold}, whatever the steps are. */
+  boolean mayOmitFrequentItemsets(Threshold threshold) {
+    return snapshot.getUntrackedBound() >= getMinCount(threshold);
   }
 
   /** Returns the frequent set, unless the interval of some count contains the threshold. */
@@ -94,11 +93,7 @@ record DriftEstimate(TierSnapshot snapshot, DriftSteps steps, int movedSiteCount
   }
 
   private long getUntrackedSlack(long minCount) {
-    return minCount
-        - 1
-        - snapshot.getPollableBound()
-        - snapshot.getAllowedWidth(minCount, CutChanges.NONE)
-        - getMaxError(steps.getExcessStep());
+    return minCount - 1 - snapshot.getUntrackedBound() - getMaxError(steps.getExcessStep());
   }
 
   private long getMaxError(long step) {

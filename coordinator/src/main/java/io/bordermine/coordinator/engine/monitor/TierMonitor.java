@@ -60,7 +60,8 @@ final class TierMonitor {
    * What is known at {@code cut}.
    *
    * @param sets the proven sets
-   * @param unprovable the thresholds that need growth, or that new steps have not proven either
+   * @param unprovable the thresholds that an untracked itemset may reach, or that new steps have
+   *     not proven either
    * @param summarized the intervals that follow from drift summaries, if any were used
    * @param newTask the steps to use from now on, if they change
    */
@@ -164,7 +165,7 @@ final class TierMonitor {
       Optional<FrequentSet> set = estimate.proveSet(threshold);
       if (set.isPresent()) {
         sets.put(threshold, set.get());
-      } else if (estimate.needsGrowth(threshold)
+      } else if (estimate.mayOmitFrequentItemsets(threshold)
           || (previous != null && hasSteps && !previous.sets().containsKey(threshold))) {
         unprovable.add(threshold);
       }
