@@ -70,11 +70,11 @@ final class ItemsetMatcher {
     for (int first = 0; first < basketCount; first += TILE_SIZE) {
       Arrays.fill(tile, 0);
       setBits(basketStarts[first], basketStarts[Math.min(basketCount, first + TILE_SIZE)]);
+      if (matches != null) {
+        matches.startTile(pending.entries, basketStarts, first);
+      }
       countIntersections(
           PRIMITIVES.findIntersections(tile, conditions.filters.elements(), intersections));
-      if (matches != null) {
-        matches.finishTile(pending.entries, basketStarts, first);
-      }
     }
     pendingCount -= basketCount;
     pending.size -= basketStarts[basketCount];

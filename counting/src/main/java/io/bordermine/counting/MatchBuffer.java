@@ -31,12 +31,14 @@ final class MatchBuffer {
 
   private final Projection gathered = new Projection();
 
-  /** Pairs of an itemset and an offset in {@link #baskets}, or a basket of the unfinished tile. */
+  /** Pairs of an itemset and an offset in {@link #baskets}. */
   private final IntArrayList matches = new IntArrayList();
 
   private final long[] tileBaskets = new long[ItemsetMatcher.WORD_COUNT];
   private final int[] tileOffsets = new int[TILE_SIZE];
-  private int tileStart;
+  private int[] tileEntries = new int[0];
+  private int[] basketStarts = new int[0];
+  private int firstBasket;
 
   private final int[] itemsetEnds;
   private int[] sortedOffsets = new int[0];
@@ -48,36 +50,38 @@ final class MatchBuffer {
     this.itemsetEnds = new int[joins.length];
   }
 
+  /** Starts the tile at {@code firstBasket}. The arrays must not change until its last match. */
+  void startTile(int[] entries, int[] basketStarts, int firstBasket) {
+    this.tileEntries = entries;
+    this.basketStarts = basketStarts;
+    this.firstBasket = firstBasket;
+    Arrays.fill(tileBaskets, 0);
+  }
+
   /** Adds the baskets in the {@code word} at {@code offset} of the current tile. */
   void addMatches(int itemset, int offset, long word) {
     if (joins[itemset] != null) {
-      tileBaskets[offset] |= word;
+      copyBaskets(offset, word & ~tileBaskets[offset]);
       itemsetEnds[itemset] += Long.bitCount(word);
       for (long bits = word; bits != 0; bits &= bits - 1) {
         matches.add(itemset);
-        matches.add(offset * Long.SIZE + Long.numberOfTrailingZeros(bits));
+        matches.add(tileOffsets[offset * Long.SIZE + Long.numberOfTrailingZeros(bits)]);
+      }
+      if (baskets.size + matches.size() >= CAPACITY) {
+        flushMatches();
       }
     }
   }
 
-  /** Copies the matched baskets of the tile that starts at {@code firstBasket}. */
-  void finishTile(int[] entries, int[] basketStarts, int firstBasket) {
-    for (int offset = 0; offset < tileBaskets.length; offset++) {
-      for (long bits = tileBaskets[offset]; bits != 0; bits &= bits - 1) {
-        int basket = offset * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        int start = basketStarts[firstBasket + basket];
-        int length = basketStarts[firstBasket + basket + 1] - start;
-        tileOffsets[basket] = baskets.size;
-        baskets.appendEntries(entries, start, length);
-        baskets.entries[tileOffsets[basket]] = length - 1;
-      }
-      tileBaskets[offset] = 0;
-    }
-    for (int[] pairs = matches.elements(); tileStart < matches.size(); tileStart += 2) {
-      pairs[tileStart + 1] = tileOffsets[pairs[tileStart + 1]];
-    }
-    if (baskets.size + matches.size() >= CAPACITY) {
-      flushMatches();
+  private void copyBaskets(int offset, long word) {
+    tileBaskets[offset] |= word;
+    for (long bits = word; bits != 0; bits &= bits - 1) {
+      int basket = offset * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      int start = basketStarts[firstBasket + basket];
+      int length = basketStarts[firstBasket + basket + 1] - start;
+      tileOffsets[basket] = baskets.size;
+      baskets.appendEntries(tileEntries, start, length);
+      baskets.entries[tileOffsets[basket]] = length - 1;
     }
   }
 
@@ -96,7 +100,7 @@ final class MatchBuffer {
     }
     Arrays.fill(itemsetEnds, 0);
     matches.clear();
-    tileStart = 0;
+    Arrays.fill(tileBaskets, 0);
     baskets.size = 0;
   }
 

@@ -68,26 +68,31 @@ final class Job {
    */
   <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
     return shared.scans.submitTask(
-        this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), true, body);
+        this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), itemsetCount, true, body);
   }
 
   /** Queues work on stored counts and changed baskets, which overtakes even small scans. */
   <T> CompletableFuture<T> submitStep(
       long itemsetCount, long basketCount, Function<ScanContext, T> body) {
     return shared.scans.submitTask(
-        this, itemsetCount / READ_COST_DIVISOR + basketCount / BASKET_COST_DIVISOR, false, body);
+        this,
+        itemsetCount / READ_COST_DIVISOR + basketCount / BASKET_COST_DIVISOR,
+        itemsetCount,
+        false,
+        body);
   }
 
   /** Queues work on a few batches, for threads that the operating system prefers to scans. */
   <T> CompletableFuture<T> submitUpdate(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.updates.submitTask(this, itemsetCount, false, body);
+    return shared.updates.submitTask(this, itemsetCount, itemsetCount, false, body);
   }
 
   /** Queues a pass over itemsets. It cannot yield, so a long one must not delay the updates. */
   <T> CompletableFuture<T> submitPass(long itemsetCount, Supplier<T> body) {
     return itemsetCount <= MAX_SHORT_PASS_ITEMSETS
         ? submitUpdate(0, _ -> body.get())
-        : shared.scans.submitTask(this, itemsetCount / READ_COST_DIVISOR, false, _ -> body.get());
+        : shared.scans.submitTask(
+            this, itemsetCount / READ_COST_DIVISOR, 0, false, _ -> body.get());
   }
 
   void promoteTo(WorkClass newClass) {

@@ -25,14 +25,25 @@ final class ProcessMemory {
   /** A small plan can still be counted while large ones fill the process. */
   private static final double SMALL_PLAN_HEAP_FRACTION = 0.04;
 
-  /** From this size on, a plan or a report is large. A small report never waits. */
-  private static final int LARGE_ITEMSET_COUNT = 100_000;
+  /** From this size on, a plan, scan or report is large. A small one never waits for memory. */
+  static final int LARGE_ITEMSET_COUNT = 100_000;
 
   /** The budgets of a small heap. With a third, a process of 384 MiB ran out of heap. */
   private static final double MIN_HEAP_FRACTION = 0.25;
 
   /** The counters of fewer copies fit in what {@link MemoryBudget#checkPlanSize} allows for. */
   private static final int MIN_LIMITED_COPY_COUNT = 10;
+
+  /** The lists in which a scan collects its counts, including their growth. */
+  private static final int SCAN_BYTES_PER_ITEMSET = 32;
+
+  /** The share of each of the two {@link ScanScheduler}s. */
+  private static final double SCAN_HEAP_FRACTION = 0.125;
+
+  /** Even for a small step, the buffers of a scan's thread take up to a fifth of this. */
+  private static final long HEAP_BYTES_PER_SCAN_THREAD = 128 << 20;
+
+  private static final int MIN_SCAN_THREAD_LIMIT = 2;
 
   private static final long UNLIMITED_BYTES = 1L << 60;
 
@@ -105,6 +116,16 @@ final class ProcessMemory {
     }
   }
 
+  /** Returns how many itemsets the running tasks of one scheduler may count together. */
+  long getScanItemsetLimit() {
+    return (long) (SCAN_HEAP_FRACTION * maxHeapBytes / SCAN_BYTES_PER_ITEMSET);
+  }
+
+  int getScanThreadLimit() {
+    return Math.clamp(
+        maxHeapBytes / HEAP_BYTES_PER_SCAN_THREAD, MIN_SCAN_THREAD_LIMIT, Integer.MAX_VALUE);
+  }
+
   Reservation createReservation() {
     return new Reservation();
   }
@@ -138,7 +159,11 @@ final class ProcessMemory {
 
   /** Returns the heap for counts and reports. */
   private double getUsableBytes() {
-    return HEAP_FRACTION * heapBytes
+    return getUsableBytes(heapBytes);
+  }
+
+  private double getUsableBytes(long totalBytes) {
+    return HEAP_FRACTION * totalBytes
         - FIXED_OVERHEAD_BYTES
         - (double) PLAN_BYTES_PER_ITEMSET * planItemsetCount.get();
   }
@@ -156,7 +181,7 @@ final class ProcessMemory {
 
   private boolean canGrant(ReportPermit permit) {
     return reportBytes == 0
-        || reservedBytes.get() + reportBytes + permit.byteCount <= getUsableBytes();
+        || reservedBytes.get() + reportBytes + permit.byteCount <= getUsableBytes(maxHeapBytes);
   }
 
   /**

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * further threads of a scan are tasks too, so an urgent scan can borrow every thread.
  *
  * <p>With {@code limitsMemory}, idle threads follow the same rule within one copy and class, which
- * bounds the number of scans that hold memory.
+ * bounds the number of scans that hold memory. The large tasks of all copies follow it once they
+ * would count more than {@code scanItemsetLimit} itemsets together.
  */
 final class ScanScheduler {
   /** A task overtakes those of its class with at least this many times its itemsets. */
@@ -43,6 +44,8 @@ final class ScanScheduler {
 
   private final Function<NodeRuntime, Executor> poolSelector;
   private final boolean limitsMemory;
+  private final long scanItemsetLimit;
+  private final int threadLimit;
   private final long timeSliceNanos;
   private final long smallPlanItemsets;
   private final NavigableSet<Entry> entriesByAge = createQueue(task -> task.job.number);
@@ -53,6 +56,7 @@ final class ScanScheduler {
 
   private final AtomicLong preemptionCount = new AtomicLong();
   private final Map<String, List<Task<?>>> runningTasksBySite = new HashMap<>();
+  private final List<Task<?>> runningLargeTasks = new ArrayList<>();
   private final List<Task<?>> foregroundTasks = new ArrayList<>();
   private OptionalLong lastForegroundNanos = OptionalLong.empty();
   private long entryCount;
@@ -63,7 +67,12 @@ final class ScanScheduler {
       Task<?> task, WorkClass workClass, long number, Runnable action, Runnable cancellation) {}
 
   ScanScheduler(
-      Function<NodeRuntime, Executor> poolSelector, boolean limitsMemory, BorderTuning tuning) {
+      Function<NodeRuntime, Executor> poolSelector,
+      boolean limitsMemory,
+      ProcessMemory memory,
+      BorderTuning tuning) {
+    this.scanItemsetLimit = memory.getScanItemsetLimit();
+    this.threadLimit = limitsMemory ? memory.getScanThreadLimit() : Integer.MAX_VALUE;
     this.limitsMemory = limitsMemory;
     this.poolSelector = poolSelector;
     this.timeSliceNanos = tuning.timeSlice().toNanos();
@@ -77,11 +86,23 @@ final class ScanScheduler {
             .thenComparingLong(Entry::number));
   }
 
-  /** A scan and a task that is none never wait for each other while threads are idle. */
+  /**
+   * A scan and a task that is none wait for each other only for threads or memory.
+   *
+   * @param bufferedItemsetCount the most itemsets whose counts the task holds in working memory
+   */
   <T> CompletableFuture<T> submitTask(
-      Job job, long itemsetCount, boolean isScan, Function<ScanContext, T> body) {
+      Job job,
+      long itemsetCount,
+      long bufferedItemsetCount,
+      boolean isScan,
+      Function<ScanContext, T> body) {
     Task<T> task =
-        new Task<>(job, Math.max(itemsetCount, 1 + smallPlanItemsets / MIN_SIZE_DIVISOR), isScan);
+        new Task<>(
+            job,
+            Math.max(itemsetCount, 1 + smallPlanItemsets / MIN_SIZE_DIVISOR),
+            bufferedItemsetCount,
+            isScan);
     addEntry(task, () -> task.runBody(body), () -> task.result.cancel(false));
     return task.result;
   }
@@ -133,6 +154,9 @@ final class ScanScheduler {
     if (!entry.task.started) {
       entry.task.started = true;
       listRunningTasks(entry.task).add(entry.task);
+      if (entry.task.isLarge()) {
+        runningLargeTasks.add(entry.task);
+      }
       if (entry.workClass.compareTo(WorkClass.BACKGROUND) < 0) {
         foregroundTasks.add(entry.task);
       }
@@ -143,6 +167,7 @@ final class ScanScheduler {
 
   private synchronized void endTask(Task<?> task) {
     listRunningTasks(task).remove(task);
+    runningLargeTasks.remove(task);
     if (foregroundTasks.remove(task)) {
       lastForegroundNanos = OptionalLong.of(task.readClock());
     }
@@ -158,8 +183,27 @@ final class ScanScheduler {
   }
 
   private boolean isAdmissible(Entry entry) {
+    return entry.task.started || (fitsInProcess(entry) && fitsInCopy(entry));
+  }
+
+  /** A task waits neither for a less urgent one nor for one of a very different size. */
+  private boolean fitsInProcess(Entry entry) {
+    if (!entry.task.isLarge()) {
+      return true;
+    }
+    long totalItemsetCount = entry.task.bufferedItemsetCount;
+    boolean hasSimilarTask = false;
+    for (Task<?> running : runningLargeTasks) {
+      totalItemsetCount += running.bufferedItemsetCount;
+      hasSimilarTask |=
+          running.getWorkClass().compareTo(entry.workClass) <= 0
+              && running.hasSimilarBufferSize(entry.task);
+    }
+    return totalItemsetCount <= scanItemsetLimit || !hasSimilarTask;
+  }
+
+  private boolean fitsInCopy(Entry entry) {
     return !limitsMemory
-        || entry.task.started
         || listRunningTasks(entry.task).stream()
             .allMatch(running ->
                 running.getWorkClass() != entry.workClass
@@ -169,7 +213,7 @@ final class ScanScheduler {
 
   /** Call it with the lock held after each change. */
   private void dispatchEntries(NodeRuntime runtime) {
-    boolean saturated = busyThreadCount >= runtime.parallelism();
+    boolean saturated = isSaturated(runtime);
     Entry smallest = findAdmissible(entriesBySize);
     contender = saturated ? smallest : null;
     if (!saturated && smallest != null) {
@@ -177,11 +221,15 @@ final class ScanScheduler {
     }
   }
 
+  private boolean isSaturated(NodeRuntime runtime) {
+    return busyThreadCount >= Math.min(threadLimit, runtime.parallelism());
+  }
+
   private void runOldestEntry(NodeRuntime runtime) {
     Entry entry;
     synchronized (this) {
       entry = findAdmissible(entriesByAge);
-      if (entry == null || busyThreadCount >= runtime.parallelism()) {
+      if (entry == null || isSaturated(runtime)) {
         return;
       }
 
@@ -201,6 +249,7 @@ final class ScanScheduler {
   private final class Task<T> {
     final Job job;
     final long itemsetCount;
+    final long bufferedItemsetCount;
     final boolean isScan;
     final CompletableFuture<T> result = new CompletableFuture<>();
 
@@ -210,7 +259,8 @@ final class ScanScheduler {
     /** Guarded by the scheduler. */
     boolean started;
 
-    Task(Job job, long itemsetCount, boolean isScan) {
+    Task(Job job, long itemsetCount, long bufferedItemsetCount, boolean isScan) {
+      this.bufferedItemsetCount = bufferedItemsetCount;
       this.isScan = isScan;
       this.job = job;
       this.itemsetCount = itemsetCount;
@@ -268,6 +318,15 @@ final class ScanScheduler {
 
     boolean isMuchSmallerThan(Task<?> other) {
       return itemsetCount * MIN_SIZE_RATIO <= other.itemsetCount;
+    }
+
+    boolean isLarge() {
+      return bufferedItemsetCount >= ProcessMemory.LARGE_ITEMSET_COUNT;
+    }
+
+    boolean hasSimilarBufferSize(Task<?> other) {
+      return Math.max(bufferedItemsetCount, other.bufferedItemsetCount)
+          < MIN_SIZE_RATIO * Math.min(bufferedItemsetCount, other.bufferedItemsetCount);
     }
 
     private long readClock() {

@@ -42,8 +42,8 @@ public final class SharedResources {
         new PlanCache(
             memory,
             plan -> PreparedPlan.create(plan, dictionary, filters.getFilter(plan.getScope())));
-    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, true, tuning);
-    updates = new ScanScheduler(NodeRuntime::workers, false, tuning);
+    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, true, memory, tuning);
+    updates = new ScanScheduler(NodeRuntime::workers, false, memory, tuning);
   }
 
   public ItemDictionary getDictionary() {

@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.runtime.NodeRuntime;
@@ -13,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,48 @@ class ScanSchedulerTest {
     assertFalse(createJob(WorkClass.COLD).submitScan(0, _ -> first.isDone()).get());
     release.complete(true);
     assertTrue(second.get());
+  }
+
+  @Test
+  void scansOfDifferentCopiesWaitUnlessTheyFitInTheHeap() throws Exception {
+    var process = new SharedResources(BorderTuning.DEFAULT, new ProcessMemory(384 << 20));
+    List<Job> jobs = new ArrayList<>();
+    for (WorkClass workClass : List.of(WorkClass.COLD, WorkClass.COLD, WorkClass.WARM)) {
+      String site = "site-" + jobs.size();
+      process.budgetShares.updateShare(site, 1);
+      jobs.add(process.createJob(runtime, site, workClass));
+    }
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    var first = jobs.get(0).submitScan(2_000_000, _ -> started.complete(true) && release.join());
+    started.get();
+    var second = jobs.get(1).submitScan(2_000_000, _ -> first.isDone());
+    assertFalse(jobs.get(1).submitScan(500_000, _ -> first.isDone()).get());
+    assertFalse(jobs.get(2).submitScan(2_000_000, _ -> first.isDone()).get());
+    assertThrows(TimeoutException.class, () -> second.get(200, TimeUnit.MILLISECONDS));
+    release.complete(true);
+    assertTrue(second.get());
+  }
+
+  @Test
+  void smallHeapLimitsTheScanThreads() throws Exception {
+    var process = new SharedResources(BorderTuning.DEFAULT, new ProcessMemory(256 << 20));
+    CountDownLatch started = new CountDownLatch(THREAD_COUNT);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    for (int index = 0; index < THREAD_COUNT; index++) {
+      process.budgetShares.updateShare("site-" + index, 1);
+      Job job = process.createJob(runtime, "site-" + index, WorkClass.COLD);
+      var _ =
+          job.submitScan(
+              0,
+              _ -> {
+                started.countDown();
+                return release.join();
+              });
+    }
+    assertFalse(started.await(200, TimeUnit.MILLISECONDS));
+    release.complete(true);
+    started.await();
   }
 
   @Test
