@@ -115,6 +115,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
+| W79 | [A watch missed its loss of exactness](bug-w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -173,6 +174,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C34 | [A cache held the values of collected keys](bug-c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
 | C39 | [Retiring a packed site as printed stopped its other sites at a restart](bug-c39-packed-retirement.md) | Fixed | None: documents only |
 | C41 | [A replaced spare returned with its epoch and stopped the site](bug-c41-replaced-spare-epoch.md) | Partly fixed | `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; expected to fail: `NodeMoveTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
+| C40 | [The scans of several threads exhausted the heap](bug-c40-scan-threads-exhaust-heap.md) | Fixed | `MatchBufferTest`, `ScanSchedulerTest.smallHeapLimitsTheScanThreads` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -241,6 +243,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
+| O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
