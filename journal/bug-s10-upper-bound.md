@@ -26,6 +26,9 @@ On a real cluster the bug first showed elsewhere: `unlistedUpperBound` was 1,002
 so it is never a row, and `unlistedUpperBound` covers it. The bound of the untracked itemsets is at least 4 plus the absent sites' quotas and uncounted baskets. Predicted rows of a cold query keep
 their bounds, and a stream intersects masked answers, so its bounds still only narrow.
 
+**A wrong first version** masked whenever the highest possible basket count gave a threshold of 5. An administrator's converged answer of a date range with `minCount` 1 then lacked frequent itemsets,
+which seeds 3, 25, 29 and 31 of the outage simulation showed. A converged answer's own `minCount` now decides, as it does for an analyst's access.
+
 **Cost.** In a secured cluster such a row is not listed although its scaled estimate would be frequent, and `unlistedUpperBound` is up to 4 higher. This applies to an administrator too, whose answer can be
 saved, unless its threshold is below 5. Approximate results that earlier releases saved keep their bounds.
 

@@ -14,4 +14,4 @@ The stricter checker found nothing in the default seeds. The new archives found 
 
 A first version of the upgrade test loaded the corrected file again and expected the same cut. A repeat with ids logs a batch of skipped receipts, so that check was wrong, and was dropped.
 
-T6's run of `bin/test` on 2 cores is still not done.
+At f18dc4aa, `bin/test` passed on 2 cores of a loaded machine, without outside data, in 79 minutes. It skipped the Python tests, whose tools were not installed.

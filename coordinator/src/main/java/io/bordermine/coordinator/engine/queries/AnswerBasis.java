@@ -103,9 +103,13 @@ record AnswerBasis(
 
   /**
    * Returns 1 if no analyst may read an answer at this cut, whatever its basket count proves to be.
+   * A {@code converged} answer must list all rows at its own {@code minCount}, which decides
+   * access.
    */
-  long getMinDisclosedCount(EngineSettings settings) {
-    return threshold.getMinCount(basketCountBounds.upperBound()) < settings.minDisclosedCount()
+  long getMinDisclosedCount(EngineSettings settings, boolean converged) {
+    long decidingCount =
+        converged && basketCount > 0 ? basketCount : basketCountBounds.upperBound();
+    return threshold.getMinCount(decidingCount) < settings.minDisclosedCount()
         ? 1
         : settings.minDisclosedCount();
   }

@@ -578,7 +578,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     int answerNumber = ++answerCount;
     SentApproximation previous = request.lastApproximation;
     AnswerBasis basis = selected.narrowBasketCount(previous);
-    long minDisclosedCount = basis.getMinDisclosedCount(context.settings());
+    long minDisclosedCount = basis.getMinDisclosedCount(context.settings(), converged);
     CompletableFuture<Approximation> content =
         CompletableFuture.supplyAsync(
             () -> {
