@@ -12,7 +12,7 @@ the source. Below that, or at another site or date, they cause a refusal.
 
 **Cost.** One more search at file starts for each source; not measured. A directory is refused if one of its files rightly equals a loaded one of 20 baskets.
 
-**Smaller files.** The [lookup of overlaps](overlap-lookup.md) refuses a repeat of 8 or more different baskets on the same date, wherever it is in the input. Fewer still count twice with an untrue `--additional`;
+**Smaller files.** The [lookup of overlaps](overlap-lookup.md) refuses a repeat of 8 or more different baskets on the same date and [in the same order](bug-w84-reordered-part.md), wherever it is in the input. Fewer still count twice with an untrue `--additional`;
 that entry shows why no rule can decide the smallest ones. Under another stated date, a file still needs 20 baskets.
 
 **Tests.** `IngestCommandTest.interleavedSmallFilesCountOnce`, `directoryWithOneSmallFileOfALoadedDirectoryIsRefused` and `tinyFileOfALoadedDirectoryCountsOnce`.

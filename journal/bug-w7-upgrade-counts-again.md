@@ -42,7 +42,7 @@ A file that has *also* changed shares no hash with the stored batches. The first
 
 The [lookup of overlaps](overlap-lookup.md) compares the baskets themselves. It refuses an edited file with other ids, and a part of an undated load that gets a date, also through `--replace-dates`.
 
-**What remains.** A part that is too small to be told from new sales; that entry has the proof. If it arrived on the day before its date, it needs 100 different baskets, because every nightly
+**What remains.** A part of any size that is [reordered or at another site](bug-w84-reordered-part.md), and one that is too small to be told from new sales; the lookup's entry has the proof. If it arrived on the day before its date, it needs 100 different baskets, because every nightly
 job is compared with that day. Python's `batch_id` is a name that is compared with no other, as documented.
 
 **Cost.** Every load lists all batches of `ingest`, not only those of its dates. Dated receipts are looked up while their date has batches of an earlier release.

@@ -9,10 +9,10 @@ and `OverlapLookup` compares them with each batch. The rule never skips a basket
 
 | Evidence | Why independent sales do not give it |
 |---|---|
-| A run in the same order, with 8 different baskets | The product of their relative frequencies and the number of pairs of positions must be at most 10^-6 |
-| In any order, 50 baskets that each side has exactly once, which are 75% of such baskets of one side | With Poisson counts, a given basket occurs exactly once with a probability of at most 1/e, whatever its rate |
+| A run of whole blocks of 3 in the same order, with 6 different baskets | The product of their relative frequencies and the number of pairs of positions must be at most 10^-6 |
 
-The second row is for receipts, because other ids sort them differently.
+The first version accepted any run of 8, and also 50 unique baskets in any order that were 75% of one side. Both [revealed baskets](bug-s22-overlap-lookup-reveals-baskets.md), so a
+[reordered part](bug-w84-reordered-part.md) is now found only by its ids.
 
 A batch is compared if it has the input's date and one side has no ids, or if its date may be a day of arrival, from the day before the input's first date on. Earlier releases did not record that, so
 all their batches qualify. This release sets the highest bit of the number in an undated batch's id, which keeps the form of the id.
@@ -24,7 +24,7 @@ all their batches qualify. This release sets the highest bit of the number in an
 | Any 8 different baskets in a row | By calculation, two days of 100,000 baskets from 10 equally likely ones share such a run |
 | Skip the baskets of the run | Where it ends is a guess, and the stored version of an edited basket would stay |
 
-**Measured** with `OverlapLookup` alone. Pairs are disjoint slices of one data set, of 100 to 50,000 baskets. Repeats are 1,000 random runs of a batch of 1,000 baskets, placed in 200 later ones.
+**Measured** with the first version of `OverlapLookup` alone. Pairs are disjoint slices of one data set, of 100 to 50,000 baskets. Repeats are 1,000 random runs of a batch of 1,000 baskets, placed in 200 later ones.
 
 | Data | Pairs that overlap falsely | Repeats found, of 8 baskets | Of 12 | Of 20 |
 |---|---|---|---|---|
@@ -34,8 +34,8 @@ all their batches qualify. This release sets the highest bit of the number in an
 | mushroom | 0 of 3,269 | 100% | 100% | 100% |
 | retail | 0 of 8,779 | 99.6% | 100% | 100% |
 
-**Cost.** One more endpoint. The site reads each compared batch once for every 200,000 new baskets of each input. An undated input with `--additional` is compared with every date.
-Loading 490,000 baskets of kosarak beside as many took 3.3 s instead of 2.0 s, and 1,000 beside 980,000 took 1.3 s instead of 1.2 s (one run each, on 32 cores at a load average of 55).
+**Cost.** One more endpoint. The site reads each compared batch once for every 50,000 new baskets of each input. An undated input with `--additional` is compared with every date.
+With the first version, which sent 200,000 at once, loading 490,000 baskets of kosarak beside as many took 3.3 s instead of 2.0 s, and 1,000 beside 980,000 took 1.3 s instead of 1.2 s (one run each, on 32 cores at a load average of 55).
 A dated nightly load needs no lookup, unless the site has undated or earlier batches from the day before on. A compared batch that is corrupt delays the load until it is repaired or expired.
 Standing orders that recur in the same sequence are refused until the named option is passed.
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.client.BatchOverlaps;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ReceiptMatches;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,7 +15,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * {@link SourceResolver}, that finds any part of a batch, and an edited copy. It only refuses.
  */
 record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
-  private static final int MAX_REQUEST_HASHES = 200_000;
+  /** Keeps a body below 1 MiB, which is the limit of a site with a heap of 32 MiB. */
+  private static final int MAX_REQUEST_HASHES = 50_000;
 
   /** Consecutive requests share these, so that their boundary hides no run. */
   private static final int REPEATED_HASHES = 1000;
@@ -56,9 +61,16 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         .forEach(partition -> dates.add(partition.date()));
     LocalDate firstDate =
         dates.stream().filter(Objects::nonNull).min(LocalDate::compareTo).orElse(LocalDate.MIN);
+    boolean comparesAllDates =
+        settings.replaceDates()
+            && !input.hasIds()
+            && (settings.date() != null || input.datedByDirectories());
     for (Map<String, StoredBatch> batches :
         splitBatches(
-            unmatched.stream().filter(batch -> mayRepeat(batch, dates, firstDate)).toList())) {
+            unmatched.stream()
+                .filter(this::isComparable)
+                .filter(batch -> comparesAllDates || mayRepeat(batch, dates, firstDate))
+                .toList())) {
       for (int start = baskets.nextSetBit(0); start >= 0; ) {
         int[] indexes =
             IntStream.iterate(
@@ -72,28 +84,100 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         for (BatchOverlaps.Overlap overlap :
             client.findOverlaps(site, hashes, batches.keySet()).overlaps()) {
           StoredBatch batch = requireNonNull(batches.get(overlap.batchId()));
+          boolean identified = overlap.distinctCount() >= SourceResolver.MIN_IDENTIFYING_BASKETS;
           // Every nightly job is compared with the day before, which rarely is its day of arrival.
-          if (!batch.entry().date().isBefore(firstDate)
-              || overlap.distinctCount() >= SourceResolver.MIN_IDENTIFYING_BASKETS) {
-            return Optional.of(formatRefusal(batch, overlap.distinctCount()));
+          if (mayRepeat(batch, dates, firstDate)
+              ? identified || !batch.entry().date().isBefore(firstDate)
+              : identified && isMajority(overlap.distinctCount(), batch, hashes)) {
+            return Optional.of(
+                formatRefusal(
+                    new Target(site, batch.entry().date()),
+                    Set.of(batch.source()),
+                    overlap.distinctCount()));
           }
         }
         start =
             indexes.length < MAX_REQUEST_HASHES ? -1 : indexes[indexes.length - REPEATED_HASHES];
       }
     }
+    return input.hasIds()
+        ? findMisdatedReceipts(client, site, partitions, unmatched, skipped)
+        : Optional.empty();
+  }
+
+  /** Finds dated receipts that are stored under a later day of arrival, by id and in any order. */
+  private Optional<String> findMisdatedReceipts(
+      BordermineClient client,
+      String site,
+      List<Partition> partitions,
+      List<StoredBatch> unmatched,
+      BitSet skipped) {
+    Map<LocalDate, Set<String>> sourcesByDate = new TreeMap<>();
+    for (StoredBatch batch : unmatched) {
+      // Without --replace-dates, FileIngester.findReceipts covers the earlier releases.
+      if (isComparable(batch)
+          && batch.hasIds()
+          && (settings.replaceDates() ? batch.mayLackDate() : batch.isUndated())) {
+        sourcesByDate
+            .computeIfAbsent(batch.entry().date(), _ -> new TreeSet<>())
+            .add(batch.source());
+      }
+    }
+    var planner = new BatchPlanner(input, List.of(site), skipped);
+    for (Map.Entry<LocalDate, Set<String>> entry : sourcesByDate.entrySet()) {
+      LocalDate arrivalDate = entry.getKey();
+      for (Partition partition : partitions) {
+        LocalDate date = partition.date();
+        if (date == null || !date.isBefore(arrivalDate)) {
+          continue;
+        }
+        for (BatchPlanner.Batch request :
+            planner.planBatches(partition.withTarget(site, arrivalDate))) {
+          int equalCount = countEqualReceipts(client, partition, request);
+          if (equalCount >= SourceResolver.MIN_DISTINCT_BASKETS) {
+            return Optional.of(
+                formatRefusal(new Target(site, arrivalDate), entry.getValue(), equalCount));
+          }
+        }
+      }
+    }
     return Optional.empty();
+  }
+
+  /** Counts the distinct baskets of the equal receipts, or returns 0 if most ids are reused. */
+  private int countEqualReceipts(
+      BordermineClient client, Partition partition, BatchPlanner.Batch request) {
+    ReceiptMatches result =
+        client.findReceipts(
+            request.site(), request.date(), input.encodeBody(request.baskets(), List.of()));
+    if (!new StoredReceipts.Reply(partition, request, result, Set.of()).hasMostlyEqualReceipts()) {
+      return 0;
+    }
+    return (int)
+        result.matches().stream()
+            .filter(match -> match.kind() == ReceiptMatches.Kind.EQUAL)
+            .flatMap(match -> match.indexes().stream())
+            .mapToLong(
+                index -> input.getCell(SpooledInput.CONTENT_HASH, request.baskets().getInt(index)))
+            .distinct()
+            .count();
+  }
+
+  /** Standing orders recur on other dates, but an edited copy shares most baskets of one side. */
+  private static boolean isMajority(int distinctCount, StoredBatch batch, long[] hashes) {
+    return 2L * distinctCount > Math.min(batch.size(), LongStream.of(hashes).distinct().count());
+  }
+
+  private boolean isComparable(StoredBatch batch) {
+    return batch.hasSource()
+        && !batch.entry().staged()
+        && batch.entry().basketCount() > 0
+        && (settings.source() == null || batch.source().equals(settings.source()));
   }
 
   /** Returns whether {@code batch} may hold baskets of {@code dates} that would count twice. */
   private boolean mayRepeat(
       StoredBatch batch, Set<@Nullable LocalDate> dates, LocalDate firstDate) {
-    if (!batch.hasSource()
-        || batch.entry().staged()
-        || batch.entry().basketCount() == 0
-        || (settings.source() != null && !batch.source().equals(settings.source()))) {
-      return false;
-    }
     LocalDate date = batch.entry().date();
     boolean bothHaveIds = input.hasIds() && batch.hasIds();
     if (dates.contains(null)) {
@@ -121,20 +205,21 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
     return groups;
   }
 
-  private String formatRefusal(StoredBatch batch, int distinctCount) {
+  private String formatRefusal(Target target, Set<String> sources, int distinctCount) {
     return """
     the input repeats at least %1$d baskets of the source %2$s (site %3$s, %4$s).
       To keep that source, load only the new files or lines
-      If you still have all files of that source, run this and load them again: bordermine expire --source %2$s [--date DATE]
-      To count this input in addition, pass %5$s\
+      If you still have all files of that source, run this and load them again: bordermine expire --source %5$s [--date DATE]
+      To count this input in addition, pass %6$s\
     """
         .formatted(
             distinctCount,
-            batch.source(),
-            batch.site(),
-            batch.entry().date(),
+            String.join(" or ", sources),
+            target.site(),
+            target.date(),
+            sources.size() == 1 ? sources.iterator().next() : "SOURCE",
             input.hasIds() && !settings.replaceDates()
                 ? "--additional"
-                : "--source with a new name");
+                : "--source with a new name, for one file or directory");
   }
 }

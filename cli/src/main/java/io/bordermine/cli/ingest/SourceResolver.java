@@ -35,7 +35,7 @@ final class SourceResolver {
   private static final int MIN_EQUAL_FILE_BASKETS = 20;
 
   /** A source with this many different baskets is recognized beside an identified one. */
-  private static final int MIN_DISTINCT_BASKETS = 8;
+  static final int MIN_DISTINCT_BASKETS = 8;
 
   /** With this many it is refused there. Fewer are often equal by coincidence. */
   private static final int MIN_REFUSED_DISTINCT_BASKETS = 4;
@@ -130,15 +130,24 @@ final class SourceResolver {
         .toList();
   }
 
-  /** Returns the {@code batches} with which the input's files start, in any order. */
+  /**
+   * Returns the {@code batches} with which the input's files start, in any order, unless that can
+   * be a coincidence.
+   */
   List<StoredBatch> findLeadingBatches(List<StoredBatch> batches) {
-    return groupByPartition(batches).entrySet().stream()
-        .flatMap(group ->
-            contentMatcher
-                .findAdjacentBatches(group.getValue(), group.getKey(), new BitSet())
-                .batches()
-                .stream())
-        .toList();
+    List<StoredBatch> found = new ArrayList<>();
+    BitSet baskets = new BitSet();
+    groupByPartition(batches)
+        .forEach((partition, group) -> {
+          BatchMatcher.Match match =
+              contentMatcher.findAdjacentBatches(group, partition, new BitSet());
+          found.addAll(match.batches());
+          markBaskets(baskets, partition, match);
+        });
+    return baskets.cardinality() >= MIN_EQUAL_FILE_BASKETS
+            && countDistinctBaskets(baskets.stream()) >= MIN_DISTINCT_BASKETS
+        ? found
+        : List.of();
   }
 
   /**
@@ -617,7 +626,7 @@ final class SourceResolver {
     String source = batches.getFirst().source();
     long distinctCount =
         countDistinctBaskets(match.baskets().stream().map(offset -> partition.start() + offset));
-    if (distinctCount >= MIN_DISTINCT_BASKETS) {
+    if (distinctCount >= MIN_DISTINCT_BASKETS && !mayBeAppended(partition, match.baskets())) {
       ownedBatches.addAll(batches);
       recordFileSources(source, partition, match.baskets());
       markMatch(partition, match);
@@ -625,6 +634,18 @@ final class SourceResolver {
     } else if (distinctCount >= MIN_REFUSED_DISTINCT_BASKETS) {
       throw createConflictError("a part of the input has the same baskets as", source);
     }
+  }
+
+  /**
+   * Returns whether the baskets at {@code offsets} may be new sales at the end of a loaded file.
+   * Otherwise, they start a file, or are in a concatenation under a new name.
+   */
+  private boolean mayBeAppended(Partition partition, BitSet offsets) {
+    return input.splitByFile(partition).stream()
+            .noneMatch(file -> offsets.get(file.start() - partition.start()))
+        && (input.hasSeveralFiles()
+            || offsets.cardinality() < MIN_EQUAL_FILE_BASKETS
+            || matchedBatches.stream().anyMatch(batch -> batch.source().equals(ownSource)));
   }
 
   /** Stops at {@link #MIN_DISTINCT_BASKETS}. */
@@ -836,7 +857,7 @@ final class SourceResolver {
           """
           with another --site, --spread or --date, the input repeats the source %1$s.
             To replace that source, first run: bordermine expire --source %1$s [--date DATE]
-            To count this input in addition, pass --source with a new name%2$s\
+            To count this input in addition, pass --source with a new name, for one file or directory%2$s\
           """
               .formatted(
                   source,
@@ -893,7 +914,9 @@ final class SourceResolver {
                     batch.site(),
                     batch.entry().date(),
                     input.hasIds() ? "the earlier input" : "it",
-                    input.hasIds() ? "" : ", or --source with a new name",
+                    input.hasIds()
+                        ? ""
+                        : ", or --source with a new name, for one file or directory",
                     formatReplacementAdvice(partition, batch)));
       }
     }
@@ -954,7 +977,7 @@ final class SourceResolver {
         %1$s the source %2$s.
           To replace that source, first run: bordermine expire --source %2$s [--date DATE]
           To make this input the whole content of its sites and dates, pass --replace-dates
-          To count this input in addition, pass --source with a new name\
+          To count this input in addition, pass --source with a new name, for one file or directory\
         """
             .formatted(relation, source));
   }

@@ -1021,8 +1021,8 @@ final class IngestCommandTest {
     runIngest("all.csv --site=a");
     writeFile("x.dat", formatBaskets(150, 170));
     writeFile("x.csv", HEADER + formatReceipts(150, 170));
-    assertRefused("at least 20 baskets", () -> runIngest("x.dat " + DATED + option));
-    assertRefused("at least 20 baskets", () -> runIngest("x.csv" + option));
+    assertRefused("at least 18 baskets", () -> runIngest("x.dat " + DATED + option));
+    assertRefused("at least 18 baskets", () -> runIngest("x.csv" + option));
     assertBaskets(formatBaskets(100, 400));
   }
 
@@ -1041,10 +1041,10 @@ final class IngestCommandTest {
 
   @Test
   void repeatAtTheBoundaryOfTwoLookupsIsRefused() throws IOException {
-    writeFile("x.dat", formatBaskets(500_000, 500_200) + formatBaskets(199_995, 200_005));
+    writeFile("x.dat", formatBaskets(500_000, 500_200) + formatBaskets(49_995, 50_005));
     runIngest("x.dat " + DATED);
     writeFile("y.dat", formatBaskets(0, 200_100));
-    assertRefused("at least 10 baskets", () -> runIngest("y.dat --additional " + DATED));
+    assertRefused("at least 9 baskets", () -> runIngest("y.dat --additional " + DATED));
   }
 
   @Test

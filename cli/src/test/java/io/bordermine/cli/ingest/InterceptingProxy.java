@@ -26,6 +26,7 @@ final class InterceptingProxy implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final URI target;
   private final AtomicInteger remainingWrites;
+  private final AtomicInteger maxBodyBytes = new AtomicInteger();
   private final Runnable task;
   private final List<String> methods = new CopyOnWriteArrayList<>();
   private volatile boolean taskCompleted;
@@ -55,6 +56,10 @@ final class InterceptingProxy implements AutoCloseable {
     unavailablePaths = predicate;
   }
 
+  int getMaxBodyBytes() {
+    return maxBodyBytes.get();
+  }
+
   boolean hasRunTask() {
     return taskCompleted;
   }
@@ -66,11 +71,11 @@ final class InterceptingProxy implements AutoCloseable {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAVAILABLE, -1);
         return;
       }
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      maxBodyBytes.accumulateAndGet(body.length, Math::max);
       HttpRequest.Builder request =
           HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
-              .method(
-                  exchange.getRequestMethod(),
-                  HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+              .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
       String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
       if (contentType != null) {
         request.header("Content-Type", contentType);

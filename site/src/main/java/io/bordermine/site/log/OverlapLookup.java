@@ -12,21 +12,22 @@ import java.util.stream.IntStream;
 /**
  * Finds the batches that share more baskets with a request than independent sales would, whatever
  * their ids, dates and boundaries. It reads one batch at a time. See journal/overlap-lookup.md.
+ *
+ * <p>A reply must not confirm the guess of each next stored basket. A batch is therefore divided
+ * into fixed blocks, which match only as a whole, and only at their first index in the request.
  */
 public final class OverlapLookup {
-  private static final int MIN_RUN_BASKETS = 8;
+  /** The last block of a batch also has the remainder. */
+  private static final int BLOCK_BASKETS = 3;
+
+  private static final int MIN_RUN_BASKETS = 2 * BLOCK_BASKETS;
   private static final double MAX_COINCIDENCE_PROBABILITY = 1e-6;
-
-  /** In independent sales, a given basket occurs exactly once with a probability of up to 1/e. */
-  private static final double MIN_SHARED_FRACTION = 0.75;
-
-  private static final int MIN_SHARED_BASKETS = 50;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final long[] requested;
   private final Long2IntOpenHashMap requestedCounts;
 
-  /** The first index of each sequence of {@link #MIN_RUN_BASKETS} baskets, by its hash. */
+  /** The first index of each sequence of {@link #BLOCK_BASKETS} baskets, by its hash. */
   private final Long2IntOpenHashMap runStarts;
 
   /** A batch that has {@code distinctCount} different baskets of the request. */
@@ -37,7 +38,7 @@ public final class OverlapLookup {
     this.requested = requested;
     requestedCounts = countOccurrences(requested);
     runStarts = new Long2IntOpenHashMap(requested.length);
-    for (int start = 0; start + MIN_RUN_BASKETS <= requested.length; start++) {
+    for (int start = 0; start + BLOCK_BASKETS <= requested.length; start++) {
       runStarts.putIfAbsent(hashRun(requested, start), start);
     }
   }
@@ -74,54 +75,56 @@ public final class OverlapLookup {
 
   /** Counts the distinct baskets that are too unlikely to be in {@code stored} by coincidence. */
   int countSharedBaskets(long[] stored) {
+    List<LongOpenHashSet> runs = findRuns(stored);
+    if (runs.isEmpty()) {
+      return 0;
+    }
     Long2IntOpenHashMap storedCounts = countOccurrences(stored);
-    return Math.max(countRunBaskets(stored, storedCounts), countUniqueBaskets(storedCounts));
-  }
-
-  /** Counts the distinct baskets of the runs that both sides have in the same order. */
-  private int countRunBaskets(long[] stored, Long2IntOpenHashMap storedCounts) {
     var shared = new LongOpenHashSet();
-    for (int start = 0; start + MIN_RUN_BASKETS <= stored.length; start++) {
-      int requestStart = runStarts.getOrDefault(hashRun(stored, start), -1);
-      if (requestStart < 0) {
-        continue;
-      }
-      int mismatch =
-          Arrays.mismatch(stored, start, stored.length, requested, requestStart, requested.length);
-      int length = mismatch < 0 ? stored.length - start : mismatch;
-      var distinct = new LongOpenHashSet(stored, start, length);
+    for (LongOpenHashSet distinct : runs) {
       double probability = (double) stored.length * requested.length;
       for (long hash : distinct.toLongArray()) {
         probability *=
             (double) (storedCounts.get(hash) + requestedCounts.get(hash) - 1)
                 / (stored.length + requested.length);
       }
-      if (distinct.size() >= MIN_RUN_BASKETS && probability <= MAX_COINCIDENCE_PROBABILITY) {
+      if (probability <= MAX_COINCIDENCE_PROBABILITY) {
         shared.addAll(distinct);
       }
-      start += Math.max(0, length - MIN_RUN_BASKETS);
     }
     return shared.size();
   }
 
-  /** Counts the baskets that each side has exactly once, if they are most of those of one side. */
-  private int countUniqueBaskets(Long2IntOpenHashMap storedCounts) {
-    long sharedCount =
-        storedCounts
-            .keySet()
-            .longStream()
-            .filter(hash -> requestedCounts.get(hash) == 1 && storedCounts.get(hash) == 1)
-            .count();
-    return sharedCount >= MIN_SHARED_BASKETS
-            && sharedCount
-                >= MIN_SHARED_FRACTION
-                    * Math.min(countUniqueKeys(storedCounts), countUniqueKeys(requestedCounts))
-        ? (int) sharedCount
-        : 0;
+  /** Returns the distinct baskets of each run of blocks that the request has in the same order. */
+  private List<LongOpenHashSet> findRuns(long[] stored) {
+    List<LongOpenHashSet> runs = new ArrayList<>();
+    for (int start = 0; start + BLOCK_BASKETS <= stored.length; ) {
+      int requestStart = runStarts.getOrDefault(hashRun(stored, start), -1);
+      int end = start;
+      if (requestStart >= 0) {
+        int offset = requestStart - start;
+        int mismatch =
+            Arrays.mismatch(
+                stored, start, stored.length, requested, requestStart, requested.length);
+        int matchEnd = mismatch < 0 ? stored.length : start + mismatch;
+        var distinct = new LongOpenHashSet();
+        while (end < matchEnd && getBlockEnd(stored, end) <= matchEnd) {
+          if (runStarts.get(hashRun(stored, end)) == end + offset) {
+            Arrays.stream(stored, end, getBlockEnd(stored, end)).forEach(distinct::add);
+          }
+          end = getBlockEnd(stored, end);
+        }
+        if (distinct.size() >= MIN_RUN_BASKETS) {
+          runs.add(distinct);
+        }
+      }
+      start = Math.max(end, start + BLOCK_BASKETS);
+    }
+    return runs;
   }
 
-  private static long countUniqueKeys(Long2IntOpenHashMap counts) {
-    return counts.values().intStream().filter(count -> count == 1).count();
+  private static int getBlockEnd(long[] stored, int start) {
+    return start + 2 * BLOCK_BASKETS <= stored.length ? start + BLOCK_BASKETS : stored.length;
   }
 
   private static Long2IntOpenHashMap countOccurrences(long[] hashes) {
@@ -134,7 +137,7 @@ public final class OverlapLookup {
 
   private static long hashRun(long[] hashes, int start) {
     long hash = 0;
-    for (int index = start; index < start + MIN_RUN_BASKETS; index++) {
+    for (int index = start; index < start + BLOCK_BASKETS; index++) {
       hash = hash * HASH_MULTIPLIER + hashes[index];
     }
     return hash;

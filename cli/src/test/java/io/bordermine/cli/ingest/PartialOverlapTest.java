@@ -1,0 +1,215 @@
+package io.bordermine.cli.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.bordermine.client.BatchEntry;
+import io.bordermine.core.BordermineException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Loads inputs that share only some baskets with stored batches. */
+@Timeout(120)
+final class PartialOverlapTest {
+  private static final String FIMI = " --input-format=fimi";
+  private static final String DATED = FIMI + " --site=a --date=2024-03-01";
+  private static final String REPLACE_NEXT_DATE =
+      FIMI + " --site=a --date=2024-03-02 --replace-dates";
+
+  @TempDir Path directory;
+  private InProcessSites sites;
+
+  @BeforeEach
+  void startSites() throws Exception {
+    sites = new InProcessSites(directory, "a", "b");
+    writeClusterFile(sites.getUrl());
+  }
+
+  @AfterEach
+  void stopSites() {
+    sites.close();
+  }
+
+  @Test
+  void newFileThatStartsWithATinyBatchKeepsItsOwnSource() throws IOException {
+    writeFile("day/a.dat", formatBaskets(0, 150));
+    writeFile("day/b.dat", formatBaskets(200, 201));
+    runIngest("day/" + DATED);
+    writeFile("new.dat", formatBaskets(200, 300));
+    runIngest("day/a.dat new.dat --additional" + DATED);
+    assertEquals(251, sites.readBaskets().size());
+    assertEquals(
+        List.of(100),
+        sites.getClient().listBatches("a", Map.of("prefix", "ingest.new.dat")).stream()
+            .map(BatchEntry::requestCount)
+            .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day/1.dat orders.dat", "day/1.dat", "day/"})
+  void appendedBasketsThatEqualAnotherSourceAreNotSkipped(String files) throws IOException {
+    writeFile("orders.dat", formatBaskets(500, 530));
+    writeFile("day/1.dat", formatBaskets(0, 150));
+    writeFile("day/2.dat", formatBaskets(600, 650));
+    runIngest("orders.dat" + DATED);
+    runIngest(files + " --additional" + DATED);
+    List<String> expected = sites.readBaskets();
+    writeFile("day/1.dat", formatBaskets(0, 150) + formatBaskets(500, 560));
+    assertRefused("source orders.dat", files + " --additional" + DATED);
+    assertEquals(expected, sites.readBaskets());
+  }
+
+  @Test
+  void lookupFitsTheBodyLimitOfASmallHeap() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 10));
+    runIngest("x.dat" + DATED);
+    writeFile("y.dat", formatBaskets(10, 70_000));
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      writeClusterFile(proxy.getUrl());
+      runIngest("y.dat --additional" + DATED);
+      assertTrue(proxy.getMaxBodyBytes() <= 1 << 20, proxy.getMaxBodyBytes() + " bytes");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x.dat", "1.dat 2.dat"})
+  void replacementByAnEditedFileOfAnotherDateIsRefused(String files) throws IOException {
+    writeFile("x.dat", formatBaskets(0, 1000));
+    runIngest("x.dat" + DATED);
+    writeFile("x.dat", formatBaskets(0, 999));
+    writeFile("1.dat", formatBaskets(0, 400));
+    writeFile("2.dat", formatBaskets(400, 1000));
+    assertRefused("expire --source x.dat", files + REPLACE_NEXT_DATE);
+    assertRefused("one file or directory", files + REPLACE_NEXT_DATE);
+    assertEquals(1000, sites.readBaskets().size());
+  }
+
+  @Test
+  void replacementMayRepeatTheStandingOrdersOfAnotherDate() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 1000));
+    runIngest("x.dat" + DATED);
+    writeFile("x.dat", formatBaskets(0, 200) + formatBaskets(1000, 1800));
+    runIngest("x.dat" + REPLACE_NEXT_DATE);
+    assertEquals(2000, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" --site=a", " --spread"})
+  void datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder(String routing) throws IOException {
+    writeFile("all.csv", formatReceipts(IntStream.range(0, 300)));
+    runIngest("all.csv" + routing);
+    writeFile("day.csv", formatReceipts(IntStream.range(0, 100).map(index -> 297 - 3 * index)));
+    assertRefused("source all.csv", "day.csv --date=2024-03-01" + routing);
+    assertEquals(300, sites.readBaskets().size());
+  }
+
+  /** Expected to fail: no stored batch shares a run with the input. */
+  @Test
+  void interleavedPartOfTwoBatchesIsRefused() throws IOException {
+    writeFile("tills/1.dat", formatBaskets(IntStream.range(0, 1500).map(index -> 2 * index)));
+    writeFile("tills/2.dat", formatBaskets(IntStream.range(0, 1500).map(index -> 2 * index + 1)));
+    runIngest("tills/ --site=a" + FIMI);
+    writeFile("day.dat", formatBaskets(0, 1000));
+    runIngest("day.dat" + DATED);
+    assertEquals(4000, sites.readBaskets().size());
+    abort("known bug W84: 1,000 reordered baskets count twice");
+  }
+
+  /** Expected to fail: the hashes of baskets are sent only to their own site. */
+  @Test
+  void partThatWasSpreadToAnotherSiteIsRefused() throws IOException {
+    writeFile("all.dat", formatBaskets(0, 2000));
+    runIngest("all.dat --spread" + FIMI);
+    writeFile("part.dat", formatBaskets(1100, 1900));
+    runIngest("part.dat" + DATED);
+    assertEquals(2800, sites.readBaskets().size());
+    abort("known bug W84: 800 baskets count at two sites");
+  }
+
+  /** Expected to fail: a site that is down must not delay the others. */
+  @Test
+  void refusalByALateSiteInsertsNothing() throws IOException {
+    writeFile("old.dat", formatBaskets(0, 10));
+    runIngest("old.dat" + DATED);
+    writeFile(
+        "x.jsonl",
+        """
+        {"site":"a","date":"2024-03-01","items":["10"]}
+        {"site":"b","date":"2024-03-01","items":["11"]}
+        """);
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      proxy.setUnavailablePaths(path ->
+          path.startsWith("/v1/sites/a/")
+              && sites.getClient().listBatches("b", Map.of()).isEmpty());
+      writeClusterFile(proxy.getUrl());
+      assertRefused("source old.dat", "x.jsonl");
+    }
+    assertEquals(11, sites.readBaskets().size());
+    abort("known bug O87: site b has inserted its basket");
+  }
+
+  /** A word of {@code arguments} with a dot or a slash is a file. */
+  private void runIngest(String arguments) {
+    String[] words =
+        Arrays.stream((arguments + " --cluster cluster.json").split(" ", -1))
+            .map(word -> word.matches("[^-].*[./].*") ? directory.resolve(word).toString() : word)
+            .toArray(String[]::new);
+    CommandLine.populateCommand(new IngestCommand(), words).run();
+  }
+
+  private void assertRefused(String expected, String arguments) {
+    String message = assertThrows(BordermineException.class, () -> runIngest(arguments)).toString();
+    assertTrue(message.contains(expected), message);
+  }
+
+  private void writeClusterFile(URI url) throws IOException {
+    Map<String, Object> cluster =
+        Map.of(
+            "queryUrls",
+            List.of(url),
+            "processes",
+            List.of(Map.of("id", "host", "url", url)),
+            "sites",
+            Stream.of("a", "b")
+                .map(site -> Map.of("id", site, "primary", "host", "replica", "host"))
+                .toList());
+    writeFile("cluster.json", JsonMapper.shared().writeValueAsString(cluster));
+  }
+
+  private void writeFile(String name, String text) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.writeString(directory.resolve(name), text);
+  }
+
+  private static String formatBaskets(int from, int to) {
+    return formatBaskets(IntStream.range(from, to));
+  }
+
+  private static String formatBaskets(IntStream items) {
+    return items.mapToObj(item -> item + "\n").collect(Collectors.joining());
+  }
+
+  private static String formatReceipts(IntStream ids) {
+    return ids.mapToObj("%1$d,%1$d\n"::formatted)
+        .collect(Collectors.joining("", "receipt,item\n", ""));
+  }
+}
