@@ -47,6 +47,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L44 | [The Java client sent two batch ids as one](bug-l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
 | L42 | [The order of the host list reset a renamed host's directory](bug-l42-packed-successor-directory.md) | Fixed | `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst` |
 | L43 | [A habitual `--data-dir` selected an abandoned directory](bug-l43-constant-data-directory.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
+| L45 | [A new file joined an unrelated source](bug-l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
+| L46 | [Appended baskets were skipped if they equalled another source](bug-l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -116,6 +118,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W79 | [A watch missed its loss of exactness](bug-w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
+| W84 | [A large part of an undated load counted twice](bug-w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
+| W85 | [`--replace-dates` repeated an edited file of another date](bug-w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -135,6 +139,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S19 | [Clients sent their token to a revoked server](bug-s19-client-revocations.md) | Fixed | `ClusterInitTest.clientSkipsACoordinatorWithARevokedCertificate` |
 | S20 | [A restored authority could not revoke a later token](bug-s20-unlisted-serial-number.md) | Fixed | `ClusterInitTest.restoredAuthorityRevokesALaterToken` |
 | S21 | [Back restored the token through an error page](bug-s21-token-after-error-page.md) | Fixed | `sign-out.test.js` |
+| S22 | [The lookup of overlaps revealed baskets](bug-s22-overlap-lookup-reveals-baskets.md) | Fixed | `OverlapLookupTest.replyDoesNotConfirmBasketsBesideKnownBlocks` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
@@ -244,6 +249,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
+| O87 | [Three faults around refusals of overlaps](bug-o87-overlap-lookup-limits.md) | Partly fixed | `PartialOverlapTest.lookupFitsTheBodyLimitOfASmallHeap`; expected to fail: `PartialOverlapTest.refusalByALateSiteInsertsNothing` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
