@@ -7,6 +7,7 @@ succeeded, and the next exact answer was below the published cut.
 
 **Cause.** The new, empty spare denied the later epoch for the old one.
 
-**Fix.** Removing, replacing and moving a silent spare share the check.
+**Fix.** Removing, replacing and moving a silent spare share the check. The first version left no way out if the spare's address was gone, as the independent test of the fix showed.
+A move under the same id therefore passes once the new host runs, which states as much as starting the old host with that disk (`NodeMoveTest.lostSpareBesideAnEmptyCopyMovesToARunningHost`).
 
-**Cost.** In that state, the spare must first run at its old address. **Test.** `LostNodeTest.spareThatMayHoldTheOnlyLaterEpochIsNotReplaced`.
+**Cost.** In that state, the spare must first run under its id. **Test.** `LostNodeTest.spareThatMayHoldTheOnlyLaterEpochIsNotReplaced`.

@@ -8,6 +8,6 @@ process would start empty, and `SiblingDirectories` would see nothing.
 **Cause.** The first line that named the host created its process, and only a later line knew which process it took over. An existing site that gains the host as a spare has the same effect,
 so handling existing sites first would not suffice.
 
-**Fix.** A first pass over all lines creates the packed processes that take over another. A renamed host still gets new ports, which `replace-node` records.
+**Fix.** A first pass over all lines creates the packed processes that take over from a departed host. Its first version also followed a site that moved from a host that stays, as the independent test of the fix showed. A renamed host still gets new ports, which `replace-node` records.
 
 **Cost.** None. **Test.** `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst`.

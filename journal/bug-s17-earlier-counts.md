@@ -14,6 +14,7 @@ each first answer would wait for a round trip. The save of an approximate result
 **Other places.** A watch that skipped an answer because of a reachable site waited for the next change of the set. It now starts again.
 
 **Cost.** The test is conservative. It also fails if the uncounted baskets about equal those of the day before a date of the scope, or all those after it, and after an uncounted expiry if that day or
-all later ones are empty. An analyst then gets no early answer, and none while that site lags.
+all later ones are empty. An analyst then gets no early answer, and none while that site lags. The independent test of the fix met that with one ordinary batch a day, so the leader
+remembers 50,000 positions at which it has checked a range (`DisclosureTest.dailyBatchKeepsTheBoundsOfAnAbsentSite`). The cost remains for other positions, for `/v1/counts` and after a failover.
 
 **Tests.** `DisclosureTest.earlierCountsOfAnAbsentSiteIsolateNoBasket`, `ScopeIsolationTest.earlierCountsAreAcceptedOnlyIfTheirScopeWasPermitted` and `ScopeDisclosureTest.watchRestartsUntilTheCheckCoversAReachableSite`.

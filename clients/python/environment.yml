@@ -4,6 +4,7 @@ channels:
 dependencies:
   - python=3.12
   - hatchling
+  - cryptography
   - httpx
   - mlxtend
   - mypy=1.20

@@ -30,11 +30,16 @@ def serve_process_id(directory, process_id):
             server.shutdown()
 
 
-def test_coordinator_with_a_revoked_certificate_is_skipped(tmp_path):
+@pytest.mark.parametrize("has_second_list", [False, True])
+def test_coordinator_with_a_revoked_certificate_is_skipped(tmp_path, has_second_list):
     hosts = tmp_path / "hosts.txt"
     hosts.write_text("coordinator 127.0.0.1 127.0.0.1 127.0.0.1\nsite s x.invalid y.invalid\n")
+    revocations, lists = tmp_path / "credentials/revoked.pem", []
     for arguments in (["init", "--hosts", hosts], ["revoke", "coordinator-0"]):
         run_command(ROOT / "bin/bordermine", "cluster", *arguments, "--deployment-dir", tmp_path)
+        lists.append(revocations.read_text())
+    if has_second_list:
+        revocations.write_text("".join(lists))
     options = {"token": "secret", "ca_file": tmp_path / "credentials/ca.pem", "retry_seconds": 0}
     with (
         serve_process_id(tmp_path, "coordinator-0") as revoked_url,

@@ -4,7 +4,6 @@ import datetime
 import json
 import logging
 import os
-import ssl
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
@@ -52,6 +51,7 @@ from bordermine.spellings import (
     has_level,
     resolve_fields,
 )
+from bordermine.tls import create_ssl_context
 from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
 from bordermine.writes import Bodies, Insert, encode_batches, plan_date_replacements, plan_inserts
 
@@ -62,15 +62,6 @@ _TIMEOUT_MARGIN_SECONDS = 10.0
 _HEARTBEAT_TIMEOUT_SECONDS = 1.5
 
 _logger = logging.getLogger("bordermine")
-
-
-def _create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:
-    """Trust ``ca_file``, except for the certificates in a ``revoked.pem`` beside it."""
-    context = ssl.create_default_context(cafile=ca_file)
-    if ca_file and (revocations := Path(ca_file).with_name("revoked.pem")).exists():
-        context.load_verify_locations(revocations)
-        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-    return context
 
 
 class Client(DocumentClient):
@@ -106,7 +97,7 @@ class Client(DocumentClient):
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"} if token else {},
             transport=httpx.HTTPTransport(
-                verify=_create_ssl_context(ca_file or os.environ.get("BORDERMINE_CA_FILE")),
+                verify=create_ssl_context(ca_file or os.environ.get("BORDERMINE_CA_FILE")),
                 socket_options=KEEPALIVE_OPTIONS,
             ),
             # HTTP_PROXY would send baskets out of their site.

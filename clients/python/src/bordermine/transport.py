@@ -27,7 +27,6 @@ from bordermine.errors import (
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
-_X509_CERTIFICATE_REVOKED = 23
 # Above the heartbeat interval of a watch. A read timeout doubles after each expiry.
 _INITIAL_READ_TIMEOUT_SECONDS = 15.0
 _HEALTH_CHECK_INTERVAL_SECONDS = 1.0
@@ -216,9 +215,6 @@ def _parse_error_response(response: httpx.Response) -> BordermineError:
 def _raise_if_untrusted(url: httpx.URL, error: BaseException | None) -> None:
     while error is not None:
         if isinstance(error, ssl.SSLCertVerificationError):
-            # The other nodes may be valid.
-            if error.verify_code == _X509_CERTIFICATE_REVOKED:
-                return
             message = f"the certificate of {url.host} is not trusted; pass ca_file"
             raise BordermineError("UNAUTHENTICATED", message) from error
         error = error.__cause__ or error.__context__

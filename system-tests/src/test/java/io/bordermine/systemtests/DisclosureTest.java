@@ -110,6 +110,30 @@ final class DisclosureTest {
     }
   }
 
+  @Test
+  void dailyBatchKeepsTheBoundsOfAnAbsentSite(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory);
+        var analyst = SecurityTest.createClient(directory, "analyst")) {
+      for (int offset = -2; offset <= 0; offset++) {
+        insertBaskets(administrator, "small", offset, 20);
+      }
+      Map<String, ?> scope =
+          Map.of("sites", List.of("small"), "toDate", DAY.minusDays(1).toString());
+      assertEquals(40, countBaskets(analyst, scope));
+      insertBaskets(administrator, "small", 1, 20);
+      assertEquals(60, countBaskets(analyst, Map.of("toDate", DAY.toString())));
+      cluster.killProcess("small-primary");
+      cluster.killProcess("small-replica");
+
+      var answer =
+          analyst.runQuery(
+              Map.of("minCount", 5, "stopWhenConverged", true, "scope", scope), _ -> {});
+      List<String> bounds = formatBounds(answer);
+      assertTrue(bounds.stream().anyMatch(row -> row.startsWith("40..")), bounds::toString);
+    }
+  }
+
   /** Returns the ids of a query, of substitutes, and of comparisons with and against the scope. */
   private static List<String> createResults(BordermineClient client, Map<String, ?> scope) {
     Map<String, ?> query = Map.of("minCount", 5, "allowLag", "none", "scope", scope);

@@ -116,7 +116,7 @@ abstract class CredentialCommands implements Callable<Integer> {
                 .map(CertificateAuthority.Issued::serial)
                 .toList();
         // Without the option, a mistyped serial number would pass for a revocation.
-        if (matches.isEmpty() && acceptUnlisted && name.matches("[0-9a-f]{16}")) {
+        if (matches.isEmpty() && acceptUnlisted && name.matches("[0-9a-fA-F]{16}")) {
           serials.add(new BigInteger(name, 16));
           continue;
         }

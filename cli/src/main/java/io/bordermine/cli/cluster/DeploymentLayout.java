@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,10 +66,10 @@ final class DeploymentLayout {
   }
 
   /**
-   * Creates the packed processes that take over from a host of {@code site}. Another line that
-   * names their host earlier would otherwise give them a new directory.
+   * Creates the packed processes that take over from a departed host of {@code site}. Another line
+   * that names their host earlier would otherwise give them a new directory.
    */
-  void reserveSuccessors(String site, List<String> hosts) {
+  void reserveSuccessors(String site, List<String> hosts, Set<String> allSiteHosts) {
     SiteConfiguration existing = previousSites.get(site);
     if (existing == null || !isPacked(existing)) {
       return;
@@ -84,7 +85,8 @@ final class DeploymentLayout {
             index -> SiteConfiguration.formatProcessId(site, index));
     for (int index = 0; index < hosts.size(); index++) {
       String host = hosts.get(index);
-      if (existing.getProcessIds().contains(ids.get(index))) {
+      if (existing.getProcessIds().contains(ids.get(index))
+          && !allSiteHosts.contains(getPreviousHost(ids.get(index)))) {
         String id = formatPackedId(host);
         successors.put(id, createProcess(id, Role.SITE, host, known, getPrevious(ids.get(index))));
       }

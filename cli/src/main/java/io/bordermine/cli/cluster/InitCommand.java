@@ -12,8 +12,10 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,7 +107,9 @@ final class InitCommand implements Callable<Integer> {
             selectedParent);
     layout.addProcesses(Role.COORDINATOR, hosts.coordinators());
     layout.addProcesses(Role.AGGREGATOR, hosts.aggregators());
-    hosts.sites().forEach(layout::reserveSuccessors);
+    Set<String> allSiteHosts =
+        hosts.sites().values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    hosts.sites().forEach((id, siteHosts) -> layout.reserveSuccessors(id, siteHosts, allSiteHosts));
     List<SiteConfiguration> sites = new ArrayList<>();
     hosts.sites().forEach((id, siteHosts) -> sites.add(layout.addSite(id, siteHosts, pack)));
     ClusterSettings settings =

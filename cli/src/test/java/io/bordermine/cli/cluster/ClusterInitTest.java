@@ -25,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -425,6 +426,27 @@ final class ClusterInitTest {
     runInit("coordinator a\nsite t y z\nsite s x y", "--pack", "--data-dir=/ssd");
     var cluster = runInit("coordinator a\n" + firstLine + "\nsite s x2 y", "--pack");
     assertEquals("/ssd/sites-x2", cluster.getProcess("sites-x2").dataDirectory());
+  }
+
+  @Test
+  void renamedPackedHostIgnoresTheDirectoryOfAHostThatStays() throws Exception {
+    runInit("coordinator a\nsite s y w", "--pack", "--data-dir=/ssd");
+    runInit("coordinator a\nsite t x z\nsite u x z\nsite s y w", "--pack", "--data-dir=/disk");
+    var cluster = runInit("coordinator a\nsite t y2 z\nsite u x z\nsite s y2 w");
+    assertEquals("/ssd/sites-y2", cluster.getProcess("sites-y2").dataDirectory());
+  }
+
+  @Test
+  void revocationListStaysReadableForTheClientsOfOtherUsers() throws Exception {
+    runInit(HOST_LIST);
+    Path file = directory.resolve("hosts/a1.invalid/credentials/revoked.pem");
+    String emptyList = Files.readString(file);
+    runCredentialCommand(new CredentialCommands.Revoke(), "analyst");
+    assertTrue(Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ));
+    var node = new Credentials(file.resolveSibling(""), "a-primary");
+    Files.writeString(file, emptyList);
+    node.reloadFiles();
+    assertTrue(Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
@@ -17,7 +18,9 @@ import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +40,18 @@ final class DisclosurePolicy {
   private final Disclosure restricted;
   private volatile Map<String, SiteWindow> lastWindows = Map.of();
   private volatile @Nullable ChainSize lastChainSize;
+
+  /** Counts at these positions stay permitted after later batches, whose dates are unknown. */
+  private final Set<CheckedPosition> undividedPositions =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder().maximumSize(50_000).<CheckedPosition, Boolean>build().asMap());
+
+  private record CheckedPosition(
+      String site, SitePosition position, LocalDate fromDate, LocalDate toDate) {
+    CheckedPosition(String site, SitePosition position, QueryEngine.Scope scope) {
+      this(site, position, scope.baskets().fromDate(), scope.baskets().toDate());
+    }
+  }
 
   private record ChainSize(long basketCount, long timeNanos) {}
 
@@ -198,7 +213,9 @@ final class DisclosurePolicy {
       boolean refreshed = answer.isExact() || answer.converged();
       for (String site : refreshed ? answer.laggingSites() : counted.positions().keySet()) {
         if (checkedIsolation != null
-            && checkedIsolation.mayIsolateEarlierBaskets(site, counted.getPosition(site))) {
+            && checkedIsolation.mayIsolateEarlierBaskets(site, counted.getPosition(site))
+            && !undividedPositions.contains(
+                new CheckedPosition(site, counted.getPosition(site), scope))) {
           sites.add(site);
         }
       }
@@ -307,6 +324,12 @@ final class DisclosurePolicy {
       }
       isolation.checkScope();
       checkedIsolation = isolation;
+      if (scope.baskets().limitsDates()) {
+        isolation
+            .getUndividedPositions()
+            .forEach((site, position) ->
+                undividedPositions.add(new CheckedPosition(site, position, scope)));
+      }
       pooledSites = isChain ? Set.of() : isolation.selectPooledSites();
       if (threshold != null) {
         disclosure.checkThreshold(threshold.getMinCount(basketCount), basketCount);

@@ -10,6 +10,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -79,6 +80,21 @@ final class ScopeIsolation {
                   > (dates == null ? 0 : dates.position().sequence());
         })
         .toList();
+  }
+
+  /** Returns the known positions at which the scope's dates divide no period of their site. */
+  Map<String, SitePosition> getUndividedPositions() {
+    Map<String, SitePosition> positions = new HashMap<>();
+    windows.forEach((site, window) -> {
+      SiteWindow.DateCounts dates = window.dates();
+      if (dates != null
+          && includesSite(site)
+          && dates.position().getBasketCount() >= minCount
+          && !mayDivideEarlierPeriod(dates, 0, false)) {
+        positions.put(site, dates.position());
+      }
+    });
+    return positions;
   }
 
   /** Returns whether the scope may be forbidden at an earlier position of {@code site}. */

@@ -146,7 +146,9 @@ public final class CertificateAuthority {
   public void copyPublicFiles(Path targetDirectory) throws IOException {
     for (String name : List.of(Credentials.AUTHORITY_FILE, Credentials.REVOCATIONS_FILE)) {
       FileDisk.replaceFile(
-          targetDirectory.resolve(name), Files.readString(directory.resolve(name)));
+          targetDirectory.resolve(name),
+          Files.readString(directory.resolve(name)),
+          Credentials.PUBLIC_PERMISSIONS);
     }
   }
 
@@ -192,10 +194,9 @@ public final class CertificateAuthority {
 
   private void writeRevocations(Set<BigInteger> serials)
       throws IOException, GeneralSecurityException {
-    // OpenSSL refuses every server while the list's date is ahead of the client's clock.
-    Date start = certificate.getNotBefore();
-    var builder = new JcaX509v2CRLBuilder(certificate, start);
-    serials.forEach(serial -> builder.addCRLEntry(serial, start, CRLReason.unspecified));
+    Date now = Date.from(Instant.now());
+    var builder = new JcaX509v2CRLBuilder(certificate, now);
+    serials.forEach(serial -> builder.addCRLEntry(serial, now, CRLReason.unspecified));
     FileDisk.replaceFile(
         directory.resolve(Credentials.REVOCATIONS_FILE),
         Pem.formatBlock(Pem.REVOCATION_LIST, builder.build(createSigner(key)).getEncoded()));

@@ -25,6 +25,10 @@ public final class Credentials {
   public static final String AUTHORITY_FILE = "ca.pem";
   public static final String REVOCATIONS_FILE = "revoked.pem";
   public static final String CLOCK_REMEDY = "correct the clock or renew the certificate";
+
+  /** Clients of other users read the authority's certificate and the revocation list. */
+  static final String PUBLIC_PERMISSIONS = "rw-r--r--";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
 
   private final String processId;
@@ -70,7 +74,7 @@ public final class Credentials {
     } finally {
       // A partly copied key file must not delay a revocation.
       if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
-        FileDisk.replaceFile(revocationsFile, revocations.formatPem());
+        FileDisk.replaceFile(revocationsFile, revocations.formatPem(), PUBLIC_PERMISSIONS);
       }
     }
   }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 
@@ -34,10 +35,16 @@ public final class FileDisk implements Disk {
 
   /** Atomically and durably replaces {@code file} by one that only its owner can read. */
   public static void replaceFile(Path file, String content) throws IOException {
+    replaceFile(file, content, "rw-------");
+  }
+
+  /** Does the same with POSIX {@code permissions} such as {@code rw-r--r--}. */
+  public static void replaceFile(Path file, String content, String permissions) throws IOException {
     Path parent = file.toAbsolutePath().resolveSibling("");
     createDirectories(parent);
     Path temporary = Files.createTempFile(parent, ".replace", ".tmp");
     try {
+      Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(permissions));
       Files.writeString(temporary, content, WRITE, SYNC);
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

@@ -349,13 +349,52 @@ class NodeMoveTest {
     loseReplacementOfReplica(test, false);
     test.configureNode("other", "other-host");
     test.configureSite(PRIMARY, REPLICA, SPARE, "other");
-    test.replaceNode(SPARE, "other");
     test.startNode("other", "other-host");
+    test.replaceNode(SPARE, "other");
     test.client.insertBatch(0, "rye");
     test.cluster.startIfStopped(test.getMachine(SPARE));
     test.runForSeconds(30);
     assertEquals(List.of(PRIMARY, REPLICA, "other"), test.readNodes().listNodeIds());
     assertEquals(Map.of("tea", 1L, "rye", 1L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void spareThatMovesWithItsDiskToAnotherIdKeepsItsRecords() throws IOException {
+    var test = new Fixture(FLAT, true);
+    List<SimulatedNode> machines =
+        List.of(
+            test.getMachine("coordinator-0"), test.getMachine(PRIMARY), test.getMachine(REPLICA));
+    var oldDisks = machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    test.client.insertBatch(0, "jam");
+    test.runForSeconds(5);
+    test.simulation.getNodes().forEach(SimulatedNode::losePower);
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    machines.forEach(test.cluster::startIfStopped);
+    test.runForSeconds(30);
+    test.configureNode("other", "other-host");
+    test.configureSite(PRIMARY, REPLICA, SPARE, "other");
+    test.replaceNode(SPARE, "other");
+    SimulatedNode newHost = test.simulation.addNode("other-host");
+    newHost.getDisk().restoreSnapshot(test.getMachine(SPARE).getDisk().takeSnapshot());
+    test.startNode("other", newHost);
+    test.runForSeconds(30);
+    assertEquals(Map.of("tea", 1L, "jam", 1L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void lostSpareBesideAnEmptyCopyMovesToARunningHost() throws IOException {
+    var test = new Fixture(FLAT, true);
+    test.simulation.getNodes().forEach(SimulatedNode::losePower);
+    test.getMachine(REPLICA).getDisk().wipe();
+    for (String host : List.of("coordinator-0", PRIMARY, REPLICA)) {
+      test.cluster.startIfStopped(test.getMachine(host));
+    }
+    test.runForSeconds(30);
+    test.startNode(SPARE, "new-host");
+    test.replaceNode(SPARE, SPARE);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
   }
 
   @Test

@@ -102,11 +102,13 @@ public record SiteObservation(
     if (peer.isEmpty()) {
       requireConfirmedEpoch(listCopies(), _ -> false);
       NodeEndpoint spare = nodes.findNode(nodeId).orElseThrow();
-      requireLogsWithoutSpare(spare);
-      // No role changes, so a moved node recovers as after any restart, and may bring a later
-      // epoch.
+      // Starting the spare on its new host states what is left of its disk, as on the old host.
+      if (!sameId || !reports.isLiveAtOtherAddress(spare)) {
+        requireLogsWithoutSpare(spare);
+      }
+      // No role changes. A moved node, or one that has not started, may bring the spare's disk.
       return createReassignment(
-          !sameId && isOnlyUnverifiedSpare(spare)
+          !sameId && hasReportedLog(replacement) && isOnlyUnverifiedSpare(spare)
               ? skipUnverifiedEpochs(changed)
               : createNextEpoch(changed),
           "replaced " + summary);
@@ -235,7 +237,8 @@ public record SiteObservation(
             .allMatch(SiteObservation::hasLog)) {
       throw createRefusal(
           ("spare %s may hold the only copy of a later epoch, because a copy has an empty disk."
-                  + " Start it, with an empty data directory if its disk is lost")
+                  + " Start it, with an empty data directory if its disk is lost; on a new host, then move it under its id."
+                  + " Or restore a backup on both copies")
               .formatted(spare.getId()));
     }
   }

@@ -27,6 +27,12 @@ public record SiteReports(long epoch, List<NodeStatus> nodes, long leadershipMil
     return findStatus(node).isPresent() && getSilenceMillis(node) < LIVE_SILENCE_MILLIS;
   }
 
+  boolean isLiveAtOtherAddress(NodeEndpoint node) {
+    return nodes.stream()
+        .filter(status -> status.silenceMillis() < LIVE_SILENCE_MILLIS)
+        .anyMatch(status -> NodeAddresses.isFromOtherAddress(status.report(), node));
+  }
+
   /** Returns whether {@code node} serves in the current epoch and has no corrupt batch. */
   boolean isIntact(NodeEndpoint node) {
     return hasCurrentReport(node, report -> !report.getCorrupt())
