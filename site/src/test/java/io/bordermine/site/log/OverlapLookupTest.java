@@ -48,6 +48,16 @@ final class OverlapLookupTest {
   }
 
   @Test
+  void replyDoesNotConfirmTheLastBasketOfABlock() {
+    long[] stored = random.longs(300).toArray();
+    long[] wrongGuess = Arrays.copyOf(stored, 6);
+    wrongGuess[5] = random.nextLong();
+    assertEquals(6, countSharedRange(stored, 0, 6));
+    assertEquals(0, new OverlapLookup(wrongGuess).countSharedBaskets(stored));
+    abort("known bug S22: the reply confirms a guessed basket after five known ones");
+  }
+
+  @Test
   void replyDoesNotCountTheStoredBasketsAmongCandidates() {
     long[] stored = random.longs(300).toArray();
     long[] candidates =
