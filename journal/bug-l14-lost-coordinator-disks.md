@@ -19,7 +19,7 @@ while no site is uncertain.
 
 ## Marks
 
-Each change of a document, and each addition, retirement or restore of a site, gets a *mark*: the leadership, a rising number, the log's time of creation, and a checksum of what
+Each change of a document, and each addition, retirement or restore of a site, gets a *mark*: the leadership, a rising number, [its time](bug-w86-former-disk-outdated-catalog.md), and a checksum of what
 answers depend on. Every site node stores the last mark on its disk and in shared memory, and echoes it. The leader confirms a change after the first echo. It waits at most 2 s, and not at all if it hears no node.
 The log has the last mark of each leadership, so an echo that it lacks proves a loss.
 
@@ -32,7 +32,7 @@ The log has the last mark of each leadership, so an echo that it lacks proves a 
 | Refuse after any proven loss | P95 promises that a single coordinator recovers with an empty disk. Not built. |
 | Refuse while the checksum differs from that of the last lost change (chosen) | Repeating the changes ends it, and so does `confirm-cut`. Documents stay readable and writable, for the repair. |
 
-Three kinds of proven loss only get the warning. A saved result is in no answer to a query. A log that started empty has no outdated document. A single coordinator takes its members from `cluster.json` (P95).
+Three kinds of proven loss only get the warning. A saved result is in no answer to a query. A log that started empty after the change has no outdated document. A single coordinator takes its members from `cluster.json` (P95).
 The checksum omits a restore, because the site's epoch already stops the answers.
 
 Cost: each such change writes a file on every site node, and waits for the fastest one. A `PUT` of a site group took a median of 49, 53 and 74 ms instead of 18, 20 and 31 ms, in the runs of [L15](bug-l15-corrupt-last-record.md).

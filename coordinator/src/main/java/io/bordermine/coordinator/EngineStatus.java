@@ -46,6 +46,7 @@ public record EngineStatus(
    * One site.
    *
    * @param latest the newest position that either copy has reported
+   * @param committedEpoch the highest epoch of a reported commit, which the nodes may have lost
    * @param blockingReason why the site delays exact answers; empty if it does not
    * @param epochVerified whether its nodes have ruled out an epoch that this coordinator has lost
    * @param publishedPositionKnown false if a client may have seen a higher sequence of the site
@@ -55,6 +56,7 @@ public record EngineStatus(
       String site,
       SiteHealth health,
       SitePosition latest,
+      long committedEpoch,
       String blockingReason,
       boolean epochVerified,
       boolean publishedPositionKnown,

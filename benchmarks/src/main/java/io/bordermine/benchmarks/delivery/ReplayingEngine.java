@@ -164,6 +164,7 @@ final class ReplayingEngine implements QueryEngine {
                     site.getKey(),
                     EngineStatus.SiteHealth.HEALTHY,
                     site.getValue(),
+                    0,
                     "",
                     true,
                     true,

@@ -6,6 +6,8 @@ import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -63,25 +65,38 @@ public record MembershipApi(
   }
 
   public void registerRoutes(Routes routes) {
-    routes.get("/v1/membership", Access.ANALYST, createHandler(_ -> membership.readMembership()));
+    routes.get(
+        "/v1/membership", Access.ANALYST, createBodilessHandler(_ -> membership.readMembership()));
     routes.post(
         "/v1/membership/confirm-cut", Access.ADMINISTRATOR, createHandler(this::confirmCut));
     routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
-    routes.delete(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::retireSite));
+    routes.delete(SITE_PATH, Access.ADMINISTRATOR, createBodilessHandler(this::retireSite));
     routes.post(SITE_PATH + "/replace", Access.ADMINISTRATOR, createHandler(this::replaceNode));
     routes.post(
         SITE_PATH + "/restore",
         Access.ADMINISTRATOR,
-        createHandler(context -> membership.restoreSite(getSite(context))));
+        createBodilessHandler(context -> membership.restoreSite(getSite(context))));
+  }
+
+  /** An unread body would pass for a pipelined request, and the client would repeat the change. */
+  private Handler createBodilessHandler(Operation operation) {
+    return createHandler(context -> {
+      byte[] body =
+          ClientConnection.of(context)
+              .readBytes(context.req().getInputStream(), MAX_UNUSED_BODY_BYTES + 1);
+      if (body.length > MAX_UNUSED_BODY_BYTES) {
+        throw new BordermineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the request body exceeds the limit of " + MAX_UNUSED_BODY_BYTES + " bytes");
+      }
+      return operation.start(context);
+    });
   }
 
   private Handler createHandler(Operation operation) {
     return router.requireLeader(context -> {
       CompletableFuture<MembershipService.Snapshot> result = operation.start(context);
-      ClientConnection connection = ClientConnection.of(context);
-      // An unread body would pass for a pipelined request, and the client would repeat the change.
-      var _ = connection.readBytes(context.req().getInputStream(), MAX_UNUSED_BODY_BYTES);
-      MembershipService.Snapshot snapshot = connection.awaitResult(result);
+      MembershipService.Snapshot snapshot = ClientConnection.of(context).awaitResult(result);
       context.json(
           new MembershipJson(
               snapshot.version(),

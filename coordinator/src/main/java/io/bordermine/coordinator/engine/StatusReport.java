@@ -72,6 +72,7 @@ final class StatusReport {
         site.getName(),
         health,
         site.getLatestPosition(),
+        site.findCommittedEpoch(),
         reason,
         site.isEpochVerified(),
         sources.publisher().isDurablePositionCertain(site),

@@ -173,6 +173,11 @@ public final class ChildRegistry {
         assignment.getSite(), assignment.getAcceptedLossEpoch());
   }
 
+  /** Returns the highest epoch in which {@code site} has reported a commit, or 0. */
+  public long findCommittedEpoch(String site) {
+    return committedReports.findHighestEpoch(site);
+  }
+
   /** Returns the last commits of the sites that do not serve. */
   public List<CopyStatus> listLastCommits() {
     return committedReports.listHighestReports(site ->
@@ -187,7 +192,7 @@ public final class ChildRegistry {
             Stream.concat(
                     listLastCommits().stream(), supersededProcesses.listRecentReports().stream())
                 .toList());
-    reports.stream().filter(CopyStatus::hasCommitted).forEach(committedReports::recordPeerReport);
+    reports.stream().filter(CopyStatus::hasCommitted).forEach(committedReports::recordStatus);
     supersededProcesses.recordPeerReports(reports);
   }
 
@@ -223,7 +228,7 @@ public final class ChildRegistry {
       }
       message.getHeartbeat().getLastCommitsList().stream()
           .filter(report -> checkPermission(report.getSite()))
-          .forEach(committedReports::recordPeerReport);
+          .forEach(committedReports::recordStatus);
       message.getHeartbeat().getCopiesList().forEach(this::recordStatus);
       if (listener == null) {
         return;

@@ -1,65 +1,71 @@
 package io.bordermine.coordinator.routing;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.CopyStatus;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The heartbeat with the highest committed position of each node. It outlasts the node's restart,
- * after which only a coordinator may know of those writes.
+ * The highest committed positions of each site. They outlast a restart of its nodes, after which
+ * only a coordinator may know of those writes.
  */
 final class CommittedReports {
-  /** No node has this id. */
-  private static final String PEER_KEY = "";
+  /**
+   * Each site's reports by epoch, with decreasing sequences. A site that has lost its disks may
+   * continue in a lower epoch, so a higher epoch alone replaces no report.
+   */
+  private final Map<String, NavigableMap<Long, CopyStatus>> reportsBySite = new HashMap<>();
 
-  private static final Comparator<CopyStatus> BY_PROGRESS =
-      Comparator.comparingLong(CopyStatus::getEpoch)
-          .thenComparingLong(status -> status.getCommitted().getSequence());
-
-  private final Map<String, Map<String, CopyStatus>> reportsBySite = new HashMap<>();
-
+  /** Records a heartbeat, or a report from an aggregator or another coordinator. */
   void recordStatus(CopyStatus status) {
-    if (status.hasCommitted()) {
-      reportsBySite
-          .computeIfAbsent(status.getSite(), _ -> new HashMap<>())
-          .merge(status.getNode(), status, BinaryOperator.maxBy(BY_PROGRESS));
+    if (!status.hasCommitted()) {
+      return;
     }
-  }
-
-  /** Keeps the highest report that another coordinator has passed on. */
-  void recordPeerReport(CopyStatus report) {
-    reportsBySite
-        .computeIfAbsent(report.getSite(), _ -> new HashMap<>())
-        .merge(PEER_KEY, report, BinaryOperator.maxBy(BY_PROGRESS));
+    var reports = reportsBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>());
+    long sequence = status.getCommitted().getSequence();
+    var highest = reports.ceilingEntry(status.getEpoch());
+    if (highest != null && highest.getValue().getCommitted().getSequence() >= sequence) {
+      return;
+    }
+    reports
+        .headMap(status.getEpoch())
+        .values()
+        .removeIf(report -> report.getCommitted().getSequence() <= sequence);
+    reports.put(
+        status.getEpoch(),
+        CopyStatus.newBuilder()
+            .setSite(status.getSite())
+            .setEpoch(status.getEpoch())
+            .setCommitted(status.getCommitted())
+            .build());
   }
 
   List<CopyStatus> listHighestReports(Predicate<String> isSiteSelected) {
     return reportsBySite.keySet().stream()
         .filter(isSiteSelected)
-        .map(site -> Collections.max(requireNonNull(reportsBySite.get(site)).values(), BY_PROGRESS))
-        .map(status ->
-            CopyStatus.newBuilder()
-                .setSite(status.getSite())
-                .setEpoch(status.getEpoch())
-                .setCommitted(status.getCommitted())
-                .build())
+        .flatMap(site -> getReports(site).values().stream())
         .toList();
   }
 
   /** Returns the highest position that a node of {@code site} has reported since an epoch. */
   SitePosition findHighestPosition(String site, long minEpoch) {
-    return reportsBySite.getOrDefault(site, Map.of()).values().stream()
-        .filter(status -> status.getEpoch() >= minEpoch)
-        .map(status -> Positions.decode(status.getCommitted()))
-        .reduce(SitePosition.ORIGIN, SitePosition::max);
+    var highest = getReports(site).ceilingEntry(minEpoch);
+    return highest == null
+        ? SitePosition.ORIGIN
+        : Positions.decode(highest.getValue().getCommitted());
+  }
+
+  long findHighestEpoch(String site) {
+    return getReports(site).isEmpty() ? 0 : getReports(site).lastKey();
+  }
+
+  private NavigableMap<Long, CopyStatus> getReports(String site) {
+    return reportsBySite.getOrDefault(site, Collections.emptyNavigableMap());
   }
 }

@@ -217,7 +217,8 @@ public final class MembershipService {
             status.map(EngineStatus.SiteStatus::copies).orElse(List.of()),
             getLeadershipMillis()),
         status.filter(EngineStatus.SiteStatus::epochVerified).isPresent(),
-        status.map(EngineStatus.SiteStatus::latest).orElse(SitePosition.ORIGIN));
+        status.map(EngineStatus.SiteStatus::latest).orElse(SitePosition.ORIGIN),
+        status.map(EngineStatus.SiteStatus::committedEpoch).orElse(0L));
   }
 
   private void scheduleCheck(Duration delay) {

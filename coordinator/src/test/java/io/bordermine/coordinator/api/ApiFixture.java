@@ -333,6 +333,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
             "site-000",
             siteHealth,
             new SitePosition(7, 0, reportedBasketCount, 0),
+            0,
             "",
             true,
             publishedPositionKnown,

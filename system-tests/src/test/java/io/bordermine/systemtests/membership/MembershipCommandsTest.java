@@ -15,6 +15,10 @@ import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.Commands;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +160,25 @@ class MembershipCommandsTest {
         for (String node : nodes) {
           cluster.resumeProcess(node);
         }
+      }
+    }
+  }
+
+  @Test
+  void oversizedUnusedBodyIsRefusedBeforeTheChange() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=2");
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      URI url = cluster.getUrl("coordinator-0").resolve("/v1/membership");
+      HttpRequest read = HttpRequest.newBuilder(url).build();
+      String expected = http.send(read, BodyHandlers.ofString()).body();
+      for (String method : List.of("POST", "DELETE")) {
+        String path = "/sites/site-001" + (method.equals("POST") ? "/restore" : "");
+        HttpRequest change =
+            HttpRequest.newBuilder(URI.create(url + path))
+                .method(method, BodyPublishers.ofByteArray(new byte[(1 << 20) + 1]))
+                .build();
+        assertEquals(413, http.send(change, BodyHandlers.ofString()).statusCode());
+        assertEquals(expected, http.send(read, BodyHandlers.ofString()).body());
       }
     }
   }

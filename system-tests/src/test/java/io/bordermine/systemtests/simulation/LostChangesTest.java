@@ -50,6 +50,30 @@ class LostChangesTest {
   }
 
   @Test
+  void formerDiskStopsAnswersAfterAChangeInAnotherLog() {
+    var test = new Fixture(SINGLE);
+    SimulatedNode machine = test.coordinators.getFirst();
+    test.saveDocument("catalog", "first");
+    machine.losePower();
+    var formerDisk = machine.getDisk().takeSnapshot();
+    machine.getDisk().wipe();
+    test.rebootAllMachines();
+    // The older log returns first, and then the newer one.
+    for (String catalog : List.of("second", "third")) {
+      test.assertAnswered();
+      test.saveDocument("catalog", catalog);
+      machine.losePower();
+      var currentDisk = machine.getDisk().takeSnapshot();
+      machine.getDisk().restoreSnapshot(formerDisk);
+      formerDisk = currentDisk;
+      test.rebootAllMachines();
+      test.assertRefused();
+      test.confirmCut();
+    }
+    test.assertAnswered();
+  }
+
+  @Test
   void laterChangesHideNoLossFromSitesThatWereOff() {
     var test = new Fixture(SINGLE);
     revertDisksAfter(

@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -106,6 +107,73 @@ class LostHistoryTest extends SimulatedClusterTest {
   @Test
   void writesThatOnlyAnAggregatorHasHeardOfStopTheSite() {
     startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withAggregators(2));
+    cluster.getLeader().machine.crash();
+    insertTea();
+    runSeconds(2);
+    restoreOldDisks(SimulatedNode::losePower);
+    runSeconds(15);
+    assertStoppedUntilRestore();
+  }
+
+  /** Leaves the aggregators with a commit of epoch 3, and the coordinator with an empty disk. */
+  private void raiseEpochAndWipeCoordinator(Runnable writeBatches) {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withAggregators(2));
+    SimulatedCluster.Coordinator leader = cluster.getLeader();
+    for (int epoch = 0; epoch < 3; epoch++) {
+      cluster.simulation.waitFor(
+          leader.getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
+      runSeconds(10);
+    }
+    writeBatches.run();
+    runSeconds(2);
+    leader.machine.losePower();
+    leader.machine.getDisk().wipe();
+    restoreOldDisks(SimulatedNode::losePower);
+  }
+
+  @Test
+  void oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows() {
+    raiseEpochAndWipeCoordinator(this::insertTea);
+    assertStoppedUntilRestore();
+  }
+
+  @Test
+  void aggregatorThatReturnsAfterARestoreDoesNotStopTheSite() {
+    raiseEpochAndWipeCoordinator(() -> {
+      insertTea();
+      insertTea();
+    });
+    List<SimulatedNode> aggregators =
+        cluster.simulation.getNodes().stream()
+            .filter(machine -> machine.getHost().startsWith("aggregator"))
+            .toList();
+    aggregators.getFirst().pause();
+    aggregators.getLast().crash();
+    cluster.startIfStopped(aggregators.getLast());
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    cluster.startIfStopped(cluster.coordinators.getFirst().machine);
+    runSeconds(30);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
+    client.history.recordRestoreAcceptance();
+    runSeconds(10);
+    client.insertBatch(0, "coffee");
+    aggregators.getFirst().resume();
+    runSeconds(30);
+    site.nodes().forEach(node -> node.machine.crash());
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(30);
+    boolean replicating = site.primary().getIngestion().getLog().isReplicating();
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
+    expectFailure("C42", () -> assertTrue(replicating, "the site needs a second restore-site"));
+  }
+
+  @Test
+  void higherEpochAtAnAggregatorHidesNoLaterWrites() {
+    raiseEpochAndWipeCoordinator(() -> {});
+    new FaultInjector(cluster).healAll();
+    cluster.waitUntilHealthy();
     cluster.getLeader().machine.crash();
     insertTea();
     runSeconds(2);

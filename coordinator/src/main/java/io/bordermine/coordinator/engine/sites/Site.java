@@ -191,6 +191,10 @@ public final class Site {
     return children.getCopies(getName());
   }
 
+  public long findCommittedEpoch() {
+    return children.findCommittedEpoch(getName());
+  }
+
   /** Returns the former hosts of moved nodes, and new hosts that await {@code replace-node}. */
   public List<SiteCopy> listDisplacedCopies() {
     return children.listDisplacedCopies(getName());

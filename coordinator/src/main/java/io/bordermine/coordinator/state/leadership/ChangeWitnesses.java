@@ -90,7 +90,7 @@ final class ChangeWitnesses {
     return state.getChanges().outdated()
         || (hasUnloggedLoss(state)
             && findLaterLoss(state.getChanges())
-                .filter(lost -> contradictsLoss(createMark(state, 0), lost))
+                .filter(lost -> contradictsLoss(state, lost))
                 .isPresent());
   }
 
@@ -117,7 +117,7 @@ final class ChangeWitnesses {
         .setOutdated(
             hasNotice
                 && (history.outdated() || laterLoss.isPresent())
-                && contradictsLoss(mark, lost));
+                && contradictsLoss(next, lost));
   }
 
   private Optional<ChangeMark> findLaterLoss(ChangeHistory history) {
@@ -126,17 +126,24 @@ final class ChangeWitnesses {
         .filter(mark -> mark.getNumber() >= history.lostChange().getNumber());
   }
 
-  /** A log that started empty has the configured members, and no outdated document. */
-  private static boolean contradictsLoss(ChangeMark current, ChangeMark lost) {
-    return current.getLogCreationMillis() == lost.getLogCreationMillis()
-        && current.getContentChecksum() != lost.getContentChecksum();
+  /**
+   * A log that started empty after {@code lost} has the configured members, and no outdated
+   * document.
+   */
+  private boolean contradictsLoss(ClusterState state, ChangeMark lost) {
+    return getLogCreationMillis(state) <= lost.getTimeMillis()
+        && computeContentChecksum(state) != lost.getContentChecksum();
+  }
+
+  private static long getLogCreationMillis(ClusterState state) {
+    return state.getEvents().getFirst().getTimeMillis();
   }
 
   private ChangeMark createMark(ClusterState state, long number) {
     return ChangeMark.newBuilder()
         .setLeadershipId(leadershipId)
         .setNumber(number)
-        .setLogCreationMillis(state.getEvents().getFirst().getTimeMillis())
+        .setTimeMillis(Math.max(loop.currentTimeMillis(), getLogCreationMillis(state)))
         .setContentChecksum(computeContentChecksum(state))
         .build();
   }

@@ -28,9 +28,14 @@ import org.jspecify.annotations.Nullable;
  * second makes it the primary of a new replica, with its sequence as the minimum for both.
  *
  * @param latest the highest position that this coordinator knows to be committed
+ * @param committedEpoch the highest epoch of a reported commit, which the nodes may have lost
  */
 public record SiteObservation(
-    SiteRecord record, SiteReports reports, boolean epochVerified, SitePosition latest) {
+    SiteRecord record,
+    SiteReports reports,
+    boolean epochVerified,
+    SitePosition latest,
+    long committedEpoch) {
   /** Exceeds the epochs that a coordinator's old disk lacks. A replacement takes two. */
   private static final long UNVERIFIED_EPOCH_INCREMENT = 10_000;
 
@@ -367,7 +372,7 @@ public record SiteObservation(
     return 1
         + reports.nodes().stream()
             .mapToLong(status -> status.report().getRequiredEpoch())
-            .reduce(getEpoch(), Math::max);
+            .reduce(Math.max(getEpoch(), committedEpoch), Math::max);
   }
 
   /** Throws unless all nodes run, and no spare holds records that the copies lack. */
