@@ -118,6 +118,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W79 | [A watch missed its loss of exactness](bug-w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
+| W86 | [A former coordinator disk answered from an outdated catalog](bug-w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest.formerDiskStopsAnswersAfterAChangeInAnotherLog` |
 | W84 | [A large part of an undated load counted twice](bug-w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
 | W85 | [`--replace-dates` repeated an edited file of another date](bug-w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
@@ -180,6 +181,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C39 | [Retiring a packed site as printed stopped its other sites at a restart](bug-c39-packed-retirement.md) | Fixed | None: documents only |
 | C41 | [A replaced spare returned with its epoch and stopped the site](bug-c41-replaced-spare-epoch.md) | Partly fixed | `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; expected to fail: `NodeMoveTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
 | C40 | [The scans of several threads exhausted the heap](bug-c40-scan-threads-exhaust-heap.md) | Fixed | `MatchBufferTest`, `ScanSchedulerTest.smallHeapLimitsTheScanThreads` |
+| C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](bug-c42-aggregator-epoch-defeats-restore.md) | Partly fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`; expected to fail: `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
