@@ -49,5 +49,7 @@ All processes together had at most 47 GB resident.
 
 - The level of the deepest tier. It grew from 434,000 to 589,000 itemsets and was not rebuilt. In a 20-minute trial with 30 sites, where 0.01% is 60 baskets,
   it grew from 740,000 to 2.3 million before a rebuild began, probably because a tier must first serve 50 times its build time.
+  The size is bounded, though. A rebuild is due at 1.5 times the itemsets for each frequent one, and this tier grew by a factor of 1.36. Before a rebuild, `StepPlanner` stops
+  a plan at the heap for counts and at `maxTrackedItemsets`. In `TierMemoryTest.tierStaysBoundedWhileItsItemsetsTurnOver`, 30 complete turnovers stay within the size of six.
 - Full-size sites, thresholds below 0.01%, slow links, outages above 23 s and 150 commits a second. The 14 GB log and the timeouts of C12 came from larger workloads.
   This run used the default timeout of 300 s, where the real day had 30 s.

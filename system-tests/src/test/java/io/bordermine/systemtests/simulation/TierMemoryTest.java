@@ -3,7 +3,6 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
@@ -16,6 +15,7 @@ import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -192,6 +192,55 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertEquals(EXACT, awaitOutcome(sendQuery(minCount, Set.of())));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {200, 50})
+  void watchDoesNotKeepObsoleteItemsetsFromBeingEvicted(long minCount) {
+    startSites(2, 4 << 20, "10000x tea");
+    String batchId = client.insertBatch(0, "300x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(200, Set.of())));
+    List<String> watchOutcomes = new ArrayList<>();
+    var _ =
+        cluster
+            .getLeader()
+            .getEngine()
+            .watchThreshold(
+                new Threshold.MinCount(5000),
+                QueryEngine.AllowLag.NONE,
+                new QueryEngine.Scope(Set.of(), PlanScope.ALL),
+                new QueryEngine.Listener() {
+                  @Override
+                  public void onAnswer(Answer answer) {
+                    watchOutcomes.add(EXACT);
+                  }
+
+                  @Override
+                  public void onError(BordermineException error) {
+                    watchOutcomes.add(error.getCode().name());
+                  }
+                });
+    runSeconds(1);
+    client.expireBatch(0, batchId);
+    client.insertBatch(1, "300x " + SALE);
+    assertEquals(EXACT, awaitOutcome(sendQuery(minCount, Set.of())));
+    watchOutcomes.clear();
+    client.insertBatch(0, "6000x jam");
+    runSeconds(10);
+    assertEquals(Set.of(EXACT), Set.copyOf(watchOutcomes));
+  }
+
+  @Test
+  void tierStaysBoundedWhileItsItemsetsTurnOver() {
+    startSites(2, 1L << 30, "100000x tea");
+    for (int round = 0; round < 30; round++) {
+      String batchId = client.insertBatch(0, "300x " + createBundle(10).replace("i", round + "s"));
+      assertEquals(EXACT, awaitOutcome(sendQuery(200, Set.of())));
+      runSeconds(60);
+      client.expireBatch(0, batchId);
+    }
+    // Without rebuilds, the tier would have 30 times the 1,023 itemsets of one round.
+    assertTrue(peakItemsetCount <= 6 * 1023, peakItemsetCount + " itemsets");
+  }
+
   @Test
   void newBuildRefusesWhatDoesNotFitWithoutObsoleteItemsets() {
     startSites(2, 6 << 20, "10000x tea");
@@ -227,7 +276,6 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertEquals(ErrorCode.SITE_UNREACHABLE.name(), awaitOutcome(sendQuery(20, Set.of())));
   }
 
-  /** Expected to fail: the fork evicts its parent before it is refused. */
   @Test
   void refusedForkKeepsTheVectorOfAnAbsentSite() {
     startSites(2, 4 << 20, "1000x tea");
@@ -238,10 +286,7 @@ class TierMemoryTest extends SimulatedClusterTest {
     runSeconds(12);
     assertEquals(ErrorCode.RESULT_TOO_LARGE.name(), awaitOutcome(sendQuery(20, Set.of())));
     runSeconds(2);
-    assertEquals(
-        ErrorCode.SITE_UNREACHABLE.name(),
-        awaitOutcome(sendQuery(500, Set.of(), QueryEngine.AllowLag.UNREACHABLE)));
-    abort("known bug O62: a query that was exact beside the absent site no longer is");
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of(), QueryEngine.AllowLag.UNREACHABLE)));
   }
 
   @Test

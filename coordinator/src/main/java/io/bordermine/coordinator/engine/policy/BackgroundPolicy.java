@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import java.util.List;
@@ -52,7 +53,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
     return tiers.stream()
         .filter(tier ->
             tier.getRole() != TierRole.SCOPED || tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY))
-        .filter(tier -> tier.isServing() && isBloated(tier))
+        .filter(tier -> tier.isServing() && isBloated(tier, settings.tuning()))
         .filter(cluster.history()::allowsRebuild)
         .filter(tier ->
             tiers.stream()
@@ -64,12 +65,12 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
         .map(tier -> new TierAction.Create(tier.space(), tier.support(), true));
   }
 
-  private boolean isBloated(TierView tier) {
+  static boolean isBloated(TierView tier, EngineTuning tuning) {
     return tier.findCurrentStatistics()
         .filter(statistics ->
-            tier.deltaCount() > settings.tuning().maxDeltaCount()
+            tier.deltaCount() > tuning.maxDeltaCount()
                 || statistics.planSize()
-                    > settings.tuning().minObsoleteItemsets()
+                    > tuning.minObsoleteItemsets()
                         + MAX_SIZE_RATIO_INCREASE
                             * tier.freshSizeRatio()
                             * (statistics.countFrequent(tier.support()) + 1))

@@ -79,7 +79,8 @@ class TierPolicyTest {
             2,
             statistics,
             null,
-            null));
+            null,
+            0));
   }
 
   private List<TierAction> decideActions(String... supports) {
@@ -188,7 +189,8 @@ class TierPolicyTest {
             2,
             build.statistics(),
             failure,
-            null));
+            null,
+            0));
   }
 
   @Test
