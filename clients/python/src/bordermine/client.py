@@ -210,7 +210,9 @@ class Client(DocumentClient):
         dates_by_site: dict[str, list[datetime.date | None]] = {}
         for site, date in groups:
             dates_by_site.setdefault(site, []).append(date)
-        may_be_unnormalized = has_non_ascii_ids(frame, basket_columns)
+        may_be_unnormalized = options.get("item_formatting") or has_non_ascii_ids(
+            frame, basket_columns
+        )
 
         def iter_inserts(site: str) -> Iterator[Insert]:
             """Run in the site's own thread, so that its lookups delay no other site."""

@@ -38,8 +38,8 @@ def assign_dates(
             if match["kind"] == "unnormalized":
                 raise create_input_error(
                     f"{site} has the receipt {ids[0]!r} of {stored_date} under an id with invisible"
-                    " differences, as earlier releases stored it; pass item_formatting='keep' if"
-                    " those are direction marks or control characters, or expire that batch first"
+                    " differences; pass item_formatting='keep' if the stored id has direction marks"
+                    " or control characters, 'remove' if it has none, or expire that batch first"
                 )
             if match["kind"] == "ambiguous" and is_new_batch:
                 raise create_input_error(

@@ -437,6 +437,13 @@ final class FileIngester {
           replies.add(reply);
           reply.markMatchedBaskets(found);
         }
+      } else if (!settings.additional
+          && listing.stream()
+              .anyMatch(batch -> batch.hasIds() && batch.entry().date().equals(date))) {
+        // An insert compares ids exactly, so it misses those that differ in invisible characters.
+        sendLookups(siteClient, site, date, partition, found).stream()
+            .filter(StoredReceipts.Reply::hasUnnormalizedIds)
+            .forEach(replies::add);
       }
       if (date != null && !settings.additional) {
         // Receipts do not arrive before their date, so a nightly job needs no further lookup.

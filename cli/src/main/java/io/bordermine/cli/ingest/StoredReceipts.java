@@ -55,6 +55,10 @@ final class StoredReceipts {
           > countMatches(Kind.CHANGED);
     }
 
+    boolean hasUnnormalizedIds() {
+      return countMatches(Kind.UNNORMALIZED) > 0;
+    }
+
     /** Sets the input's index of each matched basket in {@code baskets}. */
     void markMatchedBaskets(BitSet baskets) {
       result.matches().stream()
@@ -181,6 +185,7 @@ final class StoredReceipts {
       throw Validation.createError(
           """
           site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces.
+            If they were loaded with another --item-formatting, pass that value
             If the input replaces them and is the whole content of its sites and dates, pass --replace-dates; otherwise first expire their source
             If they are other receipts, pass --additional\
           """

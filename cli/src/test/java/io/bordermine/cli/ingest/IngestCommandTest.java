@@ -625,6 +625,18 @@ final class IngestCommandTest {
     assertBaskets(item + "\ntea\n4011");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void idsInAnotherFormattingAreRefused(boolean keepsFirst) throws IOException {
+    writeFile("x.csv", HEADER + "a," + DATE + ",\u202D1\u202C,egg\n");
+    runIngest("x.csv --item-formatting=" + (keepsFirst ? "KEEP" : "REMOVE"));
+    String command = "x.csv --item-formatting=" + (keepsFirst ? "REMOVE" : "KEEP");
+    assertRefused("invisible characters", () -> runIngest(command));
+    assertBaskets("egg");
+    runIngest(command + " --replace-dates");
+    assertBaskets("egg");
+  }
+
   @Test
   void nightlyFileWithADateColumnIsAcceptedAfterUpgrade() throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 5).getBytes(UTF_8));

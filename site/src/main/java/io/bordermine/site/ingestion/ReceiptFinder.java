@@ -3,7 +3,7 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.site.CommittedLog;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.OverlapLookup;
 import io.bordermine.site.log.ReceiptLookup;
 import java.io.IOException;
@@ -29,19 +29,22 @@ final class ReceiptFinder {
     T readResult() throws IOException;
   }
 
-  /** Returns the reply for {@code request}, which is null without ids. A null date means all. */
+  /** Returns the reply for {@code request}. A null date means all. */
   Map<String, Object> findReceipts(
-      IngestionService site, @Nullable BasketHashes request, @Nullable LocalDate date)
+      IngestionService site, EncodedBatch request, @Nullable LocalDate date)
       throws InterruptedException {
     long committedSequence = getCommittedSequence(site);
     LocalDate today = site.getToday().join();
     List<Map<String, Object>> matches = new ArrayList<>();
-    if (request != null) {
-      var lookup = new ReceiptLookup(site.getLog().getStore(), committedSequence, request, today);
-      runLookup(() ->
-              date == null
-                  ? lookup.findMatches(Long.MIN_VALUE, Long.MAX_VALUE)
-                  : lookup.findMatches(date.toEpochDay(), date.toEpochDay()))
+    if (request.hashes() != null) {
+      runLookup(
+              () -> {
+                var lookup =
+                    new ReceiptLookup(site.getLog().getStore(), committedSequence, request, today);
+                return date == null
+                    ? lookup.findMatches(Long.MIN_VALUE, Long.MAX_VALUE)
+                    : lookup.findMatches(date.toEpochDay(), date.toEpochDay());
+              })
           .forEach((match, indexes) ->
               matches.add(
                   Map.of(

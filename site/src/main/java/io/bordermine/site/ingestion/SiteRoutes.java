@@ -153,7 +153,7 @@ public final class SiteRoutes {
       throws InterruptedException {
     LocalDate date = new QueryParameters(exchange.getQueryParameters(), "date").parseDate("date");
     return CompletableFuture.completedFuture(
-        receipts.findReceipts(site, readBatch(exchange).hashes(), date));
+        receipts.findReceipts(site, readBatch(exchange), date));
   }
 
   private CompletableFuture<?> findOverlaps(IngestionService site, JsonExchange exchange)

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class ReceiptLookup {
   private final long[] idHashes;
   private final long[] itemHashes;
   private final Long2IntOpenHashMap firstIndexes = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap indexesByNormalizedId = new Long2IntOpenHashMap();
   private final @Nullable Match[] matches;
   private final Comparator<Match> preference;
 
@@ -41,7 +43,7 @@ public final class ReceiptLookup {
 
   /** How a stored receipt relates to a requested one, in ascending order of preference. */
   public enum Kind {
-    /** The ids are equal only after the stored one is normalized. */
+    /** The ids are equal only after both are normalized. */
     UNNORMALIZED,
     /** The window has the id with other items. */
     CHANGED,
@@ -57,8 +59,10 @@ public final class ReceiptLookup {
   public record Match(LocalDate date, Kind kind) {}
 
   /** Of two matches of one kind, that of {@code today} is preferred, and then the later one. */
-  public ReceiptLookup(
-      LogStore store, long committedSequence, BasketHashes request, LocalDate today) {
+  public ReceiptLookup(LogStore store, long committedSequence, EncodedBatch batch, LocalDate today)
+      throws IOException {
+    BatchContent content = BatchCodec.decodeBatch(batch.payload());
+    BasketHashes request = Objects.requireNonNull(batch.hashes());
     this.store = store;
     this.committedSequence = committedSequence;
     itemHashes = request.itemHashes();
@@ -69,6 +73,10 @@ public final class ReceiptLookup {
             .toArray();
     matches = new Match[idHashes.length];
     firstIndexes.defaultReturnValue(-1);
+    indexesByNormalizedId.defaultReturnValue(-1);
+    addNormalizedIds(hashNormalizedIds(content.ids(), request.idHashes()), 0);
+    addNormalizedIds(
+        hashNormalizedIds(content.absentIds(), request.absentIdHashes()), itemHashes.length);
     preference =
         Comparator.comparing(Match::kind)
             .thenComparing(match -> match.date.equals(today))
@@ -106,6 +114,15 @@ public final class ReceiptLookup {
     return indexesByMatch;
   }
 
+  private void addNormalizedIds(long[] normalizedIdHashes, int firstReceipt) {
+    for (int index = 0; index < normalizedIdHashes.length; index++) {
+      if (normalizedIdHashes[index] != idHashes[firstReceipt + index]
+          && normalizedIdHashes[index] != BasketHashes.NO_ID) {
+        indexesByNormalizedId.putIfAbsent(normalizedIdHashes[index], firstReceipt + index);
+      }
+    }
+  }
+
   static BatchContent readContent(LogStore store, long sequence) throws IOException {
     byte[] payload = store.readRecord(sequence).payload();
     if (payload == null) {
@@ -134,8 +151,12 @@ public final class ReceiptLookup {
           && itemHashes[receipt] == hashes.itemHashes()[basket]) {
         offerMatch(receipt, new Match(date, absent.get(basket) ? Kind.OUTDATED : Kind.EQUAL));
       } else if (!absent.get(basket)) {
+        long normalizedHash = normalizedIdHashes[basket];
         offerMatch(
-            receipt >= 0 ? receipt : firstIndexes.get(normalizedIdHashes[basket]),
+            receipt >= 0
+                ? receipt
+                : firstIndexes.getOrDefault(
+                    normalizedHash, indexesByNormalizedId.get(normalizedHash)),
             new Match(date, receipt >= 0 ? Kind.CHANGED : Kind.UNNORMALIZED));
       }
     }
