@@ -15,3 +15,15 @@ Columns such as `event_time` and `created_at` had the same fault. There a serial
 **Cost.** Such input needs `--date-column`. A numeric date under any other name is still an ordinary unused column.
 
 **Tests.** The last cases of receipt-cases.txt, in Java and Python, and `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate`.
+
+## Regression of the fix
+
+**Found by** the independent test of the readers. Receipts with `OPER_DAY=20260301` got the day of their arrival in both clients.
+
+**Cause.** The exemptions for `sales_per_day`, `sales_to_date` and `Stadt` were matched after the separators were removed, and so also covered `auto_date` and `STA_DT`.
+
+**Fix.** They are matched on the words of the name, and excuse only serials, Unix times and the day of a month.
+
+**Cost.** `salesperday` without separators is refused if it holds a number such as 46082.
+
+**Tests.** The cases from `OPER_DAY` on in receipt-cases.txt.

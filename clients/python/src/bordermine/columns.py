@@ -22,8 +22,8 @@ _USUAL_NAMES = {
     r"(date|datetime|timestamp)",
     "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
 }
-_DAY_NAME = "(?!is(?!sue)).*(?<!week|holi|work)(?<!pay|per)day|dayofmonth|dd|d"
-_DATE_NAME = "ds|.*((?<!per)day|(?<!to)date|(?<!sta)dt)(key|id|sk)?"
+_DAY_NAME = "(?!is(?!sue)).*(?<!week|holi|work)(?<!pay)day|dayofmonth|dd|d"
+_DATE_NAME = "ds|.*(day|date|dt)(key|id|sk)?"
 _TIME_NAME = (
     "(event|sales?|txn|trans|order)?ts|.*time(stamp)?|(created|sold|ordered|purchased|paid)at"
 )
@@ -38,6 +38,10 @@ _ATTRIBUTE_WORD = re.compile(
     "birth|expir|bestbefore|useby|sellby|valid(from|to|until)|signup|join|membership"
     "|launch|release|candidate|mandate"
 )
+# The words of a name that ends like that of a date, but whose numbers are amounts or codes.
+_NUMBER_WORDS = re.compile(r".+ (per day|to date|bdt|usdt)|(.+ )?pdt ?(key|id|sk)|.*stadt")
+_WORD_BOUNDARY = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
+_SERIAL_OR_UNIX_TIME = re.compile(r"\d{5}([.,]\d+)?|1\d{9}(\d{3}){0,3}")
 _MAX_COLUMNS_PER_PATTERN = 8
 _ZERO_FRACTION = re.compile(r"^(\d+)[.,]0+$")
 _DATE_PARTS = re.compile(r"((?:19|20)\d\d|\d\d(?=-))-?(\d\d?|[A-Za-z]{3,9})-(\d\d?)")
@@ -95,9 +99,14 @@ def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -
     for names in groups:
         if not any(name in unused_names for name in names):
             continue
+        has_number_name = _NUMBER_WORDS.fullmatch(
+            _WORD_BOUNDARY.sub(" ", str(names[-1])).strip().lower()
+        )
         allows_day_numbers = not re.fullmatch(_TIME_NAME, normalize_name(names[0]))
         for row in frame[names].itertuples(index=False):
             date = "-".join(_ZERO_FRACTION.sub(r"\1", normalize_text(str(cell))) for cell in row)
+            if has_number_name and (len(names) > 1 or _SERIAL_OR_UNIX_TIME.fullmatch(date)):
+                continue
             if len(names) > 1:
                 if not (match := _DATE_PARTS.fullmatch(date)):
                     continue

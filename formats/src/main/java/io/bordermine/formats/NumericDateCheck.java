@@ -1,9 +1,12 @@
 package io.bordermine.formats;
 
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
@@ -19,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class NumericDateCheck {
   private static final String DAY_NAME =
-      "(?!is(?!sue)).*(?<!week|holi|work)(?<!pay|per)day|dayofmonth|dd|d";
-  private static final String DATE_NAME = "ds|.*((?<!per)day|(?<!to)date|(?<!sta)dt)(key|id|sk)?";
+      "(?!is(?!sue)).*(?<!week|holi|work)(?<!pay)day|dayofmonth|dd|d";
+  private static final String DATE_NAME = "ds|.*(day|date|dt)(key|id|sk)?";
   private static final Pattern TIME_NAME =
       Pattern.compile(
           "(event|sales?|txn|trans|order)?ts|.*time(stamp)?|(created|sold|ordered|purchased|paid)at");
@@ -39,7 +42,21 @@ final class NumericDateCheck {
   /** Names a date that may differ from that of the sale, and so contradicts no stated date. */
   private static final Pattern PROCESSING_WORD =
       Pattern.compile(
-          "load|export|extract|import|^etl|updat|modif|ship|deliver|due|return|refund|fiscal(year|month|day)");
+          "load|export|extract|import|^etl|updat|modif|ship|deliver|due|return|refund|fiscal(year|month|day)"
+              + "|ingest|^runtime|lastvisit|promo(tion)?(start|end)");
+
+  /** The words of a name that ends like that of a date, but whose numbers are amounts or codes. */
+  private static final Pattern NUMBER_WORDS =
+      Pattern.compile(".+ (per day|to date|bdt|usdt)|(.+ )?pdt ?(key|id|sk)|.*stadt");
+
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("[^\\p{L}\\p{N}]+|(?<=[a-z])(?=[A-Z])");
+  private static final Pattern SERIAL_OR_UNIX_TIME =
+      Pattern.compile("\\d{5}([.,]\\d+)?|1\\d{9}(\\d{3}){0,3}");
+
+  /** A time of the 24-hour clock without a zone, except the midnight that pads a date. */
+  private static final Pattern LOCAL_TIME =
+      Pattern.compile("(?:(?:19|20)\\d{6}[T _]?|.{8,}[T ])(?![0:.]+$)(\\d\\d):?(\\d\\d)[\\d:.]*");
 
   private static final Pattern ZERO_FRACTION = Pattern.compile("^(\\d+)[.,]0+$");
   private static final Pattern DATE_PARTS =
@@ -51,22 +68,39 @@ final class NumericDateCheck {
 
   private final List<String> header;
   private final List<int[]> columnGroups;
+  private final BitSet numberColumns = new BitSet();
   private final @Nullable LocalDate statedDate;
+  private final @Nullable LocalTime dayStart;
   private final Map<GroupCells, List<LocalDate>> dateCache = new HashMap<>();
 
   private record GroupCells(int firstColumn, List<String> cells) {}
 
-  NumericDateCheck(TableLayout layout, @Nullable LocalDate statedDate) {
-    this(layout.header(), IntStream.of(layout.unusedColumns()).boxed().toList(), statedDate);
+  NumericDateCheck(
+      TableLayout layout, @Nullable LocalDate statedDate, @Nullable LocalTime dayStart) {
+    this(
+        layout.header(),
+        IntStream.of(layout.unusedColumns()).boxed().toList(),
+        statedDate,
+        dayStart);
   }
 
   private NumericDateCheck(
-      List<String> header, List<Integer> unusedColumns, @Nullable LocalDate statedDate) {
+      List<String> header,
+      List<Integer> unusedColumns,
+      @Nullable LocalDate statedDate,
+      @Nullable LocalTime dayStart) {
     this.statedDate = statedDate;
+    this.dayStart = dayStart;
     this.header = header;
+    for (int index = 0; index < header.size(); index++) {
+      String words = WORD_BOUNDARY.matcher(header.get(index)).replaceAll(" ").strip();
+      numberColumns.set(index, NUMBER_WORDS.matcher(words.toLowerCase(Locale.ROOT)).matches());
+    }
     columnGroups =
         NAME_PATTERNS.stream()
             .flatMap(this::findColumnGroups)
+            .filter(
+                columns -> columns.length == 1 || !numberColumns.get(columns[columns.length - 1]))
             .filter(columns -> IntStream.of(columns).anyMatch(unusedColumns::contains))
             .toList();
   }
@@ -78,6 +112,7 @@ final class NumericDateCheck {
         new NumericDateCheck(
             List.copyOf(partition.keySet()),
             IntStream.range(0, values.size()).boxed().toList(),
+            null,
             null);
     return values.stream().anyMatch(DateParser::isDate)
         || check.columnGroups.stream()
@@ -142,12 +177,27 @@ final class NumericDateCheck {
                 .map(rest -> IntStream.concat(IntStream.of(index), IntStream.of(rest)).toArray()));
   }
 
+  private boolean isBeforeDayStart(String cell) {
+    Matcher time = LOCAL_TIME.matcher(cell);
+    return dayStart != null
+        && time.matches()
+        && Integer.parseInt(time.group(1)) * 3600 + Integer.parseInt(time.group(2)) * 60
+            < dayStart.toSecondOfDay();
+  }
+
   private List<LocalDate> parseDates(GroupCells group) {
     StringJoiner text = new StringJoiner("-");
     group.cells.forEach(cell -> text.add(ZERO_FRACTION.matcher(cell).replaceFirst("$1")));
     if (group.cells.size() == 1) {
+      String cell = text.toString();
+      if (numberColumns.get(group.firstColumn) && SERIAL_OR_UNIX_TIME.matcher(cell).matches()) {
+        return List.of();
+      }
       String name = ColumnRole.normalizeName(header.get(group.firstColumn));
-      return DateParser.listDates(text.toString(), !TIME_NAME.matcher(name).matches());
+      List<LocalDate> dates = DateParser.listDates(cell, !TIME_NAME.matcher(name).matches());
+      return isBeforeDayStart(cell)
+          ? dates.stream().flatMap(date -> Stream.of(date.minusDays(1), date)).toList()
+          : dates;
     }
     Matcher parts = DATE_PARTS.matcher(text.toString());
     return parts.matches()

@@ -131,7 +131,10 @@ final class UnusedColumnCheck {
         layout.quantityColumn() < 0 && !settings.columns().containsKey(ColumnRole.QUANTITY);
     LocalDate date = settings.dates().statedDate();
     statedDate = date == null ? null : date.toString();
-    numericDateCheck = dateMissing && datesUsed ? new NumericDateCheck(layout, date) : null;
+    numericDateCheck =
+        dateMissing && datesUsed
+            ? new NumericDateCheck(layout, date, settings.dates().dayStart())
+            : null;
   }
 
   /** Takes null for {@code basketKey} if the row is a whole basket. */

@@ -271,6 +271,8 @@ final class InputOptionsTest {
           load_date | 20260302 | true
           fiscal_year,fiscal_month,fiscal_day | 2025,12,1 | true
           tax_year,year,month,day,is_sunday | 2025,2026,3,1,2 | true
+          ingestion_time | 1772570000 | true
+          promo_end_date,last_visit_date | 20260415,20260203 | true
           event_date | 46082 | true
           event_date | 46083 | false
           event_date | 1772409600000 | false
@@ -287,6 +289,15 @@ final class InputOptionsTest {
       assertRefused("--date-column none", file);
     }
     assertEquals("egg", readBaskets(accepted ? null : "--date-column none", file));
+  }
+
+  @Test
+  void unusedTimeBeforeDayStartEqualsTheStatedDate() throws IOException {
+    statedDate = LocalDate.of(2026, 3, 1);
+    Path file = writeFile("a.csv", "Bill,SKU,created_at~1,egg,20260302001000");
+    assertRefused("--date-column none", file);
+    assertEquals("egg", readBaskets("--day-start 04:00", file));
+    assertThrows(RuntimeException.class, () -> readBaskets("--day-start 00:10", file));
   }
 
   @Test
