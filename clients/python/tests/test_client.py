@@ -2,9 +2,10 @@ import json
 import os
 import signal
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
+from subprocess import CalledProcessError
 
 import httpx
 import pandas as pd
@@ -91,7 +92,7 @@ def test_absent_spelling_is_not_replaced(client: Client, cluster_directory: Path
         saved.fetch_itemsets(include="jam\u200b")
     with pytest.raises(InvalidInputError, match="later baskets"):
         next(client.watch_itemsets(min_count=1, exclude=[marked]))
-    assert list(client.count_itemsets([[marked], ["4011"]]).counts.values()) == [0, 1]
+    assert list(client.count_itemsets([[marked], ["4011"]]).counts.values()) == [1, 1]
     client.delete_saved_result("marked")
 
 
@@ -226,4 +227,50 @@ def test_id_stored_with_control_characters_counts_once(client: Client) -> None:
     insert(batch_id="control-kept-again", item_formatting="keep")
     with pytest.raises(InvalidInputError, match="item_formatting='keep'"):
         insert(batch_id="control-trimmed")
+    assert fetch_counts(client) == {"egg": 1}
+
+
+def test_saved_view_gets_the_stored_spelling(client: Client) -> None:
+    typed = "cafe\u0301"
+    client.insert_baskets([[typed, "jam"]], site="site-000", batch_id="view-spelling")
+    answer = client.run_query(min_count=1, allow_lag="none")
+    for name, expected_row_count in (("include", 2), ("exclude", 1)):
+        saved = client.save_result("view-spelling", answer, view={name: [typed]})
+        row_count = len(saved.fetch_itemsets())
+        client.delete_saved_result("view-spelling")
+        assert row_count == expected_row_count
+
+
+def insert_receipt(client: Client, receipt_id: str, batch_id: str, **options) -> None:
+    frame = pd.DataFrame({"Bill": [receipt_id], "SKU": "egg", "Date": "2025-06-01"})
+    options |= {"basket_column": "Bill", "item_column": "SKU"}
+    client.insert_receipts(frame, site="site-000", batch_id=batch_id, **options)
+
+
+def test_id_in_another_formatting_is_refused(client: Client) -> None:
+    pairs = [("1", "\u202d1\u202c"), ("2", "\x022\x03"), ("\u202d3\u202c", "3")]
+    for index, (stored_id, repeated_id) in enumerate(pairs):
+        insert_receipt(client, stored_id, f"formatting-{index}", item_formatting="keep")
+        with pytest.raises(InvalidInputError, match="invisible"):
+            insert_receipt(client, repeated_id, "other-formatting", item_formatting="keep")
+    assert fetch_counts(client) == {"egg": 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug W87")
+def test_plain_id_after_a_kept_one_counts_once(client: Client) -> None:
+    insert_receipt(client, "\u202d1\u202c", "kept-id", item_formatting="keep")
+    with suppress(InvalidInputError):
+        insert_receipt(client, "1", "plain-id")
+    assert fetch_counts(client) == {"egg": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=CalledProcessError, reason="known bug O90")
+def test_parquet_duration_is_no_date(
+    client: Client, cluster_directory: Path, tmp_path: Path
+) -> None:
+    durations = pd.Series([1_500_000_000], dtype="timedelta64[ns]")
+    path = tmp_path / "durations.parquet"
+    pd.DataFrame({"Receipt": "1", "Item": "egg", "scan_time": durations}).to_parquet(path)
+    options = ("--site=site-000", "--date=2025-06-01", "--cluster", cluster_directory)
+    run_command(ROOT / "bin/bordermine", "ingest", path, *options)
     assert fetch_counts(client) == {"egg": 1}

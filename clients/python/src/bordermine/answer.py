@@ -110,6 +110,14 @@ class Answer:
         """
         return self._fetch_frame("substitutes", options)
 
+    def _resolve_spellings(self, fields: dict[str, Any]) -> dict[str, Any]:
+        if "level" in self.scope:
+            return fields
+        if self.result_id.startswith(_SAVED_ID_PREFIX):
+            check_saved_spellings(fields, self._has_item)
+            return fields
+        return resolve_fields(self._coordinators, fields, self._has_item)
+
     def _has_item(self, item: str) -> bool:
         request = {"include": [item], "limit": 1, "format": "ndjson"}
         body = self._coordinators.fetch_bytes(
@@ -127,12 +135,7 @@ class Answer:
             defaults = {name: defaults[name] for name in _FILTER_NAMES.intersection(defaults)}
         # A view has the spellings with which it was saved.
         view = encode_options({name: defaults[name] for name in defaults if name not in options})
-        fields = encode_options(options)
-        if "level" not in self.scope:
-            if self.result_id.startswith(_SAVED_ID_PREFIX):
-                check_saved_spellings(fields, self._has_item)
-            else:
-                fields = resolve_fields(self._coordinators, fields, self._has_item)
+        fields = self._resolve_spellings(encode_options(options))
         body = self._coordinators.fetch_bytes(
             "POST",
             f"/v1/results/{self.result_id}" + ("" if row_type == "itemsets" else f"/{row_type}"),

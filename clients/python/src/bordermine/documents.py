@@ -92,8 +92,10 @@ class DocumentClient:
         ``view`` has a ``type`` of rows and the options to fetch them with by default, such as
         ``{"type": "rules", "min_lift": 2}``. Only the author or an administrator may replace.
         """
-        body = {"resultId": answer.result_id, "replace": replace}
+        body: dict[str, Any] = {"resultId": answer.result_id, "replace": replace}
         body |= encode_options({"view": (answer.view if view is None else view) or None})
+        if view:
+            body["view"] = answer._resolve_spellings(body["view"])
         reply = self._request_entry(
             "PUT", "saved-results", name, json=body, read_timeout=_SAVE_TIMEOUT_SECONDS
         )

@@ -23,12 +23,19 @@ def find_replacements(
     )
     lag_names = request.keys() & {"allowLag", "timeoutMs"} if waits_for_all_sites else ()
     replacements = {}
-    for item, normalized in _find_unnormalized(items).items():
-        present_items, may_be_present = _fetch_presence(
+    for item in sorted(items):
+        if (normalized := normalize_item(item)) in ("", item):
+            continue
+        present_items, may_be_present, lacks_sites = _fetch_presence(
             coordinators, item, {name: request[name] for name in lag_names}
         )
+        if not present_items and lacks_sites:
+            raise create_input_error(
+                f"the item {item!a} differs only invisibly from {normalized!r}, and an absent site"
+                " may have either; pass the latter, or repeat the call when all sites are current"
+            )
         if present_items == {normalized}:
-            if may_be_present:
+            if may_be_present or lacks_sites:
                 raise _create_error(item, "an absent site or a masked count may hide the former")
             replacements[item] = normalized
     return replacements
@@ -43,7 +50,7 @@ def resolve_fields(
     if has_level(fields):
         return fields
     items = _find_ambiguous(fields, is_in_rows) if is_in_rows else _collect_items(fields)
-    stored = find_replacements(coordinators, items, fields)
+    stored = find_replacements(coordinators, set(_find_unnormalized(items)), fields)
     resolved = {
         name: [stored.get(item, item) for item in fields[name]]
         for name in _ITEM_FIELDS
@@ -64,7 +71,7 @@ def check_watched_spellings(coordinators: NodeGroup, fields: dict[str, Any]) -> 
     if has_level(fields):
         return
     for item, normalized in _find_unnormalized(_collect_items(fields)).items():
-        present_items, _ = _fetch_presence(coordinators, item, {})
+        present_items, _, _ = _fetch_presence(coordinators, item, {})
         if not present_items:
             _logger.warning("%a is watched as typed, but an insert stores %r", item, normalized)
         elif item not in present_items:
@@ -100,8 +107,8 @@ def _find_ambiguous(fields: dict[str, Any], is_in_rows: Callable[[str], bool]) -
 
 def _fetch_presence(
     coordinators: NodeGroup, item: str, lag_fields: dict[str, Any]
-) -> tuple[set[str], bool]:
-    """Return the spellings that the window certainly has, and whether it may have ``item``."""
+) -> tuple[set[str], bool, bool]:
+    """Return the spellings in the window, whether it may have ``item``, and if it lacks sites."""
     request = {"itemsets": [[item], [normalize_item(item)]], "allowLag": "unreachable"} | lag_fields
     read_timeout = max(0, lag_fields.get("timeoutMs", 0)) / 1000 + _TIMEOUT_MARGIN_SECONDS
     reply = coordinators.fetch_json("POST", "/v1/counts", json=request, read_timeout=read_timeout)
@@ -110,12 +117,13 @@ def _fetch_presence(
         upper_bound = rows[item].get("count") or rows[item].get("upperBound")
         return (
             {name for name, row in rows.items() if row.get("count") or row.get("lowerBound")},
-            bool(upper_bound or reply["laggingSites"] or reply["unreachableSites"]),
+            bool(upper_bound),
+            bool(reply["laggingSites"] or reply["unreachableSites"]),
         )
 
 
 def _create_error(item: str, reason: str) -> InvalidInputError:
     return create_input_error(
         f"the item {item!a} differs only invisibly from the stored item {normalize_item(item)!r},"
-        f" and {reason}; pass the stored spelling, or both"
+        f" and {reason}; pass the stored spelling, or both in a filter"
     )

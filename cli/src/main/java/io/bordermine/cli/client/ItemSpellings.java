@@ -47,12 +47,18 @@ final class ItemSpellings {
       String normalized = CellValues.normalizeItem(item);
       JsonNode reply = fetchCountReply(connection, List.of(item, normalized), lagFields);
       JsonNode counts = reply.path("itemsets");
-      if (!listPresentItems(counts).equals(Set.of(normalized))) {
+      Set<String> presentItems = listPresentItems(counts);
+      boolean lacksSites =
+          !reply.path("laggingSites").isEmpty() || !reply.path("unreachableSites").isEmpty();
+      if (presentItems.isEmpty() && lacksSites) {
+        throw Validation.createError(
+            "the item '%s' differs only invisibly from '%s', and an absent site may have either; pass the latter, or repeat the request when all sites are current"
+                .formatted(escapeItem(item), normalized));
+      }
+      if (!presentItems.equals(Set.of(normalized))) {
         continue;
       }
-      if (AnswerSummary.getBounds(counts.path(0)).getLast().asLong() > 0
-          || !reply.path("laggingSites").isEmpty()
-          || !reply.path("unreachableSites").isEmpty()) {
+      if (AnswerSummary.getBounds(counts.path(0)).getLast().asLong() > 0 || lacksSites) {
         throw createSpellingError(item, "an absent site or a masked count may hide the former");
       }
       ITEM_FIELDS.forEach(
@@ -76,7 +82,7 @@ final class ItemSpellings {
     }
   }
 
-  /** Omits an item that {@code fields} name in both spellings, and thus tell apart. */
+  /** Omits an item that filters name in both spellings. Counted itemsets are independent. */
   private static List<String> listUnnormalizedItems(Map<String, Object> fields) {
     List<String> items =
         ITEM_FIELDS.stream()
@@ -87,7 +93,9 @@ final class ItemSpellings {
     return items.stream()
         .filter(item -> {
           String normalized = CellValues.normalizeItem(item);
-          return !normalized.isEmpty() && !namedItems.contains(normalized);
+          return !normalized.isEmpty()
+              && !normalized.equals(item)
+              && (fields.containsKey("itemsets") || !namedItems.contains(normalized));
         })
         .toList();
   }
@@ -100,14 +108,14 @@ final class ItemSpellings {
 
   private static Object normalizeValue(Object value, String item) {
     if (value instanceof List<?> values) {
-      return values.stream().map(element -> normalizeValue(element, item)).toList();
+      return values.stream().map(element -> normalizeValue(element, item)).distinct().toList();
     }
     return value.equals(item) ? CellValues.normalizeItem(item) : value;
   }
 
   private static BordermineException createSpellingError(String item, String reason) {
     return Validation.createError(
-        "the item '%s' differs only invisibly from the stored item '%s', and %s; pass the stored spelling, or both"
+        "the item '%s' differs only invisibly from the stored item '%s', and %s; pass the stored spelling, or both in a filter"
             .formatted(escapeItem(item), CellValues.normalizeItem(item), reason));
   }
 

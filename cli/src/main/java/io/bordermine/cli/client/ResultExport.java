@@ -134,6 +134,8 @@ final class ResultExport {
     downloadFields.put("names", selection.hasNames());
     Map<String, Object> fields = new HashMap<>(search);
     (savedName == null ? fields : downloadFields).putAll(selection.toFilterFields());
+    fields.put("allowLag", allowLag);
+    fields.putAll(timeout.toFields());
     if (savedName == null) {
       ItemSpellings.resolveItems(connection, fields);
       ItemSpellings.resolveItems(connection, downloadFields, fields);
@@ -142,9 +144,6 @@ final class ResultExport {
     }
     fields.put("limit", 0);
     fields.put("heartbeats", true);
-
-    fields.put("allowLag", allowLag);
-    fields.putAll(timeout.toFields());
     var progress = new ProgressPrinter(System.err, System::nanoTime);
     try (BordermineClient client = connection.createClient().withProgressListener(progress)) {
       Supplier<List<byte[]>> queryAndDownload =

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
@@ -64,6 +65,22 @@ final class ItemSpellingsTest {
     return server;
   }
 
+  @Test
+  void resolvesEachCountedItemsetIndependently() throws IOException {
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("itemsets", List.of(List.of("tea", " jam"), List.of("jam")));
+    HttpServer server = startServer(Cluster.COMPLETE);
+    try {
+      ItemSpellings.resolveItems(
+          CommandLine.populateCommand(
+              new ConnectionOptions(), "--url=http://127.0.0.1:" + server.getAddress().getPort()),
+          fields);
+    } finally {
+      server.stop(0);
+    }
+    assertEquals(List.of(List.of("tea", "jam"), List.of("jam")), fields.get("itemsets"));
+  }
+
   /** An underscore stands for a no-break space. */
   @ParameterizedTest
   @CsvSource(
@@ -73,7 +90,7 @@ final class ItemSpellingsTest {
           COMPLETE     | tea_     | [tea]
           COMPLETE     | rye_     | [rye_]
           COMPLETE     | tea_ tea | [tea_, tea]
-          SOUTH_ABSENT | rye_     | [rye_]
+          SOUTH_ABSENT | rye_     | the item 'rye<U+00A0>' differs only invisibly
           MASKED       | rye_     | [rye_]
           SOUTH_ABSENT | tea_     | the item 'tea<U+00A0>' differs only invisibly
           MASKED       | tea_     | the item 'tea<U+00A0>' differs only invisibly
