@@ -26,15 +26,18 @@ and two new tests expect the refusal without the option.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| `keep` and then `remove` gave 200 baskets for 100 receipts | Dated receipts were looked up only beside undated batches and those of earlier releases | `ingest` looks them up on every date that has ids, and refuses; Python does with `item_formatting` | `IngestCommandTest.idsInAnotherFormattingAreRefused` |
+| `keep` and then `remove` gave 200 baskets for 100 receipts | Dated receipts were looked up only beside undated batches and those of earlier releases | Both clients look them up and refuse if the option is passed; `ingest` also does on every date that it has loaded | `IngestCommandTest.idsInAnotherFormattingAreRefused` |
 | So did the opposite order, and ids between STX and ETX from both clients | `ReceiptLookup` normalized only the stored id | It normalizes both | The same, and `test_id_in_another_formatting_is_refused` |
 | `pdt_id`, `total_bdt`, `promo_end_date`, `last_visit_date` and `ingestion_time` were refused beside `--date` | The wider names of [W74](bug-w74-other-date-spellings.md) | They are exempt | receipt-cases.txt, `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
 | So was a `created_at` at 00:10 of the next day | `--day-start` was ignored | It applies | `InputOptionsTest.unusedTimeBeforeDayStartEqualsTheStatedDate` |
 
-**Cost.** `ingest` sends new receipts twice if their date already has some, and the site reads that date's batches for each request. The time was not measured.
+**Failed attempt.** Deciding by the listing alone missed Python's batches, which it omits (`idThatAnotherClientStoredWithControlCharactersIsRefused`).
+
+**Cost.** In those cases, new receipts are sent twice, and the site reads that date's batches for each request. The time was not measured.
 The exemptions are lists of words, so other such names still need `--date-column none`.
 
 **Open: W87.** Without `item_formatting`, Python does not look up dated ASCII ids, so they count again beside ids that were stored with marks.
+Neither does `ingest` without the option, on a date that only other clients have loaded.
 A lookup before every dated insert would fix it, and has not been tried. Expected to fail: `test_plain_id_after_a_kept_one_counts_once`.
 
 **Open: O90.** The check sees a Parquet duration as an integer, so a `scan_time` of 1.5 s in nanoseconds is refused as a Unix time.

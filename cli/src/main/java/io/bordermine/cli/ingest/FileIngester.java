@@ -71,7 +71,7 @@ final class FileIngester {
   /** The further sources that hold baskets of an input with several files. */
   private final Set<String> otherSources = new TreeSet<>();
 
-  /** The options of {@code ingest} that have these names. */
+  /** The options of {@code ingest} that have these names, and whether --item-formatting is set. */
   record Settings(
       @Nullable String site,
       boolean spread,
@@ -79,7 +79,19 @@ final class FileIngester {
       @Nullable String source,
       boolean replace,
       boolean replaceDates,
-      boolean additional) {
+      boolean additional,
+      boolean hasItemFormatting) {
+    Settings(
+        @Nullable String site,
+        boolean spread,
+        @Nullable LocalDate date,
+        @Nullable String source,
+        boolean replace,
+        boolean replaceDates,
+        boolean additional) {
+      this(site, spread, date, source, replace, replaceDates, additional, false);
+    }
+
     /** Returns whether the user has stated that the input does not repeat another one. */
     boolean isDeclaredDistinct() {
       return source != null || additional;
@@ -438,9 +450,12 @@ final class FileIngester {
           reply.markMatchedBaskets(found);
         }
       } else if (!settings.additional
-          && listing.stream()
-              .anyMatch(batch -> batch.hasIds() && batch.entry().date().equals(date))) {
+          && date != null
+          && (settings.hasItemFormatting
+              || listing.stream()
+                  .anyMatch(batch -> batch.hasIds() && batch.entry().date().equals(date)))) {
         // An insert compares ids exactly, so it misses those that differ in invisible characters.
+        // The listing of a dated input omits the batches of other clients.
         sendLookups(siteClient, site, date, partition, found).stream()
             .filter(StoredReceipts.Reply::hasUnnormalizedIds)
             .forEach(replies::add);

@@ -117,7 +117,15 @@ public final class IngestCommand implements Runnable {
             "--batch-id needs one table, but the directory has " + tables.size());
       }
       var settings =
-          new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
+          new FileIngester.Settings(
+              site,
+              spread,
+              date,
+              source,
+              replace,
+              replaceDates,
+              additional,
+              itemFormatting != null);
       List<FileIngester> inputs =
           FileIngester.createAll(
               client,

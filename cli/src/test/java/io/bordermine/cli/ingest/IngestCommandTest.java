@@ -638,6 +638,14 @@ final class IngestCommandTest {
   }
 
   @Test
+  void idThatAnotherClientStoredWithControlCharactersIsRefused() throws IOException {
+    insertReceipts("frame", List.of(new Receipt("\u00021\u0003", List.of("egg"))));
+    writeFile("x.csv", HEADER + "a," + DATE + ",\u00021\u0003,egg\n");
+    assertRefused("invisible characters", () -> runIngest("x.csv --item-formatting=KEEP"));
+    assertBaskets("egg");
+  }
+
+  @Test
   void nightlyFileWithADateColumnIsAcceptedAfterUpgrade() throws IOException {
     var body = RequestBody.ofText(formatBaskets(0, 5).getBytes(UTF_8));
     sites.getClient().insertBatch("a", EARLIER_ID, DATE.minusDays(1), body);
