@@ -115,6 +115,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W73 | [The clients replaced a correctly spelled item](bug-w73-stored-spelling-replaced.md) | Fixed | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
 | W74 | [Unix times and serials in unused columns were ignored](bug-w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
+| W87 | [Plain ids count again beside ids that were kept with marks](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_plain_id_after_a_kept_one_counts_once` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W79 | [A watch missed its loss of exactness](bug-w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
@@ -249,6 +250,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O75 | [Nightly files of 0.3.0 were refused without an upgrade step](bug-o75-refusals-without-upgrade-step.md) | Fixed | `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
 | O76 | [Python refused rows that `ingest` loads](bug-o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
+| O90 | [A Parquet duration is refused as a date](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_parquet_duration_is_no_date` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
