@@ -4,7 +4,7 @@
 
 **`--with` another id: fixed.** It skips epochs as a removal does, once the new node has reported its log. A move does not: the new host may yet start with the spare's disk, and a skip would abandon that log.
 The first version skipped for every other id. The independent test of the fix lost an acknowledged write that way, because a packed move changes the id (`spareThatMovesWithItsDiskToAnotherIdKeepsItsRecords`).
-The first finder's script starts the node afterwards, and so still fails.
+The first finder's script starts the node afterwards, and so still fails; `spareThatIsReplacedByAStoppedNodeDoesNotImposeItsEpoch` is expected to fail for that order.
 
 **A second silent spare: open.** The removal cannot skip, because the other spare may hold a later epoch with acknowledged writes. It cannot be refused either, because two lost spares
 could then never be removed (O30). The untried fix stores the removal, and skips once the other spare has denied the epoch. That accepts a loss without a command at that moment, and

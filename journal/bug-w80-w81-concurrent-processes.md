@@ -26,6 +26,9 @@ A withdrawn process no longer overwrites the heartbeat of its node's serving pro
 | Refuse whenever a node has two processes | One forgotten replica would stop a site with two healthy copies |
 | Probe every process | A request names only a node, also at an aggregator |
 
+**A fault of the first version**, from its independent test. A paused aggregator delivered a dead primary's heartbeat from before its replica's restart, which withdrew the only running copy for good.
+A heartbeat no longer does that to a process that names its sender as peer and has all its commits (`DelayedHeartbeatTest`). A simulated pause did not show the fault.
+
 **Cost.** Two pairs stop the site's exact answers. If both machines lose power and return within 6 s, the site waits for the rest of that time; behind an aggregator, so does a single such copy.
 
 **Not covered.** W32 remains: a former process answers if no current copy is heard and none has revealed it. By reading, that includes the heartbeat delay of 20 ms after a new pair forms.

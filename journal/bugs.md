@@ -118,6 +118,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W87 | [Plain ids count again beside ids that were kept with marks](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_plain_id_after_a_kept_one_counts_once` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
+| W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
 | W79 | [A watch missed its loss of exactness](bug-w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
 | W86 | [A former coordinator disk answered from an outdated catalog](bug-w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest.formerDiskStopsAnswersAfterAChangeInAnotherLog` |
 | W84 | [A large part of an undated load counted twice](bug-w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |

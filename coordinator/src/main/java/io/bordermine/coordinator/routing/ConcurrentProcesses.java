@@ -63,11 +63,19 @@ final class ConcurrentProcesses {
       for (SiteCopy report : reports.values()) {
         CopyStatus candidate = report.status();
         if (candidate.getHealth() == CopyHealth.PEER_UNREACHABLE
-            && excludesProcess(status, candidate)) {
+            && excludesProcess(status, candidate)
+            && !mayPredatePairing(status, candidate)) {
           orphanedProcesses.add(new Key(candidate));
         }
       }
     }
+  }
+
+  /** Returns whether {@code status} may be a delayed heartbeat from before it met {@code peer}. */
+  private static boolean mayPredatePairing(CopyStatus status, CopyStatus peer) {
+    return peer.getPeerProcessId() == status.getProcessId()
+        && peer.getProcessId() != status.getSupersededProcessId()
+        && peer.getLoggedSequence() >= status.getCommitted().getSequence();
   }
 
   boolean isLive(SiteCopy copy) {

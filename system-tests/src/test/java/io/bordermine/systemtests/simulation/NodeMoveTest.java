@@ -359,6 +359,16 @@ class NodeMoveTest {
   }
 
   @Test
+  void spareThatIsReplacedByAStoppedNodeDoesNotImposeItsEpoch() throws IOException {
+    var test = new Fixture(FLAT, true);
+    loseReplacementOfReplica(test, false);
+    test.configureNode("other", "other-host");
+    test.configureSite(PRIMARY, REPLICA, SPARE, "other");
+    test.replaceNode(SPARE, "other");
+    expectReturnOfSpare(test);
+  }
+
+  @Test
   void spareThatMovesWithItsDiskToAnotherIdKeepsItsRecords() throws IOException {
     var test = new Fixture(FLAT, true);
     List<SimulatedNode> machines =
@@ -407,6 +417,10 @@ class NodeMoveTest {
             .addSite(test.configuration.createSiteNodes(test.configuration.sites().getFirst())));
     loseReplacementOfReplica(test, false);
     test.replaceNode(SPARE, null);
+    expectReturnOfSpare(test);
+  }
+
+  private static void expectReturnOfSpare(Fixture test) throws IOException {
     test.startNode("other", "other-host");
     test.client.insertBatch(0, "rye");
     test.cluster.startIfStopped(test.getMachine(SPARE));

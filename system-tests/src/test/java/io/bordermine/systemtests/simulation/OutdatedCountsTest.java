@@ -17,6 +17,7 @@ import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -192,6 +193,39 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     client.insertBatch(0, "800x jam");
     runSeconds(10);
     assertTrue(watch.answers.getLast().converged());
+  }
+
+  @Test
+  void statusDoesNotCountAnUpperBoundAfterASiteReturns() {
+    Threshold threshold = Threshold.parseSupport("5%");
+    startCluster(
+        Shape.createFlat(2)
+            .withEngine(
+                EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA)
+                    .withUsualThreshold(threshold)));
+    client.insertBatch(0, "1000x milk tea");
+    client.insertBatch(1, "19000x milk tea");
+    var engine = cluster.getLeader().getEngine();
+    AnswerStream watch = client.startWatch(engine, threshold, AllowLag.UNREACHABLE, ALL);
+    runSeconds(2);
+    applyToSecondSite(SimulatedNode::crash);
+    client.insertBatch(0, "900x jam");
+    runSeconds(12);
+    watch.subscription.cancel();
+    runSeconds(3);
+    // The site is then reachable for a while before it has counted jam.
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(400), Duration.ofMillis(500));
+    applyToSecondSite(cluster::startIfStopped);
+    Set<Long> itemsetCounts = new HashSet<>();
+    for (int step = 0; step < 2000; step++) {
+      cluster.simulation.runFor(Duration.ofMillis(10));
+      cluster
+          .simulation
+          .waitFor(engine.getStatus(), SimulatedCluster.TIMEOUT)
+          .frequentSets()
+          .forEach(set -> itemsetCounts.add((long) set.itemsetCount()));
+    }
+    assertEquals(Set.of(3L), itemsetCounts);
   }
 
   @Test

@@ -87,8 +87,8 @@ record DriftEstimate(TierSnapshot snapshot, DriftSteps steps, int movedSiteCount
    * Returns how far the itemset's true total can certainly move without crossing {@code minCount}.
    */
   private long getSlack(int index, long minCount) {
-    long total = snapshot.getUpperBound(index);
-    return Math.max(total - minCount, minCount - 1 - total)
+    return Math.max(
+            snapshot.getLowerBound(index) - minCount, minCount - 1 - snapshot.getUpperBound(index))
         - getMaxError(steps.getCountStep(index));
   }
 
