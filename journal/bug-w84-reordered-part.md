@@ -18,3 +18,22 @@
 
 **Tests.** `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`. Expected to fail: `interleavedPartOfTwoBatchesIsRefused`, `partThatWasSpreadToAnotherSiteIsRefused` and
 `OverlapLookupTest.reorderedAndEditedPartIsFound`.
+
+## Replacements after an upgrade
+
+The independent test of this fix found two regressions of `--replace-dates`. In both, every batch of an earlier release was taken for possibly undated.
+
+| How it showed | Fix |
+|---|---|
+| Replacing 365 of 730 days made one lookup for each pair of dates, and wrote nothing in 90 s | As in [O64](bug-o64-late-receipt-after-upgrade.md), a run with three or more retained dates has read its dates, and is not asked |
+| Correcting a past day was refused because each day starts with the same 9 orders | Receipts that are stored unchanged on their own date are not compared: replacing them adds no copy. A date with fewer than 8 others needs no further lookup. |
+
+**Not chosen.** Omitting every receipt whose id is on its own date. If ids restart and an undated job ran after midnight, those are the receipts of the day before.
+
+**Cost.** One more lookup for each replaced date, while an earlier release's batches are compared.
+
+**Open: O91.** A nightly run of an earlier release may have been undated. So each replaced date with 8 changed or new receipts, or with `--spread`, is still looked up on each later date of such a run.
+Standing orders without ids, or on a date that is new or mostly changed, are still refused beside a later batch of an earlier release.
+
+**Tests.** `PartialOverlapTest.replacementIsNotLookedUpOnTheDatesOfADatedEarlierRun`, `replacedReceiptsAreNotLookedUpOnTheDatesOfEarlierNightlyRuns` and `replacementMayRepeatTheStandingOrdersOfAnEarlierRelease`.
+Against regressions: `replacementIsRefusedIfAnEarlierReleaseStoredReusedIdsADayLate`. Expected to fail: `replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`.

@@ -13,3 +13,7 @@
 **Cost.** Such a replacement reads its site's whole window; not timed.
 
 **Tests.** `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused`. Against regressions: `replacementMayRepeatTheStandingOrdersOfAnotherDate`.
+
+**Open: O91.** The independent test of this fix had a nightly file with 150 standing orders in 250 baskets refused. A copy under a wrong date with 100 edited baskets gives the same stored bytes and the same command.
+A higher threshold, or undoing the fix, would count that copy twice, which is worse. So the refusal stays, and names a new `--source`. Expected to fail: `replacementMayConsistMostlyOfStandingOrders`.
+O91 also covers [what remains after an upgrade](bug-w84-reordered-part.md#replacements-after-an-upgrade).

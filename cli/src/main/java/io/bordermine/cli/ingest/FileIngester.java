@@ -389,7 +389,7 @@ final class FileIngester {
   }
 
   private SourceResolver createResolver() {
-    return new SourceResolver(input, partitions, settings, source, sites.size());
+    return new SourceResolver(file, input, partitions, settings, source, sites.size());
   }
 
   /** Returns the batches that may hold baskets of this input. */
@@ -485,7 +485,7 @@ final class FileIngester {
   }
 
   /** Omits the runs that have read their dates: an undated run spans at most one midnight. */
-  private static List<StoredBatch> listMisdatableBatches(List<StoredBatch> listing) {
+  static List<StoredBatch> listMisdatableBatches(List<StoredBatch> listing) {
     return listing.stream()
         .filter(
             batch -> batch.earlierRelease() && batch.hasIds() && batch.entry().basketCount() > 0)

@@ -61,6 +61,17 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         .forEach(partition -> dates.add(partition.date()));
     LocalDate firstDate =
         dates.stream().filter(Objects::nonNull).min(LocalDate::compareTo).orElse(LocalDate.MIN);
+    BitSet omitted = (BitSet) skipped.clone();
+    if (settings.replaceDates()
+        && input.hasIds()
+        && unmatched.stream()
+            .anyMatch(batch ->
+                isComparable(batch)
+                    && batch.earlierRelease()
+                    && mayRepeat(batch, dates, firstDate))) {
+      omitted.or(findReplacedReceipts(client, site, partitions, skipped));
+      baskets.andNot(omitted);
+    }
     boolean comparesAllDates =
         settings.replaceDates()
             && !input.hasIds()
@@ -101,8 +112,33 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
       }
     }
     return input.hasIds()
-        ? findMisdatedReceipts(client, site, partitions, unmatched, skipped)
+        ? findMisdatedReceipts(client, site, partitions, unmatched, omitted)
         : Optional.empty();
+  }
+
+  /**
+   * Returns the receipts that {@code site} has on their own date, so that replacing adds no copy.
+   */
+  private BitSet findReplacedReceipts(
+      BordermineClient client, String site, List<Partition> partitions, BitSet skipped) {
+    BitSet replaced = new BitSet();
+    var planner = new BatchPlanner(input, List.of(site), skipped);
+    for (Partition partition : partitions) {
+      for (BatchPlanner.Batch request :
+          planner.planBatches(partition.withTarget(site, partition.date()))) {
+        ReceiptMatches result =
+            client.findReceipts(
+                site, request.date(), input.encodeBody(request.baskets(), List.of()));
+        if (new StoredReceipts.Reply(partition, request, result, Set.of())
+            .hasMostlyEqualReceipts()) {
+          result.matches().stream()
+              .filter(match -> match.kind() == ReceiptMatches.Kind.EQUAL)
+              .flatMap(match -> match.indexes().stream())
+              .forEach(index -> replaced.set(request.baskets().getInt(index)));
+        }
+      }
+    }
+    return replaced;
   }
 
   /** Finds dated receipts that are stored under a later day of arrival, by id and in any order. */
@@ -113,11 +149,15 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
       List<StoredBatch> unmatched,
       BitSet skipped) {
     Map<LocalDate, Set<String>> sourcesByDate = new TreeMap<>();
+    // Without --replace-dates, FileIngester.findReceipts covers the earlier releases.
+    Set<StoredBatch> misdatable =
+        settings.replaceDates()
+            ? new HashSet<>(FileIngester.listMisdatableBatches(unmatched))
+            : Set.of();
     for (StoredBatch batch : unmatched) {
-      // Without --replace-dates, FileIngester.findReceipts covers the earlier releases.
       if (isComparable(batch)
           && batch.hasIds()
-          && (settings.replaceDates() ? batch.mayLackDate() : batch.isUndated())) {
+          && (batch.isUndated() || misdatable.contains(batch))) {
         sourcesByDate
             .computeIfAbsent(batch.entry().date(), _ -> new TreeSet<>())
             .add(batch.source());
@@ -128,7 +168,10 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
       LocalDate arrivalDate = entry.getKey();
       for (Partition partition : partitions) {
         LocalDate date = partition.date();
-        if (date == null || !date.isBefore(arrivalDate)) {
+        if (date == null
+            || !date.isBefore(arrivalDate)
+            || partition.size() - partition.countBaskets(skipped)
+                < SourceResolver.MIN_DISTINCT_BASKETS) {
           continue;
         }
         for (BatchPlanner.Batch request :

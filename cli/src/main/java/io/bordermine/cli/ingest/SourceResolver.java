@@ -45,6 +45,7 @@ final class SourceResolver {
 
   private static final int MAX_PROBE_COUNT = 1 << 20;
 
+  private final Path inputPath;
   private final SpooledInput input;
   private final FileIngester.Settings settings;
   private final int siteCount;
@@ -103,11 +104,13 @@ final class SourceResolver {
   }
 
   SourceResolver(
+      Path inputPath,
       SpooledInput input,
       List<Partition> targets,
       FileIngester.Settings settings,
       String source,
       int siteCount) {
+    this.inputPath = inputPath;
     this.input = input;
     this.settings = settings;
     this.siteCount = siteCount;
@@ -645,7 +648,21 @@ final class SourceResolver {
             .noneMatch(file -> offsets.get(file.start() - partition.start()))
         && (input.hasSeveralFiles()
             || offsets.cardinality() < MIN_EQUAL_FILE_BASKETS
-            || matchedBatches.stream().anyMatch(batch -> batch.source().equals(ownSource)));
+            || hasMatchedOwnPath());
+  }
+
+  /**
+   * Returns whether a matched batch has the source of the input's file or of a parent directory.
+   */
+  private boolean hasMatchedOwnPath() {
+    Set<String> sources = new HashSet<>(Set.of(ownSource));
+    Path file = input.filesByStart().getOrDefault(0, inputPath);
+    for (Path path = file.toAbsolutePath().normalize(); path != null; path = path.getParent()) {
+      sources.add(FileIngester.derivePathSource(path));
+      // The source of the argument "." starts with that name instead of the directory's.
+      sources.add(FileIngester.derivePathSource(path.resolve(".")));
+    }
+    return matchedBatches.stream().anyMatch(batch -> sources.contains(batch.source()));
   }
 
   /** Stops at {@link #MIN_DISTINCT_BASKETS}. */

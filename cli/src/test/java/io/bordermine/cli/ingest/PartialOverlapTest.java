@@ -6,14 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.BatchEntry;
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tools.jackson.databind.json.JsonMapper;
@@ -76,6 +81,79 @@ final class PartialOverlapTest {
     writeFile("day/1.dat", formatBaskets(0, 150) + formatBaskets(500, 560));
     assertRefused("source orders.dat", files + " --additional" + DATED);
     assertEquals(expected, sites.readBaskets());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "tills/day/,tills/day/1.dat",
+    "tills/,tills/day/1.dat",
+    "tills/.,tills/day/1.dat",
+    "tills/day/1.dat,tills/"
+  })
+  void appendedBasketsAreNotSkippedUnderAnotherPathOfTheFile(String firstPath, String secondPath)
+      throws IOException {
+    writeFile("tills/day/1.dat", formatBaskets(0, 150));
+    writeFile("orders.dat", formatBaskets(500, 530));
+    runIngest(firstPath + DATED);
+    runIngest("orders.dat --additional" + DATED);
+    writeFile("tills/day/1.dat", formatBaskets(0, 150) + formatBaskets(500, 560));
+    assertRefused("source orders.dat", secondPath + DATED);
+    assertEquals(180, sites.readBaskets().size());
+  }
+
+  @Test
+  void replacementIsNotLookedUpOnTheDatesOfADatedEarlierRun() throws IOException {
+    insertEarlierDays(20, false, (day, id) -> 100 * day + id);
+    int requestCount = countReplacementRequests(10, (day, id) -> 10_000 + 100 * day + id);
+    assertTrue(requestCount < 50, requestCount + " requests");
+    assertEquals(600, sites.readBaskets().size());
+  }
+
+  @Test
+  void replacedReceiptsAreNotLookedUpOnTheDatesOfEarlierNightlyRuns() throws IOException {
+    insertEarlierDays(20, true, (day, id) -> 100 * day + id);
+    int requestCount = countReplacementRequests(10, (day, id) -> id == 5 ? 0 : 100 * day + id);
+    assertTrue(requestCount < 50, requestCount + " requests");
+    assertEquals(600, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementMayRepeatTheStandingOrdersOfAnEarlierRelease(boolean nightly) throws IOException {
+    IntBinaryOperator items = (day, id) -> id < 12 ? id : 100 * day + id;
+    insertEarlierDays(2, nightly, items);
+    replaceDays(1, items);
+    assertEquals(60, sites.readBaskets().size());
+  }
+
+  @Test
+  void replacementIsRefusedIfAnEarlierReleaseStoredReusedIdsADayLate() throws IOException {
+    insertEarlierDays(4, true, (day, id) -> 100 * (day - 1) + id);
+    var error =
+        assertThrows(BordermineException.class, () -> replaceDays(1, (day, id) -> 100 * day + id));
+    assertTrue(error.toString().contains("source old"), error.toString());
+    assertEquals(120, sites.readBaskets().size());
+  }
+
+  /** Expected to fail: each nightly run may have been undated. */
+  @Test
+  void replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups() throws IOException {
+    insertEarlierDays(20, true, (day, id) -> 100 * day + id);
+    int requestCount = countReplacementRequests(10, (day, id) -> 10_000 + 100 * day + id);
+    assertTrue(requestCount >= 100, requestCount + " requests");
+    abort("known bug O91: one lookup for each pair of dates");
+  }
+
+  /** Expected to fail: an edited copy under a wrong date has the same baskets. */
+  @Test
+  void replacementMayConsistMostlyOfStandingOrders() throws IOException {
+    writeFile("1.dat", formatBaskets(0, 250));
+    runIngest("1.dat" + DATED);
+    writeFile("2.dat", formatBaskets(0, 150) + formatBaskets(1000, 1100));
+    assertRefused("source 1.dat", "2.dat" + REPLACE_NEXT_DATE);
+    runIngest("2.dat --source=second" + REPLACE_NEXT_DATE);
+    assertEquals(500, sites.readBaskets().size());
+    abort("known bug O91: the replacement needs a new --source");
   }
 
   @Test
@@ -165,6 +243,42 @@ final class PartialOverlapTest {
     }
     assertEquals(11, sites.readBaskets().size());
     abort("known bug O87: site b has inserted its basket");
+  }
+
+  /** Stores 30 receipts a day like release 0.3.0. {@code items} maps a day and an id to an item. */
+  private void insertEarlierDays(int dayCount, boolean nightly, IntBinaryOperator items) {
+    IntStream.rangeClosed(1, dayCount)
+        .forEach(day -> {
+          List<Receipt> receipts =
+              IntStream.range(0, 30)
+                  .mapToObj(id -> new Receipt("" + id, List.of("" + items.applyAsInt(day, id))))
+                  .toList();
+          String batchId = "ingest.old.%08x%08x".formatted(nightly ? day : 0, day);
+          sites
+              .getClient()
+              .insertBatch(
+                  "a", batchId, LocalDate.of(2024, 3, day), RequestBody.ofReceipts(receipts));
+        });
+  }
+
+  private void replaceDays(int dayCount, IntBinaryOperator items) throws IOException {
+    var text = new StringBuilder("date,receipt,item\n");
+    for (int day = 1; day <= dayCount; day++) {
+      for (int id = 0; id < 30; id++) {
+        text.append(
+            "%s,%d,%d\n".formatted(LocalDate.of(2024, 3, day), id, items.applyAsInt(day, id)));
+      }
+    }
+    writeFile("days.csv", text.toString());
+    runIngest("days.csv --site=a --replace-dates");
+  }
+
+  private int countReplacementRequests(int dayCount, IntBinaryOperator items) throws IOException {
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      writeClusterFile(proxy.getUrl());
+      replaceDays(dayCount, items);
+      return proxy.getMethods().size();
+    }
   }
 
   /** A word of {@code arguments} with a dot or a slash is a file. */
