@@ -252,6 +252,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O76 | [Python refused rows that `ingest` loads](bug-o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
 | O90 | [A Parquet duration is refused as a date](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_parquet_duration_is_no_date` |
+| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](bug-w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
