@@ -17,7 +17,7 @@ forked or lowered in place, so the query builds from the empty plan. Such a buil
 Treating the failure as a defect of the tier was rejected by reading. It would discard a tier that a slow or absent site needs, as in
 [C6](bug-c6-blocked-exact-answers.md).
 
-Cost: a true refusal can take one more build. An old tier that stayed in use was [O73](bug-o73-watch-keeps-obsolete-itemsets.md).
+Cost: a true refusal can take one more build. While other queries keep the old tier in use and both do not fit, the query gets `OVERLOADED`.
 
 Tests: `TierMemoryTest.obsoleteItemsetsDoNotRefuseAQuery`, in place and with a fork.
 `newBuildRefusesWhatDoesNotFitWithoutObsoleteItemsets` checks that the builds end, and passed before too.

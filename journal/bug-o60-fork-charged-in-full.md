@@ -1,20 +1,15 @@
-# O60: a packed process refused a fork for the counts that it shares
+# O60: a packed process refuses a fork for the counts that it shares
 
-**Found by** the independent test of the fix of [C28](bug-c28-large-plan-in-packed-process.md), which caused it (`fork_is_charged_for_shared_counts`).
+**Found by** the independent test of the fix of [C28](bug-c28-large-plan-in-packed-process.md), which caused it. It is open.
 
-**How it showed.** With 120 copies in 512 MiB, a query had 524,290 itemsets. A lower threshold with three more got `RESULT_TOO_LARGE`, also 40 s later. Asked first, it was exact.
+**How it shows.** With 120 copies in 512 MiB, a query had 524,290 itemsets. A lower threshold with three more got `RESULT_TOO_LARGE`, also 40 s later. Asked first, it was exact.
 
-**Cause.** A fork shares its parent's pages until they change, but is charged in full. The coordinator took the refusal for a property of the baskets, and remembered it for up to an hour.
+**Cause.** A fork shares its parent's pages until they change, but is charged in full. The coordinator takes the refusal for a property of the baskets, and remembers it for up to an hour.
 
-**Fix.** If a site refuses even the smallest first step of a large fork for which a query waits, the fork is discarded and its parent is lowered in place. A site charges
-such a step only for what it adds. A refusal of that step is final.
+**Why it is open.** Two fixes were examined by reading, and neither was built. Charging nothing for a fork brings C28 back once writes have separated the pages. Evicting the
+idle parent needs the process's limit at the coordinator, which assumes 1,048,576 itemsets for each copy. The fix of C28 stays, because its crash was worse.
 
-**Rejected by reading.** Charging nothing for a fork brings C28 back once writes have separated the pages. Evicting the idle parent after a refusal would let each
-hopeless query discard a warm tier.
+**Failed attempt** (b5bf4d7b, undone). When a site refused a fork's first step, the parent was lowered in place. That answered this query. But the independent test showed that a hopeless
+query then filled the process with the warm tier's new itemsets, and the next writes discarded that tier (5 of 8 runs). Another attempt must undo the steps of a refused lowering.
 
-**Cost.** The steps delay the parent's refreshes, and a parent that is refused later keeps the added itemsets until it is rebuilt.
-
-**Limit.** By reading, a fork whose first step fits is still refused if a later one does not fit beside its parent.
-
-**Test.** `PackedProcessTest.tierIsLoweredInPlaceIfItsForkDoesNotFit`. Without its pause for the standby copies it passed before the fix too. It replaces
-`PackedCopiesTest.forkWithoutNewItemsetsIsAccepted`, which expected the fix at the site. That test keeps its assertions as `forkIsChargedInFull`.
+**Test.** `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The fork and its parent did not both fit. The parent was spared for the absent site's vector, although the fork has the same one.
 
-**Fix.** A tier that the growing one covers can be evicted, as before O59. That caused [O62](bug-o62-refused-fork-loses-vector.md).
+**Fix.** A tier that the growing one covers can be evicted, as before O59. If the fork is later discarded, the vector goes with it.
 
 **Test.** `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite`.

@@ -1,19 +1,12 @@
-# O62: a refused fork discarded an absent site's vector
+# O62: a refused fork discards an absent site's vector
 
-**Found by** the independent test of the fix of [O61](bug-o61-fork-beside-absent-site.md) (`refused_fork_destroys_absent_vector`). 0.3.0 does not have it.
+**Found by** the independent test of the fix of [O61](bug-o61-fork-beside-absent-site.md). It is open, and 0.3.0 does not have it.
 
-**How it showed.** A site was down, and a query at a lower threshold got `RESULT_TOO_LARGE`. A query that had been exact with `allowLag: unreachable` then got only bounds.
+**How it shows.** A site is down, and a query at a lower threshold gets `RESULT_TOO_LARGE`. A query that had been exact with `allowLag: unreachable` then gets only bounds.
 
-**Cause.** If both do not fit, `MemoryPolicy` evicts the parent for its fork. The fork was discarded when it exceeded the limit.
+**Cause.** If both do not fit, `MemoryPolicy` evicts the parent for its fork, which is discarded when it exceeds the limit.
 
-**Fix.** A build that evicts a tier with such a vector goes into service at that tier's support, and continues as a lowering in place. A tier in service outlasts
-a refusal below its support, a denied step and an abandoned query.
+**Failed attempt.** Sparing the parent refused lower thresholds that fit, which was O61. In b5bf4d7b, a fork that evicted its parent went into service at once and continued in place. That kept the vector of an
+unreachable site, but not of one that had just paused. It was undone with the fixes of O60 and [O73](bug-o73-watch-keeps-obsolete-itemsets.md), which share its code. Untried: doing so for every evicted tier in service.
 
-**Failed attempt.** Sparing the parent refused lower thresholds that fit, which was O61. Putting the fork into service only when it fails was rejected by reading:
-the parent's queries would have no tier meanwhile.
-
-**Cost.** The remaining steps delay the tier's refreshes. After a refusal, the tier keeps the added itemsets until it is rebuilt.
-
-**Limit.** By reading, a tier is still discarded if a reachable site refuses a step that was not prepared, as the fork's first one may be.
-
-**Test.** `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite`.
+**Test.** `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` is expected to fail.

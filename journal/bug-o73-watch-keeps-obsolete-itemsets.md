@@ -6,11 +6,13 @@
 
 **Cause.** The new build did not fit beside the old tier. Only idle tiers were evicted, and a watch never leaves its tier idle.
 
-**Fix.** A build for which a query waits also evicts a tier in use that it covers, if that tier is due for a rebuild or obsolete itemsets have stopped a step.
+It is open.
+
+**Undone attempt** (b5bf4d7b). A build for which a query waits also evicts a tier in use that it covers, if that tier is due for a rebuild or obsolete itemsets have stopped a step.
 It does not while a site is behind the build, or the tier has the vector of an unreachable site.
 
 **Failed attempt.** Evicting only after a stopped step missed forks, which are denied their memory before they meet the limit.
 
-**Cost.** The watch and the other queries of the evicted tier wait for a build.
+**Why it was undone.** The independent test showed that a fork inherits the evidence that every site answers. Beside a paused site, it evicted a watched tier, and warm queries lost their exact answers.
 
-**Test.** `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted`, in place and with a fork.
+**Test.** `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted`, in place and with a fork, is expected to fail.

@@ -240,14 +240,14 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O51 | [A restored site waited for its lost spare, and no message said so](bug-o51-hidden-wait-for-lost-spare.md) | Fixed | `SpareRecoveryTest.restoredSiteNamesTheLostSpareThatItWaitsFor` |
 | O58 | [One query's denied step refused other thresholds](bug-o58-denied-step-refuses-others.md) | Fixed | `TierMemoryTest.deniedStepDoesNotBlockAHigherThreshold` |
 | O59 | [A query of another site evicted the only vector of an absent site](bug-o59-evicted-absent-vector.md) | Fixed | `TierMemoryTest.scopedQueryDoesNotEvictTheOnlyVectorOfAnAbsentSite` |
-| O60 | [A packed process refused a fork for the counts that it shares](bug-o60-fork-charged-in-full.md) | Fixed | `PackedProcessTest.tierIsLoweredInPlaceIfItsForkDoesNotFit` |
+| O60 | [A packed process refuses a fork for the counts that it shares](bug-o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
 | O61 | [With a site down, a lower threshold got `OVERLOADED`](bug-o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
-| O62 | [A refused fork discarded an absent site's vector](bug-o62-refused-fork-loses-vector.md) | Fixed | `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
+| O62 | [A refused fork discards an absent site's vector](bug-o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
 | O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](bug-o63-appended-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay` |
 | O64 | [A late receipt was refused after an upgrade](bug-o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
 | O67 | [A slow `restore-site` ran twice](bug-o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
 | O69 | [The results of a cut-off leader got 410](bug-o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
-| O73 | [A watch kept a tier of obsolete itemsets in memory](bug-o73-watch-keeps-obsolete-itemsets.md) | Fixed | `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
+| O73 | [A watch kept a tier of obsolete itemsets in memory](bug-o73-watch-keeps-obsolete-itemsets.md) | Open | expected to fail: `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
 | O75 | [Nightly files of 0.3.0 were refused without an upgrade step](bug-o75-refusals-without-upgrade-step.md) | Fixed | `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
 | O76 | [Python refused rows that `ingest` loads](bug-o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |

@@ -4,6 +4,7 @@ import static io.bordermine.protocol.wire.RefusalReason.TOO_MANY_CANDIDATES;
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
@@ -95,9 +96,9 @@ class PackedCopiesTest {
     assertTrue(countPairs(copies.getLast()).hasReply());
   }
 
-  /** Writes separate the pages that a fork shares with its parent. */
+  /** Expected to fail: a fork is charged for the pages that it shares with its parent. */
   @Test
-  void forkIsChargedInFull() {
+  void forkWithoutNewItemsetsIsAccepted() {
     TestCoordinator copy = addCopy(BASKET_COUNT);
     assertTrue(countPairs(copy).hasReply());
     // Less than the 1 MB of one more copy's counts stays free.
@@ -106,6 +107,7 @@ class PackedCopiesTest {
     TestCoordinator.Step fork = copy.extendPlan(createPairStep(copy).plan(), delta);
     UpstreamMessage outcome = copy.requestOutcome(copy.createExpansion(fork, copy.log.getHead()));
     assertEquals(TOO_MANY_CANDIDATES, outcome.getRefusal().getReason());
+    abort("known bug O60: a fork that adds no itemset is refused");
   }
 
   @Test

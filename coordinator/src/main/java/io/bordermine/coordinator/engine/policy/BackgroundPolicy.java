@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.engine.policy;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import java.util.List;
@@ -53,7 +52,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
     return tiers.stream()
         .filter(tier ->
             tier.getRole() != TierRole.SCOPED || tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY))
-        .filter(tier -> tier.isServing() && isBloated(tier, settings.tuning()))
+        .filter(tier -> tier.isServing() && isBloated(tier))
         .filter(cluster.history()::allowsRebuild)
         .filter(tier ->
             tiers.stream()
@@ -65,12 +64,12 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
         .map(tier -> new TierAction.Create(tier.space(), tier.support(), true));
   }
 
-  static boolean isBloated(TierView tier, EngineTuning tuning) {
+  private boolean isBloated(TierView tier) {
     return tier.findCurrentStatistics()
         .filter(statistics ->
-            tier.deltaCount() > tuning.maxDeltaCount()
+            tier.deltaCount() > settings.tuning().maxDeltaCount()
                 || statistics.planSize()
-                    > tuning.minObsoleteItemsets()
+                    > settings.tuning().minObsoleteItemsets()
                         + MAX_SIZE_RATIO_INCREASE
                             * tier.freshSizeRatio()
                             * (statistics.countFrequent(tier.support()) + 1))

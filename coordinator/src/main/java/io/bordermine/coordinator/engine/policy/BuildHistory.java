@@ -243,7 +243,7 @@ public final class BuildHistory {
   /**
    * Returns whether obsolete itemsets have stopped a tier since the last build in {@code space}.
    */
-  public boolean needsRebuild(SearchSpace space) {
+  boolean needsRebuild(SearchSpace space) {
     return sizeFailures.stream().anyMatch(failure -> failure.needsRebuild(space));
   }
 

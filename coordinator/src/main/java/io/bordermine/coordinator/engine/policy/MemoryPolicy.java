@@ -30,19 +30,13 @@ public record MemoryPolicy(
   /**
    * Returns the idle tiers without which {@code tier} may grow to {@code planSize}, or nothing if
    * the tiers in use and those with an irreplaceable vector leave too little memory.
-   *
-   * @param needsRebuild whether obsolete itemsets have stopped a tier in the space of {@code tier}.
    */
-  public Optional<List<TierView>> selectVictims(TierView tier, int planSize, boolean needsRebuild) {
+  public Optional<List<TierView>> selectVictims(TierView tier, int planSize) {
     List<TierView> others = new ArrayList<>(tiers);
     others.removeIf(other -> other.id() == tier.id());
-    // A watch never leaves its tier idle, so one with obsolete itemsets is evicted while in use.
     List<TierView> candidates =
         others.stream()
-            .filter(other ->
-                !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME)
-                    || (canRebuild(tier, other)
-                        && (needsRebuild || BackgroundPolicy.isBloated(other, tuning))))
+            .filter(other -> !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME))
             .filter(other ->
                 other.getRole() == TierRole.SCOPED || getSize(other) > tuning.largePlanSize())
             .sorted(
@@ -64,16 +58,6 @@ public record MemoryPolicy(
       }
     }
     return Optional.of(victims);
-  }
-
-  /** Returns whether {@code build} covers {@code tier}, and no site is too slow or unreachable. */
-  private static boolean canRebuild(TierView build, TierView tier) {
-    return !build.isServing()
-        && build.complete()
-        && tier.isServing()
-        && tier.absentSequenceSum() == 0
-        && (build.deltaCount() > 0 || tier.backlog() == 0)
-        && build.coversTier(tier);
   }
 
   private int getSize(TierView tier) {

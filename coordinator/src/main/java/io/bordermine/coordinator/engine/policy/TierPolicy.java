@@ -165,41 +165,14 @@ public final class TierPolicy {
     } else if (serving.filter(tier -> isOutOfMemoryFor(tier, demand.threshold())).isPresent()) {
       actions.add(new TierAction.Refuse(demand, createMemoryError()));
     } else if (serving.isPresent()) {
-      awaitGrowth(serving.get(), demand.threshold());
+      awaitedTiers.merge(
+          serving.get().id(),
+          demand.threshold(),
+          BinaryOperator.minBy(
+              Comparator.comparingLong(threshold -> rankThreshold(serving.get(), threshold))));
     } else {
       awaitBuild(demand);
     }
-  }
-
-  private void awaitGrowth(TierView tier, Threshold threshold) {
-    awaitedTiers.merge(
-        tier.id(),
-        threshold,
-        BinaryOperator.minBy(Comparator.comparingLong(other -> rankThreshold(tier, other))));
-  }
-
-  /** Returns whether {@code demand} depends on a tier that is lowered instead of being forked. */
-  private boolean awaitLowering(Demand demand, double finalSupport) {
-    Optional<TierView> lowering =
-        streamTiers(demand.space())
-            // After a denied step, a higher threshold gets its own build.
-            .filter(tier ->
-                tier.loweringSupport() > 0
-                    && finalSupport
-                        <= tier.loweringSupport()
-                            * (tier.deniedThreshold() == null
-                                ? MAX_SHARED_SUPPORT_RATIO
-                                : TierView.SUPPORT_TOLERANCE))
-            .findFirst();
-    lowering.ifPresent(tier -> {
-      Threshold threshold = Floor.toThreshold(tier.loweringSupport());
-      if (isOutOfMemoryFor(tier, threshold)) {
-        actions.add(new TierAction.Refuse(demand, createMemoryError()));
-      } else {
-        awaitGrowth(tier, threshold);
-      }
-    });
-    return lowering.isPresent();
   }
 
   /**
@@ -248,9 +221,6 @@ public final class TierPolicy {
     Optional<TierView> chainTier = findChainTier(tiers, demand, settings);
     double finalSupport = selectSupport(demand, parent, false);
     double support = chainTier.isEmpty() ? selectSupport(demand, parent, true) : finalSupport;
-    if (awaitLowering(demand, finalSupport)) {
-      return;
-    }
     // A build that stops above the demand becomes the parent of the next one.
     Optional<TierView> building =
         streamTiers(space)

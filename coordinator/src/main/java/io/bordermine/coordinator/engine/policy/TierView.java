@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param statistics null until they have been computed
  * @param failure the limit that its last growth met
  * @param deniedThreshold the threshold of the last query whose step was recently denied its memory
- * @param loweringSupport the support that it may reach in place instead of by a fork, or 0
  */
 public record TierView(
     long id,
@@ -46,8 +45,7 @@ public record TierView(
     double freshSizeRatio,
     @Nullable TierStatistics statistics,
     StepPlanner.@Nullable TooLarge failure,
-    @Nullable Threshold deniedThreshold,
-    double loweringSupport) {
+    @Nullable Threshold deniedThreshold) {
   /** Supports within this factor count as equal, because a {@code minCount} drifts as a support. */
   public static final double SUPPORT_TOLERANCE = 1.01;
 
@@ -114,8 +112,7 @@ public record TierView(
             .noneMatch(other -> other.id != id && other.isServing() && other.coversTier(this));
   }
 
-  /** Returns whether it has the space, the thresholds and the absent sites of {@code other}. */
-  public boolean coversTier(TierView other) {
+  boolean coversTier(TierView other) {
     return space.equals(other.space)
         && support <= other.support
         && absentSequenceSum >= other.absentSequenceSum;

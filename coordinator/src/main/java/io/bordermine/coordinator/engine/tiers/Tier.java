@@ -81,17 +81,6 @@ public final class Tier {
   private SiteTotals totals = SiteTotals.ZERO;
   private TierState state;
   private double support;
-
-  /** The support that this tier in service may reach in place instead of by a fork, or 0. */
-  private double loweringSupport;
-
-  /** The support of an evicted tier whose queries this build must take over, or 0. */
-  private double replacedSupport;
-
-  /** Whether it went into service before its build had ended. */
-  private boolean buildPending;
-
-  private boolean firstStepRefused;
   private double freshSizeRatio;
   private @Nullable TierStatistics statistics;
   private StepPlanner.@Nullable TooLarge limitFailure;
@@ -188,39 +177,6 @@ public final class Tier {
 
   void raiseSupport(double newSupport) {
     support = newSupport;
-  }
-
-  /** Lets queries lower this tier in service to {@code targetSupport} without a fork. */
-  void allowLowering(double targetSupport) {
-    loweringSupport = targetSupport;
-  }
-
-  /**
-   * Puts this build into service at the {@code evictedSupport} of a tier that it covers. The build
-   * continues in place, so that its failure does not discard the vectors of unreachable sites.
-   */
-  void replaceTier(double evictedSupport) {
-    replacedSupport = evictedSupport;
-    startServingIfReplacing();
-  }
-
-  private void startServingIfReplacing() {
-    if (replacedSupport > 0 && !isServing() && !counts.getSettled().isEmpty()) {
-      state = state.moveTo(TierState.SERVING);
-      buildPending = true;
-      loweringSupport = support;
-      support = replacedSupport;
-    }
-  }
-
-  void checkProgress() {
-    growth.checkProgress();
-    startServingIfReplacing();
-  }
-
-  /** Returns whether this is a fork of a large plan, and a site has refused its first step. */
-  boolean isRefusedFork() {
-    return firstStepRefused && !isServing() && firstPlanSize > context.tuning().largePlanSize();
   }
 
   /** Returns the limit that growth has met since the policy's last decision. */
@@ -377,8 +333,7 @@ public final class Tier {
         freshSizeRatio,
         statistics,
         limitFailure,
-        deniedThreshold,
-        loweringSupport);
+        deniedThreshold);
   }
 
   /**
@@ -430,7 +385,7 @@ public final class Tier {
             growth.getMaxExpansions(),
             inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this),
-            isServing() && !buildPending ? Integer.MAX_VALUE : firstPlanSize),
+            isServing() ? Integer.MAX_VALUE : firstPlanSize),
         getTrend(),
         inputs.selectStrategy(this));
   }
@@ -545,11 +500,8 @@ public final class Tier {
     @Override
     public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
       statistics = current;
-      double targetSupport = loweringSupport;
       if (!(decision instanceof StepPlanner.Step)) {
         resetStepSizes();
-        loweringSupport = 0;
-        buildPending = false;
       }
       switch (decision) {
         case StepPlanner.Step step -> {
@@ -562,18 +514,9 @@ public final class Tier {
             lastLevel = step.level();
           }
         }
-        case StepPlanner.Complete complete -> {
-          completeGrowth(complete, current);
-          if (targetSupport > 0
-              && requireNonNull(lastAttempt).threshold().equals(Floor.toThreshold(targetSupport))) {
-            // A support that is rounded from minCount may not cover the waiting query.
-            support = Math.min(support, targetSupport);
-          }
-        }
+        case StepPlanner.Complete complete -> completeGrowth(complete, current);
         case StepPlanner.TooLarge tooLarge -> {
           limitFailure = tooLarge;
-          firstStepRefused =
-              growth.getMaxExpansions() == 0 && counts.getSettled().ordinal() == firstOrdinal;
           lastAttempt = null;
           growthStartNanos = OptionalLong.empty();
         }

@@ -320,28 +320,13 @@ public final class TierManager {
                     tier.advancer.getRefusal().isPresent());
                 discardTier(tier, defect);
               },
-              tier::checkProgress);
+              tier.growth::checkProgress);
     }
-    getTiers().stream().filter(Tier::isRefusedFork).forEach(this::lowerParentInPlace);
     List<Site> changedSites = directory.takeChangedSites();
     tiers.values().forEach(tier -> tier.updateSites(changedSites));
     views = tiers.values().stream().map(Tier::createView).toList();
     failedTiers =
         tiers.values().stream().filter(tier -> tier.getLimitFailure().isPresent()).toList();
-  }
-
-  /**
-   * A site charges a fork for all of its parent's counts, but a step of the parent only for what it
-   * adds. So only a refusal of the latter shows that the threshold does not fit.
-   */
-  private void lowerParentInPlace(Tier fork) {
-    TierPolicy.findDeepestTier(views, fork.getCounts().getSpace())
-        .map(view -> tiers.get(view.id()))
-        .filter(parent -> fork.isStepAwaited() && parent.getSupport() > fork.getSupport())
-        .ifPresent(parent -> {
-          parent.allowLowering(fork.getSupport());
-          discardTier(fork, "a site has no memory for it beside its parent");
-        });
   }
 
   /** Does what the policy decides. Then it refreshes the tiers that need it. */
@@ -392,15 +377,6 @@ public final class TierManager {
     }
     victims.ifPresent(selected -> {
       selected.forEach(view -> discardTier(getTier(view.id()), "a query needs its memory"));
-      TierView replacement = tier.createView();
-      selected.stream()
-          .filter(view ->
-              view.state() == TierState.SERVING
-                  && view.absentSequenceSum() > 0
-                  && replacement.coversTier(view))
-          .mapToDouble(TierView::support)
-          .min()
-          .ifPresent(tier::replaceTier);
       tier.growth.grantMemory(selected.isEmpty() ? Duration.ZERO : RELEASE_DELAY);
     });
     tier.recordMemoryDenial(tier.growth.getRequestedSize().isPresent());
@@ -417,8 +393,7 @@ public final class TierManager {
                 .collect(Collectors.toMap(Tier::getId, other -> other.growth.getReservedSize())),
             observer.getSiteCapacity(),
             context.tuning())
-        .selectVictims(
-            tier.createView(), planSize, history.needsRebuild(tier.getCounts().getSpace()));
+        .selectVictims(tier.createView(), planSize);
   }
 
   /** Does the work that is due by time. */

@@ -79,8 +79,7 @@ class TierPolicyTest {
             2,
             statistics,
             null,
-            null,
-            0));
+            null));
   }
 
   private List<TierAction> decideActions(String... supports) {
@@ -189,8 +188,7 @@ class TierPolicyTest {
             2,
             build.statistics(),
             failure,
-            null,
-            0));
+            null));
   }
 
   @Test
