@@ -189,6 +189,32 @@ final class DisclosureTest {
     }
   }
 
+  @Test
+  void boundOfAnIncludedItemRevealsNoSmallCountOfAnAbsentSite(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory);
+        var analyst = SecurityTest.createClient(directory, "analyst")) {
+      insertBaskets(administrator, "large", 0, 4000);
+      String text = "tea jam\n".repeat(300) + "tea pill\n".repeat(2) + "tea gin\n".repeat(3);
+      administrator.insertBatch(
+          "small", "batch", DAY, RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
+      assertEquals(
+          4305,
+          analyst.runQuery(Map.of("minCount", 20, "allowLag", "none"), _ -> {}).basketCount());
+      cluster.killProcess("small-primary");
+      cluster.killProcess("small-replica");
+
+      List<Long> bounds = new ArrayList<>();
+      for (String item : List.of("unsold", "pill", "gin")) {
+        Map<String, ?> query =
+            Map.of("minCount", 10, "include", List.of(item), "stopWhenConverged", true);
+        bounds.add(analyst.runQuery(query, _ -> {}).unlistedUpperBound());
+      }
+      assertEquals(List.of(8L, 8L, 8L), bounds);
+    }
+  }
+
   private static void assertMaskedBounds(BordermineClient client, Map<String, ?> scope) {
     List<QueryAnswer> answers = new ArrayList<>();
     QueryAnswer last =

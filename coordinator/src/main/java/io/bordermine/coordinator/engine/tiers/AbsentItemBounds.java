@@ -102,12 +102,15 @@ public final class AbsentItemBounds {
         || position.sequence() < bounds.position().sequence()) {
       return changes;
     }
-    long maxCount =
+    long itemBound =
         LongStream.concat(
-                    scope.requiredItems().stream().mapToLong(bounds.upperBounds()),
-                    scope.requiredGroups().stream().mapToLong(bounds::boundGroup))
-                .min()
-                .orElseThrow()
+                scope.requiredItems().stream().mapToLong(bounds.upperBounds()),
+                scope.requiredGroups().stream().mapToLong(bounds::boundGroup))
+            .min()
+            .orElseThrow();
+    // An answer adds the insertions after it has masked its counts.
+    long maxCount =
+        Math.max(itemBound, context.settings().minDisclosedCount() - 1)
             + CutChanges.between(bounds.position(), position).inserted();
     return new CutChanges(
         Math.min(changes.inserted(), maxCount), changes.expired(), changes.basketChange());
