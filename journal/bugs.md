@@ -143,6 +143,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S20 | [A restored authority could not revoke a later token](bug-s20-unlisted-serial-number.md) | Fixed | `ClusterInitTest.restoredAuthorityRevokesALaterToken` |
 | S21 | [Back restored the token through an error page](bug-s21-token-after-error-page.md) | Fixed | `sign-out.test.js` |
 | S22 | [The lookup of overlaps revealed baskets](bug-s22-overlap-lookup-reveals-baskets.md) | Partly fixed | `OverlapLookupTest.replyDoesNotConfirmBasketsBesideKnownBlocks`; expected to fail: `OverlapLookupTest.replyDoesNotConfirmTheLastBasketOfABlock` |
+| S23 | [The bound of an included item revealed its masked count](bug-s23-included-item-bound.md) | Fixed | `DisclosureTest.boundOfAnIncludedItemRevealsNoSmallCountOfAnAbsentSite` |
+| S24 | [An analyst's answer inherited the rows of a withheld one](bug-s24-inherited-rows.md) | Fixed | `DisclosureTest.rowsOfALowerThresholdDoNotReachAnalystsThroughALaterAnswer` |
+| S25 | [An administrator's result id opened a refused scope](bug-s25-retained-result-scope.md) | Fixed | `DisclosureTest.resultIdOfAnAdministratorOpensOnlyAPermittedScope` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |

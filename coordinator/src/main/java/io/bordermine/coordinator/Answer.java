@@ -20,6 +20,7 @@ import java.util.List;
  * @param restriction that of the plan in {@code listing}, which may be weaker than the query's.
  *     With {@code include}, each listed itemset stands for its union with those items.
  * @param countedCut where each site was counted; sequence 0 if only its size bounds its counts
+ * @param unmasked whether the bounds may depend on counts that analysts must not see
  */
 public record Answer(
     Cut cut,
@@ -34,7 +35,8 @@ public record Answer(
     boolean converged,
     QueryEngine.Restriction restriction,
     CountInterval datedCountBounds,
-    Cut countedCut) {
+    Cut countedCut,
+    boolean unmasked) {
 
   /** Creates an answer that knows nothing about the dates of the baskets. */
   public Answer(
@@ -62,7 +64,8 @@ public record Answer(
         converged,
         restriction,
         new CountInterval(0, Math.max(basketCount, cut.getBasketCount())),
-        cut);
+        cut,
+        false);
   }
 
   public CountInterval getBasketCountBounds(QueryEngine.Scope scope) {

@@ -176,6 +176,8 @@ public interface QueryEngine {
    * @param exactOnly whether to omit the approximate answers that do not end the query
    * @param expectsFewRows whether counting the restricted result is cheaper than reading a large
    *     one
+   * @param masksSmallCounts whether to mask them also in an answer whose threshold is below {@code
+   *     minDisclosedCount}, so that no later answer inherits them
    */
   record Query(
       Threshold threshold,
@@ -185,7 +187,8 @@ public interface QueryEngine {
       boolean stopWhenConverged,
       Scope scope,
       Restriction restriction,
-      boolean expectsFewRows) {
+      boolean expectsFewRows,
+      boolean masksSmallCounts) {
     public Query(
         Threshold threshold,
         AllowLag allowLag,
@@ -194,7 +197,16 @@ public interface QueryEngine {
         boolean stopWhenConverged,
         Scope scope,
         Restriction restriction) {
-      this(threshold, allowLag, timeout, exactOnly, stopWhenConverged, scope, restriction, false);
+      this(
+          threshold,
+          allowLag,
+          timeout,
+          exactOnly,
+          stopWhenConverged,
+          scope,
+          restriction,
+          false,
+          false);
     }
 
     public Query(Threshold threshold, AllowLag allowLag, Duration timeout, boolean exactOnly) {

@@ -2,6 +2,7 @@ package io.bordermine.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,8 +18,12 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -212,6 +217,99 @@ final class DisclosureTest {
         bounds.add(analyst.runQuery(query, _ -> {}).unlistedUpperBound());
       }
       assertEquals(List.of(8L, 8L, 8L), bounds);
+    }
+  }
+
+  @Test
+  void rowsOfALowerThresholdDoNotReachAnalystsThroughALaterAnswer(@TempDir Path directory)
+      throws Exception {
+    String hostList = HOST_LIST + "site other 127.0.0.1 127.0.0.1\n";
+    try (var cluster = ClusterFixture.startDeployment(directory, hostList);
+        var administrator = SecurityTest.createAdministratorClient(directory);
+        var analyst = SecurityTest.createClient(directory, "analyst")) {
+      insertBaskets(administrator, "large", 0, 1000);
+      insertBaskets(administrator, "other", 0, 1000);
+      String text = "tea jam\n".repeat(99) + "gin pill\n";
+      administrator.insertBatch(
+          "small", "batch", DAY, RequestBody.ofText(text.getBytes(StandardCharsets.UTF_8)));
+      Map<String, ?> earlierQuery =
+          Map.of("minCount", 100, "allowLag", "none", "scope", Map.of("toDate", DAY.toString()));
+      assertEquals(2100, analyst.runQuery(earlierQuery, _ -> {}).basketCount());
+      for (String site : List.of("large", "other")) {
+        cluster.killProcess(site + "-primary");
+        cluster.killProcess(site + "-replica");
+      }
+
+      // The threshold is a count of 1 until the large site returns, and then 11.
+      var analystAnswers = streamConvergedAnswers(analyst);
+      var administratorAnswers = streamConvergedAnswers(administrator);
+      assertEquals(1, administratorAnswers.take().minCount());
+      cluster.startProcesses("large-primary", "large-replica");
+      QueryAnswer answer = analystAnswers.take();
+      assertEquals(List.of(), listRareRows(answer));
+      assertHidden(false, administrator, List.of(answer.resultId()));
+
+      do {
+        answer = administratorAnswers.take();
+      } while (answer.minCount() < 5);
+      assertEquals(2, listRareRows(answer).size());
+      assertHidden(true, administrator, List.of(answer.resultId()));
+      assertResultDenied(analyst, answer.resultId());
+    }
+  }
+
+  private static BlockingQueue<QueryAnswer> streamConvergedAnswers(BordermineClient client) {
+    BlockingQueue<QueryAnswer> answers = new LinkedBlockingQueue<>();
+    Map<String, ?> query = Map.of("minSupport", "1%", "scope", Map.of("fromDate", DAY.toString()));
+    var _ =
+        CompletableFuture.runAsync(
+            () ->
+                client.runQuery(
+                    query,
+                    answer -> {
+                      if (answer.converged()) {
+                        answers.add(answer);
+                      }
+                    }),
+            Thread::startVirtualThread);
+    return answers;
+  }
+
+  private static List<?> listRareRows(QueryAnswer answer) {
+    return answer.itemsets().stream().filter(row -> row.items().contains("pill")).toList();
+  }
+
+  @Test
+  void resultIdOfAnAdministratorOpensOnlyAPermittedScope(@TempDir Path directory) throws Exception {
+    try (var _ = ClusterFixture.startDeployment(directory, HOST_LIST);
+        var administrator = SecurityTest.createAdministratorClient(directory);
+        var analyst = SecurityTest.createClient(directory, "analyst")) {
+      for (int offset = -1; offset <= 1; offset++) {
+        insertBaskets(administrator, "small", offset, offset == 0 ? 1 : 20);
+      }
+      for (String resultId : createResults(administrator, Map.of("toDate", DAY.toString()))) {
+        assertResultDenied(analyst, resultId);
+      }
+      List<String> permittedIds = createResults(administrator, Map.of("fromDate", DAY.toString()));
+      for (String resultId : permittedIds) {
+        assertNotNull(fetchResult(analyst, resultId).findValue("cut"));
+      }
+      assertHidden(false, analyst, permittedIds);
+    }
+  }
+
+  private static JsonNode fetchResult(BordermineClient client, String resultId) {
+    return client.callCoordinator(
+        ApiRequest.createGet("/v1/results/" + resultId, Map.of("limit", 0, "metadata", true)));
+  }
+
+  private static void assertResultDenied(BordermineClient analyst, String resultId) {
+    for (Executable request :
+        List.<Executable>of(
+            () -> fetchResult(analyst, resultId),
+            () -> analyst.saveResult("copy", resultId, true, Map.of()))) {
+      assertEquals(
+          ErrorCode.PERMISSION_DENIED, assertThrows(BordermineException.class, request).getCode());
     }
   }
 

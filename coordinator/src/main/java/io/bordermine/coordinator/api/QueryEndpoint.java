@@ -249,7 +249,8 @@ final class QueryEndpoint {
               restriction,
               request.threshold().isPresent()
                   ? request.timeout()
-                  : Duration.ofMillis(remainingMillis));
+                  : Duration.ofMillis(remainingMillis),
+              disclosure);
       AnswerQueue answers = new AnswerQueue(stages);
       Cancellable running =
           lastQuery == null
@@ -304,6 +305,9 @@ final class QueryEndpoint {
                     request.view(),
                     session.getOwner())) {
           requireNonNull(permit).retainCut(lease, answer);
+          if (answer.unmasked()) {
+            lease.markUnmasked();
+          }
         }
       }
       return new StoredAnswer(

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
@@ -58,7 +59,10 @@ record QueryRequest(
   }
 
   QueryEngine.Query toEngineQuery(
-      Threshold engineThreshold, QueryEngine.Restriction restriction, Duration remainingTime) {
+      Threshold engineThreshold,
+      QueryEngine.Restriction restriction,
+      Duration remainingTime,
+      Disclosure disclosure) {
     return new QueryEngine.Query(
         engineThreshold,
         allowLag,
@@ -67,7 +71,8 @@ record QueryRequest(
         stopWhenConverged,
         scope.engineScope(),
         restriction,
-        threshold.isEmpty());
+        threshold.isEmpty(),
+        !disclosure.equals(Disclosure.UNRESTRICTED));
   }
 
   /**

@@ -176,6 +176,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
   private final class Download implements AutoCloseable {
     final Disclosure disclosure;
     final ResultWorkspace.Session session;
+    private final Context context;
     private final RequestParameters parameters;
     private final boolean includeMetadata;
     private final String resultId;
@@ -184,6 +185,7 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
     Download(Context context, RequestParameters parameters)
         throws IOException, InterruptedException, ExecutionException {
       disclosure = services.disclosure().getDisclosure(context);
+      this.context = context;
       this.parameters = parameters;
       includeMetadata = parameters.getBoolean("metadata");
       resultId = context.pathParam("resultId");
@@ -204,7 +206,9 @@ record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRouter ro
       if (SavedResults.isSavedId(resultId)) {
         SavedScopes.checkVisible(readDescription(), disclosure);
       }
-      return getLease().getResult().applyDisclosure(disclosure);
+      Result result = getLease().getResult().applyDisclosure(disclosure);
+      SavedScopes.checkSource(services.disclosure(), context, getLease());
+      return result;
     }
 
     JsonNode readDescription() {

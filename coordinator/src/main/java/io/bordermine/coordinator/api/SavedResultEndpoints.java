@@ -236,6 +236,7 @@ final class SavedResultEndpoints {
       if (SavedResults.isSavedId(resultId)) {
         SavedScopes.checkVisible(description, services.disclosure().getDisclosure(context));
       }
+      SavedScopes.checkSource(services.disclosure(), context, lease);
       try (ResultStore.Lease source = saved.results().findResult(sourceResultId)) {
         if (source != null
             && (!SavedResults.isSavedId(resultId) || SavedScopes.isFlagged(description))) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Hides a saved result from analysts if its scope would let them isolate a few baskets. */
@@ -34,17 +35,31 @@ final class SavedScopes {
     if (policy.getDisclosure(context).equals(policy.getStrictestDisclosure(context))) {
       return;
     }
-    boolean permitted =
-        Stream.of(description, description.path("base"))
-                .allMatch(answer -> permitsAnalysts(policy, context, answer))
-            && source.listUncheckedScopes().stream()
-                .allMatch(unchecked -> {
-                  QueryEngine.AnsweredCut cut = unchecked.getCut();
-                  return policy.permitsAnalysts(context, unchecked.scope(), cut.cut(), cut);
-                });
-    if (!permitted) {
+    if (!permitsSource(policy, context, description, source)) {
       description.put(FLAG_NAME, true);
     }
+  }
+
+  /** Denies an analyst the retained result of an administrator that a save would flag. */
+  static void checkSource(DisclosurePolicy policy, Context context, ResultStore.Lease source) {
+    if ((source.isUnmasked() || !source.listUncheckedScopes().isEmpty())
+        && !policy.getDisclosure(context).equals(Disclosure.UNRESTRICTED)
+        && !permitsSource(
+            policy, context, JsonMapper.shared().readTree(source.getDescription()), source)) {
+      throw createDenial();
+    }
+  }
+
+  private static boolean permitsSource(
+      DisclosurePolicy policy, Context context, JsonNode description, ResultStore.Lease source) {
+    return !source.isUnmasked()
+        && Stream.of(description, description.path("base"))
+            .allMatch(answer -> permitsAnalysts(policy, context, answer))
+        && source.listUncheckedScopes().stream()
+            .allMatch(unchecked -> {
+              QueryEngine.AnsweredCut cut = unchecked.getCut();
+              return policy.permitsAnalysts(context, unchecked.scope(), cut.cut(), cut);
+            });
   }
 
   private static boolean permitsAnalysts(
@@ -78,9 +93,13 @@ final class SavedScopes {
   /** Fails with {@code PERMISSION_DENIED} if the result of {@code description} is hidden. */
   static void checkVisible(JsonNode description, Disclosure disclosure) {
     if (isHidden(description, disclosure)) {
-      throw new BordermineException(
-          ErrorCode.PERMISSION_DENIED,
-          "the scope of this saved result would let an analyst token isolate too few baskets");
+      throw createDenial();
     }
+  }
+
+  private static BordermineException createDenial() {
+    return new BordermineException(
+        ErrorCode.PERMISSION_DENIED,
+        "the scope or rows of this result would let an analyst token isolate too few baskets");
   }
 }

@@ -76,6 +76,9 @@ public final class ResultStore implements AutoCloseable {
     /** Where a save must check the scopes of the result. */
     final List<Result.SiteSubsets> uncheckedScopes = new ArrayList<>();
 
+    /** Whether the result is an {@link Answer#unmasked unmasked} answer. */
+    volatile boolean unmasked;
+
     int leaseCount;
     long lastUseNanos;
 
@@ -168,6 +171,14 @@ public final class ResultStore implements AutoCloseable {
         entry.uncheckedScopes.add(Result.SiteSubsets.of(cut, scope));
         chargeEntry(entry, 1);
       }
+    }
+
+    public void markUnmasked() {
+      entry.unmasked = true;
+    }
+
+    public boolean isUnmasked() {
+      return entry.unmasked;
     }
 
     public List<Result.SiteSubsets> listUncheckedScopes() {

@@ -156,7 +156,8 @@ class ColdQueryTest extends SimulatedClusterTest {
                 true,
                 Scope.ALL,
                 new Restriction(List.of("i100"), Integer.MAX_VALUE),
-                true));
+                true,
+                false));
     cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
     // The absent site has about 20 baskets with that item.
     assertTrue(stream.answers.getLast().unlistedUpperBound() < 60);

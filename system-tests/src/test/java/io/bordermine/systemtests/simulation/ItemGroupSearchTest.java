@@ -116,7 +116,8 @@ class ItemGroupSearchTest {
               true,
               QueryEngine.Scope.ALL,
               restriction,
-              true);
+              true,
+              false);
       var stream = client.sendQuery(cluster.getLeader().getEngine(), query);
       List<Answer> answers = stream.answers;
       cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);

@@ -184,7 +184,8 @@ final class RandomWorkload {
                 stopWhenConverged,
                 scope,
                 drawRestriction(scope),
-                streams.size() % 2 == 0)));
+                streams.size() % 2 == 0,
+                false)));
     return streams.getLast();
   }
 

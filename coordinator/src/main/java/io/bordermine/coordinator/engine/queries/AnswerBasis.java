@@ -158,7 +158,8 @@ record AnswerBasis(
       SearchSpace space,
       ItemsetListing listing,
       long unlistedUpperBound,
-      boolean converged) {
+      boolean converged,
+      boolean unmasked) {
     return new Answer(
         cut,
         cutTimeMillis,
@@ -173,6 +174,7 @@ record AnswerBasis(
         new QueryEngine.Restriction(
             space.scope().requiredItems(), space.maxLength(), space.scope().requiredGroups()),
         basketCountBounds,
-        snapshot.getLayout().cut());
+        snapshot.getLayout().cut(),
+        unmasked);
   }
 }

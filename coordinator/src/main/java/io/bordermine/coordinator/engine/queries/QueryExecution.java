@@ -469,7 +469,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     basis.snapshot().getLayout().space(),
                     listing,
                     basis.minCount() - 1,
-                    false)));
+                    /* converged= */ false,
+                    /* unmasked= */ false)));
   }
 
   private void sendConvergedAnswer(Tier tier, AnswerBasis basis, Lag lag) {
@@ -578,7 +579,14 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     int answerNumber = ++answerCount;
     SentApproximation previous = request.lastApproximation;
     AnswerBasis basis = selected.narrowBasketCount(previous);
-    long minDisclosedCount = basis.getMinDisclosedCount(context.settings(), converged);
+    long maskedCountLimit = context.settings().minDisclosedCount();
+    long minDisclosedCount =
+        query.masksSmallCounts()
+            ? maskedCountLimit
+            : basis.getMinDisclosedCount(context.settings(), converged);
+    boolean unmasked =
+        minDisclosedCount < maskedCountLimit
+            || (previous != null && previous.unmasked() && previous.cut().equals(basis.cut()));
     CompletableFuture<Approximation> content =
         CompletableFuture.supplyAsync(
             () -> {
@@ -610,7 +618,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     basis.cut(),
                     basis.basketCountBounds(),
                     Math.min(support, getAnsweredSupport()),
-                    approximation);
+                    approximation,
+                    unmasked);
             deliverAnswer(
                 basis.createAnswer(
                     membership,
@@ -618,7 +627,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     approximation.getSpace(),
                     approximation.getListing(),
                     approximation.getUnlistedBound(),
-                    converged));
+                    converged,
+                    unmasked));
           }
         });
   }

@@ -9,9 +9,14 @@ import io.bordermine.core.Cut;
  * The last approximate answer of a stream.
  *
  * @param tierSupport the lowest support of the tiers that the stream's answers came from
+ * @param unmasked whether this answer, or one that it refines, has unmasked small counts
  */
 record SentApproximation(
-    Cut cut, CountInterval basketCountBounds, double tierSupport, Approximation content) {
+    Cut cut,
+    CountInterval basketCountBounds,
+    double tierSupport,
+    Approximation content,
+    boolean unmasked) {
   /**
    * Makes {@code next}, which may come from any tier that includes {@code querySpace}, as
    * informative.

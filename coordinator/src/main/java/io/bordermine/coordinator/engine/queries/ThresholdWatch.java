@@ -105,7 +105,8 @@ public final class ThresholdWatch {
             demand.space(),
             new ItemsetListing(proven.snapshot().getCounts(), basis.minCount(), new int[0], false),
             basis.minCount() - 1,
-            false);
+            /* converged= */ false,
+            /* unmasked= */ false);
     sendingProvenSet = true;
     // Until the tier has counted the published cut, a site that fails would block exact answers.
     sources.tiers().findServingTiers(demand).stream()
