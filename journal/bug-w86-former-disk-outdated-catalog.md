@@ -10,6 +10,13 @@
 Comparing the two times of creation would not do: the newer log is the outdated one if it returns after a change in the older log.
 
 **Cost.** Two cases now refuse queries until the changes are repeated or `confirm-cut` accepts them: a disk with a catalog or groups that returns after a run with an empty directory,
-and an empty directory on a host whose clock is behind the last change. Between two logs the comparison relies on their hosts' clocks: a change that is dated before the other log's creation only gets the warning.
+and an empty directory on a host whose clock is behind the last change.
 
-**Test.** `LostChangesTest.formerDiskStopsAnswersAfterAChangeInAnotherLog`.
+**Skewed clocks (W95).** The developer of that fix suspected, and a simulation then showed, that a change on a host whose clock was two hours behind predated the former log's creation. That disk answered with only the warning.
+
+The exemption now also needs the stored flag `new_log`. A log has it from its creation until the former disks are fenced and either all sites are certain or it has a catalog or a site group. A log that has never got that far
+has answered no query about all sites and none from a document, and equals one that has just started empty. Naming the earlier logs in each mark was rejected: a log without a change leaves no mark to name.
+
+This adds one refusal. After an empty start, a node that returns once the log is in use, with a later mark than every other node had, stops queries until that change is repeated or `confirm-cut` accepts its loss.
+
+**Tests.** `LostChangesTest.formerDiskStopsAnswersAfterAChangeInAnotherLog` and `formerDiskStopsAnswersAfterAChangeThatIsDatedBeforeItsCreation`.

@@ -74,6 +74,33 @@ class LostChangesTest {
   }
 
   @Test
+  void formerDiskStopsAnswersAfterAChangeThatIsDatedBeforeItsCreation() {
+    for (Shape shape : List.of(SINGLE, SINGLE.withThreeCoordinators())) {
+      var test = new Fixture(shape);
+      test.saveDocument("catalog", "first");
+      revertDisksAfter(
+          test.cluster,
+          test.coordinators,
+          () -> {
+            for (SimulatedNode machine : test.coordinators) {
+              machine.losePower();
+              machine.getDisk().wipe();
+              machine.setClockSkew(Duration.ofHours(-2));
+            }
+            test.rebootAllMachines();
+            test.runSeconds(30);
+            test.saveDocument("catalog", "first");
+            test.assertAnswered();
+            test.saveDocument("catalog", "second");
+            test.coordinators.forEach(machine -> machine.setClockSkew(Duration.ZERO));
+          });
+      test.assertRefused();
+      test.saveDocument("catalog", "second");
+      test.assertAnswered();
+    }
+  }
+
+  @Test
   void laterChangesHideNoLossFromSitesThatWereOff() {
     var test = new Fixture(SINGLE);
     revertDisksAfter(

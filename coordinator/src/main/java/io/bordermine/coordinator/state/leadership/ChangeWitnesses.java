@@ -120,6 +120,22 @@ final class ChangeWitnesses {
                 && contradictsLoss(next, lost));
   }
 
+  /** Sets {@code new_log} in the {@code change} that creates a log, or that puts it into use. */
+  void describeLogAge(ClusterState state, StateChange.Builder change, CutCertainty certainty) {
+    if (!state.isInitialized() && change.getEventsCount() > 0) {
+      change.setNewLog(true);
+    } else if (state.getChanges().newLog() && change.getLeadershipIdsCount() == 0) {
+      ClusterState next = state.applyChange(change.build());
+      if (certainty.isFenced(next)
+          && unloggedLosses.stream().allMatch(next.getChanges()::containsChange)
+          && (certainty.listUncertainMembers(next).isEmpty()
+              || next.getDocuments().byName().keySet().stream()
+                  .anyMatch(ChangeWitnesses::affectsAnswers))) {
+        change.setNewLog(false);
+      }
+    }
+  }
+
   private Optional<ChangeMark> findLaterLoss(ChangeHistory history) {
     return unloggedLosses.stream()
         .max(BY_NUMBER)
@@ -128,10 +144,10 @@ final class ChangeWitnesses {
 
   /**
    * A log that started empty after {@code lost} has the configured members, and no outdated
-   * document.
+   * document. The two times may be from skewed clocks, so they exempt no log that has been in use.
    */
   private boolean contradictsLoss(ClusterState state, ChangeMark lost) {
-    return getLogCreationMillis(state) <= lost.getTimeMillis()
+    return (!state.getChanges().newLog() || getLogCreationMillis(state) <= lost.getTimeMillis())
         && computeContentChecksum(state) != lost.getContentChecksum();
   }
 
@@ -154,6 +170,11 @@ final class ChangeWitnesses {
             .anyMatch(event -> !RECOVERABLE_EVENT_TYPES.contains(event.getType()));
   }
 
+  private static boolean affectsAnswers(String documentName) {
+    return documentName.equals(DocumentStore.CATALOG_NAME)
+        || documentName.startsWith(DocumentStore.SITE_GROUP_PREFIX);
+  }
+
   private int computeContentChecksum(ClusterState state) {
     var checksum = new CRC32C();
     if (!configurationHasMembers) {
@@ -161,8 +182,7 @@ final class ChangeWitnesses {
     }
     for (StoredDocument document : state.getDocuments().byName().values()) {
       String name = document.getName();
-      if (name.equals(DocumentStore.CATALOG_NAME)
-          || name.startsWith(DocumentStore.SITE_GROUP_PREFIX)) {
+      if (affectsAnswers(name)) {
         checksum.update(name.getBytes(UTF_8));
         document.getContent().asReadOnlyByteBufferList().forEach(checksum::update);
       }

@@ -332,6 +332,7 @@ public final class LeaderTerm {
       StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
     certainty.describeDoubt(log.getState(), builder);
     witnesses.markChange(log.getState(), builder);
+    witnesses.describeLogAge(log.getState(), builder, certainty);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();
     Tasks.addCallbacks(

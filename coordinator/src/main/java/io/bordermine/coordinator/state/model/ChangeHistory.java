@@ -11,10 +11,13 @@ import java.util.SequencedMap;
  * described at the fields of {@code StateChange}.
  */
 public record ChangeHistory(
-    SequencedMap<Long, ChangeMark> marksByLeadership, ChangeMark lostChange, boolean outdated) {
+    SequencedMap<Long, ChangeMark> marksByLeadership,
+    ChangeMark lostChange,
+    boolean outdated,
+    boolean newLog) {
   private static final ChangeMark NO_CHANGE = ChangeMark.getDefaultInstance();
   static final ChangeHistory EMPTY =
-      new ChangeHistory(Collections.emptyNavigableMap(), NO_CHANGE, false);
+      new ChangeHistory(Collections.emptyNavigableMap(), NO_CHANGE, false, false);
 
   /** The echo of an older leadership's change is taken for a lost one, which is safe. */
   private static final int MAX_MARK_COUNT = 4096;
@@ -30,7 +33,7 @@ public record ChangeHistory(
   }
 
   ChangeHistory applyChange(StateChange change) {
-    if (change.getChangeMarksCount() == 0) {
+    if (change.getChangeMarksCount() == 0 && !change.hasNewLog()) {
       return this;
     }
     var next = new LinkedHashMap<>(marksByLeadership);
@@ -41,16 +44,18 @@ public record ChangeHistory(
     return new ChangeHistory(
         next,
         change.hasLostChange() ? change.getLostChange() : lostChange,
-        change.hasOutdated() ? change.getOutdated() : outdated);
+        change.hasOutdated() ? change.getOutdated() : outdated,
+        change.hasNewLog() ? change.getNewLog() : newLog);
   }
 
   StateChange toSnapshot() {
-    return marksByLeadership.isEmpty()
+    return marksByLeadership.isEmpty() && !newLog
         ? StateChange.getDefaultInstance()
         : StateChange.newBuilder()
             .addAllChangeMarks(marksByLeadership.values())
             .setLostChange(lostChange)
             .setOutdated(outdated)
+            .setNewLog(newLog)
             .build();
   }
 }
