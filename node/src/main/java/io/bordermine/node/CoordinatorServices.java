@@ -40,7 +40,14 @@ public record CoordinatorServices(
     var replicator =
         new LogReplicator(
             runtime, log, context.processId(), listPeers(context), store::getLeaderId);
-    var engine = new MiningEngine(runtime, settings, store, replicator, context.metrics());
+    var engine =
+        new MiningEngine(
+            runtime,
+            settings,
+            store,
+            replicator,
+            context.createClockJumpDetector(runtime),
+            context.metrics());
     engine.start();
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
     var membership = new MembershipService(store, engine);

@@ -2,8 +2,10 @@ package io.bordermine.node;
 
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.runtime.Address;
+import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 
@@ -22,5 +24,9 @@ public record NodeContext(
     return cluster.listProcesses(role).stream()
         .map(peer -> new Address(peer.getHost(), peer.nodePort(), Uplink.SERVICE))
         .toList();
+  }
+
+  ClockJumpDetector createClockJumpDetector(NodeRuntime runtime) {
+    return new ClockJumpDetector(runtime.loop(), platform.openSharedMemory(processId).orElse(null));
   }
 }

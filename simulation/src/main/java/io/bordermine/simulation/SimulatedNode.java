@@ -22,6 +22,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private long machineId = 1;
   private Duration clockSkew = Duration.ZERO;
+  private Duration uptimeSkew = Duration.ZERO;
   private Duration maxWorkerDelay = Duration.ofMillis(10);
 
   SimulatedNode(Simulation simulation, String host) {
@@ -123,6 +124,12 @@ public final class SimulatedNode {
     clockSkew = skew;
   }
 
+  /** Advances the wall clock and the uptime together, as running would. No timer is affected. */
+  public void advanceClocks(Duration duration) {
+    clockSkew = clockSkew.plus(duration);
+    uptimeSkew = uptimeSkew.plus(duration);
+  }
+
   /** Sets the longest delay before a task on either worker pool runs. */
   public void setMaxWorkerDelay(Duration delay) {
     maxWorkerDelay = delay;
@@ -130,6 +137,10 @@ public final class SimulatedNode {
 
   public long getCurrentTimeMillis() {
     return START_TIME.toEpochMilli() + clockSkew.toMillis() + simulation.getNanoTime() / 1_000_000;
+  }
+
+  long getUptimeMillis() {
+    return uptimeSkew.toMillis() + simulation.getNanoTime() / 1_000_000;
   }
 
   @Nullable SimulatedProcess getProcess() {

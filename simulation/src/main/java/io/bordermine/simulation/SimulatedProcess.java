@@ -36,7 +36,7 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public long getUptimeMillis() {
-    return simulation.getNanoTime() / 1_000_000;
+    return node.getUptimeMillis();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.protocol.ChainMessages;
+import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -35,6 +36,7 @@ public final class Aggregator {
   private static final int MAX_LEADER_SILENCE_SECONDS = 8;
 
   private final NodeRuntime runtime;
+  private final ClockJumpDetector clock;
   private final ChildRegistry children;
   private final Uplink uplink;
   private final Map<Long, Relay> relays = new RecentMap<>(MAX_RELAY_COUNT);
@@ -53,9 +55,10 @@ public final class Aggregator {
     long nextRequestNanos = Long.MIN_VALUE;
   }
 
-  public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators) {
+  public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators, ClockJumpDetector clock) {
     this.runtime = runtime;
-    this.children = new ChildRegistry(runtime, _ -> Optional.empty(), _ -> Optional.empty());
+    this.clock = clock;
+    this.children = new ChildRegistry(runtime, clock, _ -> Optional.empty(), _ -> Optional.empty());
     this.uplink = new Uplink(runtime, coordinators, new ParentListener());
   }
 
@@ -100,7 +103,7 @@ public final class Aggregator {
         }
         case ACTIVE_PLANS -> {
           leader = link;
-          children.broadcast(message);
+          children.broadcastPlans(message.getActivePlans());
         }
         case CANCELLED_REQUEST_ID ->
             findRelay(message.getCancelledRequestId()).ifPresent(Relay::cancel);
@@ -129,7 +132,8 @@ public final class Aggregator {
     @Override
     public Heartbeat createHeartbeat() {
       long oldestNanos = runtime.loop().nanoTime() - MAX_RELAYED_SILENCE.toNanos();
-      return Heartbeat.newBuilder()
+      return clock
+          .describeClock(Heartbeat.newBuilder())
           .addAllLastCommits(children.listLastCommits())
           .addAllCopies(
               children

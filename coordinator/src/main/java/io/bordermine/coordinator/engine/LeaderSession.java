@@ -31,7 +31,6 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.ActivePlans;
-import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -59,7 +58,6 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final EngineContext context;
   private final ChildRegistry children;
   private final ClusterStateStore store;
-  private final ClockJumpDetector clock;
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
   private final Prober prober;
@@ -90,7 +88,6 @@ final class LeaderSession implements ChildRegistry.Listener {
       LogReplicator replicator) {
     this.children = children;
     this.store = store;
-    clock = new ClockJumpDetector(runtime.loop());
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
@@ -344,10 +341,8 @@ final class LeaderSession implements ChildRegistry.Listener {
     if (!plans.equals(announcedPlans) || context.nanoTime() >= nextAnnouncementNanos) {
       announcedPlans = plans;
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
-      children.broadcast(
-          DownstreamMessage.newBuilder()
-              .setActivePlans(clock.describeClock(plans.toBuilder()))
-              .build());
+      children.broadcastPlans(
+          plans.toBuilder().setTimeMillis(context.loop().currentTimeMillis()).build());
     }
   }
 

@@ -2,8 +2,10 @@ package io.bordermine.coordinator.routing;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -37,6 +39,7 @@ public final class ChildRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChildRegistry.class);
 
   private final NodeRuntime runtime;
+  private final ClockJumpDetector clock;
   private final Set<ChildLink> links = new LinkedHashSet<>();
 
   /** The last heartbeat from each address of each node, by site. */
@@ -73,10 +76,12 @@ public final class ChildRegistry {
    */
   public ChildRegistry(
       NodeRuntime runtime,
+      ClockJumpDetector clock,
       Function<String, Optional<SiteAssignment>> assignments,
       Function<String, Optional<SiteAssignment>> memberships) {
     this.memberships = memberships;
     this.runtime = runtime;
+    this.clock = clock;
     this.assignments = assignments;
     concurrentProcesses =
         new ConcurrentProcesses(committedReports, supersededProcesses, runtime.loop()::nanoTime);
@@ -200,6 +205,10 @@ public final class ChildRegistry {
     return copiesBySite.values().stream().flatMap(List::stream);
   }
 
+  public void broadcastPlans(ActivePlans plans) {
+    broadcast(DownstreamMessage.newBuilder().setActivePlans(clock.relayPlans(plans)).build());
+  }
+
   public void broadcast(DownstreamMessage message) {
     byte[] bytes = message.toByteArray();
     links.forEach(link -> link.send(bytes));
@@ -230,6 +239,9 @@ public final class ChildRegistry {
           .filter(report -> checkPermission(report.getSite()))
           .forEach(committedReports::recordStatus);
       message.getHeartbeat().getCopiesList().forEach(this::recordStatus);
+      if (message.getHeartbeat().hasClockReport() && link.isOpen()) {
+        clock.mergeReport(message.getHeartbeat().getClockReport());
+      }
       if (listener == null) {
         return;
       }

@@ -275,7 +275,7 @@ public final class BorderService {
         case ASSIGNMENT -> log.assign(message.getAssignment());
         case ACTIVE_PLANS -> {
           leaderLink = link;
-          log.observeCoordinatorJump(message.getActivePlans().getTimeBeforeJumpMillis());
+          log.observeCoordinatorJump(message.getActivePlans());
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
           runner.registry.acceptActivePlans(message.getActivePlans());
           polls.retainPlans(message.getActivePlans());
@@ -301,7 +301,7 @@ public final class BorderService {
         status.setCommitted(Positions.encode(state.committed()));
       }
       log.describeAssignment(status);
-      return Heartbeat.newBuilder().addCopies(status).build();
+      return log.describeClock(Heartbeat.newBuilder()).addCopies(status).build();
     }
   }
 }

@@ -1,10 +1,13 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.ClockJumpDetector;
+import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The last reading of each wall clock that a copy knows of. Confined to the site's event loop. */
 public final class ClockReadings {
@@ -14,8 +17,6 @@ public final class ClockReadings {
   /** The origin of a reading. */
   public enum Source {
     COORDINATOR,
-    /** The coordinator's clock just before its last forward jump; near 0 without one. */
-    COORDINATOR_BEFORE_JUMP,
     /** The replica's clock, on the primary. */
     REPLICA,
     /** The primary's {@link #TRUSTED} reading, on the replica. */
@@ -29,10 +30,16 @@ public final class ClockReadings {
   }
 
   private final EventLoop loop;
+  private final ClockJumpDetector jumpDetector;
   private final Map<Source, Long> offsetsMillis = new EnumMap<>(Source.class);
 
-  ClockReadings(EventLoop loop) {
+  ClockReadings(EventLoop loop, @Nullable Disk memory) {
     this.loop = loop;
+    jumpDetector = new ClockJumpDetector(loop, memory);
+  }
+
+  public ClockJumpDetector getJumpDetector() {
+    return jumpDetector;
   }
 
   public void recordTime(Source source, long timeMillis) {

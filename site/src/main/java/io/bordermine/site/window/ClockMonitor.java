@@ -161,8 +161,13 @@ final class ClockMonitor {
     if (needsPeerReading()) {
       adoptPeerReading();
     }
-    if (!isNearTrusted(nowMillis) && mayFollowShutdown(nowMillis) && hasCoordinatorJumped()) {
-      shutdownExcluded = true;
+    if (!isNearTrusted(nowMillis)
+        && mayFollowShutdown(nowMillis)
+        && agreesWith(Source.COORDINATOR, nowMillis)) {
+      if (clocks.getJumpDetector().isAwaitingReports()) {
+        return "the node was off, and waits for the other nodes to report a jump of the clocks";
+      }
+      shutdownExcluded = clocks.getJumpDetector().hasJumpedSince(getTrustedMillis());
     }
     if (!isPlausible(nowMillis)) {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
@@ -208,12 +213,6 @@ final class ClockMonitor {
         && !shutdownExcluded
         && gapMillis > 0
         && gapMillis <= MAX_SHUTDOWN_MILLIS;
-  }
-
-  /** Returns whether the coordinator's clock has jumped forward since the trusted reading. */
-  private boolean hasCoordinatorJumped() {
-    return clocks.estimateTime(Source.COORDINATOR_BEFORE_JUMP).stream()
-        .anyMatch(millis -> millis >= getTrustedMillis() - MAX_JUMP_MILLIS);
   }
 
   private boolean agreesWith(Source source, long millis) {
