@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CRL;
+import java.security.cert.CRLException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
@@ -50,7 +51,11 @@ public final class ClientTls {
 
   private static List<CRL> readRevocations(CertificateFactory factory, Path file) {
     try (InputStream input = Files.newInputStream(file)) {
-      return List.copyOf(factory.generateCRLs(input));
+      List<CRL> lists = List.copyOf(factory.generateCRLs(input));
+      if (lists.isEmpty()) {
+        throw new CRLException("the file is empty");
+      }
+      return lists;
     } catch (NoSuchFileException absent) {
       return List.of();
     } catch (IOException | GeneralSecurityException e) {

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClientTls;
 import io.bordermine.core.BordermineException;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.process.NodeBackup;
@@ -27,6 +28,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +41,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class ClusterInitTest {
@@ -447,6 +452,49 @@ final class ClusterInitTest {
     Files.writeString(file, emptyList);
     node.reloadFiles();
     assertTrue(Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt(int length) throws Exception {
+    runInit(HOST_LIST);
+    runCredentialCommand(new CredentialCommands.Revoke(), "analyst");
+    Path file = directory.resolve("hosts/a1.invalid/credentials/revoked.pem");
+    var node = new Credentials(file.resolveSibling(""), "a-primary");
+    Files.writeString(file, Files.readString(file).substring(0, length));
+    assertRefused("revoked.pem", () -> ClientTls.createContext(file.resolveSibling("ca.pem")));
+    var failure =
+        assertThrows(
+            GeneralSecurityException.class,
+            () -> new Credentials(file.resolveSibling(""), "a-primary"));
+    assertTrue(failure.toString().contains("revoked.pem"), failure::toString);
+
+    for (int reloadCount = 0; reloadCount < 15; reloadCount++) {
+      assertThrows(GeneralSecurityException.class, node::reloadFiles);
+      assertEquals(length, Files.size(file), "a copy may still be in progress");
+    }
+    node.reloadFiles();
+    assertEquals(1, new Credentials(file.resolveSibling(""), "a-primary").getRevocations().size());
+  }
+
+  @Test
+  void restoredAuthorityKeepsTheRevocationsOfANodesList() throws Exception {
+    runInit(HOST_LIST);
+    Path authorityFile = directory.resolve("authority/revoked.pem");
+    Path nodeFile = directory.resolve("hosts/a1.invalid/credentials/revoked.pem");
+    String backup = Files.readString(authorityFile);
+    runCredentialCommand(new CredentialCommands.Revoke(), "analyst");
+    var node = new Credentials(nodeFile.resolveSibling(""), "a-primary");
+    Files.writeString(authorityFile, backup);
+    runCredentialCommand(new CredentialCommands.Revoke(), "monitoring");
+    node.reloadFiles();
+
+    Files.copy(nodeFile, authorityFile, StandardCopyOption.REPLACE_EXISTING);
+    runCredentialCommand(new CredentialCommands.Revoke(), "a-replica");
+    try (var input = Files.newInputStream(directory.resolve("credentials/revoked.pem"))) {
+      var list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(input);
+      assertEquals(3, list.getRevokedCertificates().size());
+    }
   }
 
   @Test

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CRLException;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +31,7 @@ public final class Credentials {
   /** Clients of other users read the authority's certificate and the revocation list. */
   static final String PUBLIC_PERMISSIONS = "rw-r--r--";
 
+  private static final int RELOADS_BEFORE_REPAIR = 15;
   private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
 
   private final String processId;
@@ -43,6 +46,8 @@ public final class Credentials {
   private volatile RevocationList revocations;
   private volatile SSLContext acceptingSslContext;
   private volatile SSLContext sslContext;
+  private byte[] lastFileContent = new byte[0];
+  private long unchangedReloadCount = -1;
 
   public Credentials(Path directory, String processId)
       throws IOException, GeneralSecurityException {
@@ -50,8 +55,15 @@ public final class Credentials {
     keyFile = getKeyFile(directory, processId);
     revocationsFile = directory.resolve(REVOCATIONS_FILE);
     authority = Pem.parseCertificate(Files.readString(directory.resolve(AUTHORITY_FILE)));
-    revocations =
-        RevocationList.parse(Files.readAllBytes(revocationsFile), authority.getPublicKey());
+    try {
+      revocations =
+          RevocationList.parse(Files.readAllBytes(revocationsFile), authority.getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new GeneralSecurityException(
+          "%s is invalid, so copy that of a coordinator: %s"
+              .formatted(revocationsFile, e.getMessage()),
+          e);
+    }
     installKey(Files.readString(keyFile));
     sslContext = createSslContext(true);
     acceptingSslContext = createSslContext(false);
@@ -73,10 +85,27 @@ public final class Credentials {
       reloadKey();
     } finally {
       // A partly copied key file must not delay a revocation.
-      if (offerRevocations(Files.readAllBytes(revocationsFile)).size() < revocations.size()) {
-        FileDisk.replaceFile(revocationsFile, revocations.formatPem(), PUBLIC_PERMISSIONS);
-      }
+      reloadRevocations();
     }
+  }
+
+  private void reloadRevocations() throws IOException, GeneralSecurityException {
+    byte[] content = Files.readAllBytes(revocationsFile);
+    unchangedReloadCount = Arrays.equals(content, lastFileContent) ? unchangedReloadCount + 1 : 0;
+    lastFileContent = content;
+    try {
+      if (offerRevocations(content).size() == revocations.size()) {
+        return;
+      }
+    } catch (CRLException malformed) {
+      // Replacing the file during a copy would lose the new list.
+      if (unchangedReloadCount < RELOADS_BEFORE_REPAIR) {
+        throw malformed;
+      }
+      LOGGER.warn(
+          "replacing the malformed {} by the loaded list; repeat its copy", revocationsFile);
+    }
+    FileDisk.replaceFile(revocationsFile, revocations.formatPem(), PUBLIC_PERMISSIONS);
   }
 
   private void reloadKey() throws IOException, GeneralSecurityException {
