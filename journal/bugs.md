@@ -50,6 +50,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L45 | [A new file joined an unrelated source](bug-l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
 | L46 | [Appended baskets were skipped if they equalled another source](bug-l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
 | L50, O100 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | Fixed | `ClockJumpReportTest` |
+| L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -190,6 +191,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C40 | [The scans of several threads exhausted the heap](bug-c40-scan-threads-exhaust-heap.md) | Fixed | `MatchBufferTest`, `ScanSchedulerTest.smallHeapLimitsTheScanThreads` |
 | C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](bug-c42-aggregator-epoch-defeats-restore.md) | Partly fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`; expected to fail: `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
 | C43 | [A truncated `revoked.pem` stopped the node's next start](bug-c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
+| C44 | [A coordinator never rejoined after a pause of a minute](bug-c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
+| C45 | [A copy's own delayed heartbeat withdrew it](bug-c45-delayed-heartbeat-of-a-former-process.md) | Fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -259,6 +262,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
 | O90 | [A Parquet duration is refused as a date](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_parquet_duration_is_no_date` |
 | O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](bug-w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups` |
+| O92 | [A leader with a full disk ended watches with a permanent error](bug-o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
+| O95 | [At a level, an existing category was refused as unknown](bug-o95-category-at-a-level.md) | Fixed | `ItemCatalogTest` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |

@@ -498,6 +498,23 @@ final class ClusterInitTest {
   }
 
   @Test
+  void newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites(@TempDir Path parent) throws Exception {
+    runInit(HOST_LIST + "site b x y z", "--window-days=30");
+    ClusterConfiguration expected = runInit(HOST_LIST + "site b y z", "--window-days=90");
+    runInit(HOST_LIST);
+    Path oldDirectory = Files.move(directory, parent.resolve("old"));
+    Files.createDirectory(directory);
+
+    runInit(HOST_LIST);
+    for (String name : List.of("cluster.json", "former-sites.json", "host-history.json")) {
+      Files.copy(
+          oldDirectory.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
+    runInit(HOST_LIST);
+    assertEquals(expected, runInit(HOST_LIST + "site b y z"));
+  }
+
+  @Test
   void authorityWithoutAClusterFileIsRefusedWithItsRemedy() throws Exception {
     Files.createDirectory(directory.resolve("authority"));
     assertRefused("was interrupted, delete it", () -> runInit(HOST_LIST));

@@ -64,11 +64,18 @@ final class ConcurrentProcesses {
         CopyStatus candidate = report.status();
         if (candidate.getHealth() == CopyHealth.PEER_UNREACHABLE
             && excludesProcess(status, candidate)
-            && !mayPredatePairing(status, candidate)) {
+            && !mayBeDelayed(status, candidate)) {
           orphanedProcesses.add(new Key(candidate));
         }
       }
     }
+  }
+
+  /** A superseded process with a further commit proves that writes have bypassed {@code other}. */
+  private boolean mayBeDelayed(CopyStatus status, CopyStatus other) {
+    return mayPredatePairing(status, other)
+        || (supersededProcesses.isReportedByPeer(status)
+            && other.getLoggedSequence() >= status.getCommitted().getSequence());
   }
 
   /** Returns whether {@code status} may be a delayed heartbeat from before it met {@code peer}. */

@@ -10,7 +10,7 @@ import java.lang.reflect.Proxy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A primary's last heartbeat names another process of the replica than the one that runs. */
+/** A heartbeat from before the restart of the replica arrives after it. */
 class DelayedHeartbeatTest {
   private final Connection unusedConnection =
       (Connection)
@@ -37,6 +37,24 @@ class DelayedHeartbeatTest {
     processes.recordHeartbeat(replica);
     processes.recordHeartbeat(createCopy(primary));
     processes.recordHeartbeat(createCopy(primary.setDisconnected(true)));
+    assertEquals(expectedServing, processes.withdrawIfUncertain(replica).status().hasCommitted());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false"})
+  void replicaServesUnlessItsFormerProcessHasALaterCommit(
+      long formerSequence, boolean expectedServing) {
+    var reports = new CommittedReports();
+    var superseded = new SupersededProcesses(reports);
+    var processes = new ConcurrentProcesses(reports, superseded, () -> 0);
+    superseded.recordStatus(createStatus("primary", 10, 21, 2).setSupersededProcessId(20).build());
+    SiteCopy replica =
+        createCopy(createStatus("replica", 21, 10, 2).setHealth(CopyHealth.PEER_UNREACHABLE));
+    CopyStatus.Builder former =
+        createStatus("replica", 20, 10, formerSequence).setHealth(CopyHealth.REPLICATING);
+    processes.recordHeartbeat(replica);
+    processes.recordHeartbeat(createCopy(former));
+    processes.recordHeartbeat(createCopy(former.setDisconnected(true)));
     assertEquals(expectedServing, processes.withdrawIfUncertain(replica).status().hasCommitted());
   }
 

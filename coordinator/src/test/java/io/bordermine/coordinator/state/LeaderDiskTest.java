@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
+import io.bordermine.core.Cut;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.LogWorkerStall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +48,44 @@ class LeaderDiskTest {
       group.members.forEach(member -> member.faults.noFreeSpace = false);
       group.waitUntilReady();
     }
+  }
+
+  /** A watch would otherwise end as if its site group had been deleted. */
+  @Test
+  void leaderThatLeavesKeepsItsDocumentsForRunningRequests() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      var documents = leader.getStore().getDocuments();
+      var saved = documents.saveDocument("group", new byte[] {1}).get();
+      leader.faults.noFreeSpace = true;
+      assertReplaced(group, leader);
+      assertEquals(Optional.of(saved), documents.findDocument("group"));
+    }
+  }
+
+  /** Ratis closes its server after a pause of 60 s, and after some write errors. */
+  @Test
+  void coordinatorWhoseIdleServerHasClosedItselfRejoins() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      Member follower = group.getOthers(leader).getFirst();
+      // The check of the disk must have seen the last flush index.
+      Thread.sleep(3000);
+      var node = (Optional<?>) readField(readField(follower.getStore(), "log"), "node");
+      ((RaftServer) readField(node.orElseThrow(), "server")).close();
+      group.waitUntilReady();
+      group.waitForLeader().stop();
+      Cut cut = group.publishNextCut();
+      assertEquals(cut, group.waitForLeader().getStore().getState().getPublishedCut());
+    }
+  }
+
+  private static Object readField(Object target, String name) throws ReflectiveOperationException {
+    Field field = target.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(target);
   }
 
   /** The audit log fails in the same way, so no request appends an entry. */

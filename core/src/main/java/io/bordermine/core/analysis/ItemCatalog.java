@@ -194,8 +194,10 @@ public final class ItemCatalog {
             (first, second) -> first.equals(second) ? first : new Item(value, value, null));
       }
     }
-    return new Level(
-        new ItemMapping(valuesByCode), new ItemCatalog(List.copyOf(values.values()), true));
+    var valueCatalog = new ItemCatalog(List.copyOf(values.values()), true);
+    // A category exists even if it wholly contains no value.
+    valueCatalog.categories.addAll(categories);
+    return new Level(new ItemMapping(valuesByCode), valueCatalog);
   }
 
   /** Returns the display name of an item, which is its code if it has no name. */

@@ -304,7 +304,7 @@ public final class DocumentService implements DocumentStore {
   }
 
   private DocumentSet getDocuments() {
-    return log.getState().getDocuments();
+    return log.getDocuments();
   }
 
   private static Document toDocument(StoredDocument stored) {

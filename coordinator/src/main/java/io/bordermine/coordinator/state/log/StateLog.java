@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.state.log;
 
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.DocumentSet;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -15,6 +16,11 @@ public interface StateLog {
 
   /** Returns the result of all changes that this coordinator has applied. */
   ClusterState getState();
+
+  /** Unlike the state, these outlast a stop of the log, so a running request sees no deletion. */
+  default DocumentSet getDocuments() {
+    return getState().getDocuments();
+  }
 
   /**
    * Completes when {@code change} is durable and applied, which confirms leadership in its term.

@@ -58,6 +58,8 @@ public final class RaftNode implements Closeable {
   /** At one check a second, this exceeds the syncs of a slow disk. */
   static final int MAX_CHECKS_WITHOUT_SYNC = 10;
 
+  static final String FAILURE_DESCRIPTION = "the Raft server has failed and is restarting";
+
   /** The leader refuses entries while it transfers leadership. */
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -230,6 +232,9 @@ public final class RaftNode implements Closeable {
   }
 
   Optional<String> findProblem() {
+    if (hasFailed()) {
+      return Optional.of(FAILURE_DESCRIPTION);
+    }
     if (gate.isRecovering()) {
       List<String> missing =
           settings.getPeerIds().stream()

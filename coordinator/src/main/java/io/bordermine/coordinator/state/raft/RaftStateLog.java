@@ -6,6 +6,7 @@ import io.bordermine.coordinator.state.io.PeerChannel;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.DocumentSet;
 import io.bordermine.coordinator.state.raft.RaftDirectory.DamagedLogException;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.PeerRequest;
@@ -60,6 +61,7 @@ public final class RaftStateLog implements StateLog {
   private final List<Cancellable> resources = new ArrayList<>();
   private volatile Optional<RaftNode> node = Optional.empty();
   private Optional<RaftNode> stoppedNode = Optional.empty();
+  private volatile DocumentSet documentsAtStop = ClusterState.EMPTY.getDocuments();
   private volatile boolean logDamaged;
   private volatile boolean diskFull;
   private final AtomicInteger checksWithoutProbe = new AtomicInteger();
@@ -137,14 +139,15 @@ public final class RaftStateLog implements StateLog {
 
   private void ensureNodeRunning() throws IOException {
     node.ifPresent(RaftNode::checkElection);
+    // This comes first, because reading the log of a closed server throws.
+    if (node.filter(RaftNode::hasFailed).isPresent()) {
+      stopNode(RaftNode.FAILURE_DESCRIPTION);
+    }
     boolean unwritable =
         checksWithoutProbe.incrementAndGet() > RaftNode.MAX_CHECKS_WITHOUT_SYNC || diskFull;
     if (node.filter(current -> current.checkLeaderDisk(unwritable)).isPresent()) {
       LOGGER.warn("Leaving the group, because the disk of {} is full or stalled", settings.id());
       stopNode("the disk of " + settings.directory() + " is full or stalled");
-    }
-    if (node.filter(RaftNode::hasFailed).isPresent()) {
-      stopNode("the Raft server has failed and is restarting");
     }
     if (node.isEmpty() && stoppedNode.stream().allMatch(RaftNode::hasReleasedFiles)) {
       stoppedNode = Optional.empty();
@@ -224,6 +227,7 @@ public final class RaftStateLog implements StateLog {
   private void stopNode(String reason) throws IOException {
     Optional<RaftNode> stopped = node;
     failure = reason;
+    documentsAtStop = getDocuments();
     node = Optional.empty();
     reportRole();
     if (stopped.isPresent()) {
@@ -261,6 +265,11 @@ public final class RaftStateLog implements StateLog {
   @Override
   public ClusterState getState() {
     return node.map(RaftNode::getState).orElse(ClusterState.EMPTY);
+  }
+
+  @Override
+  public DocumentSet getDocuments() {
+    return node.map(current -> current.getState().getDocuments()).orElseGet(() -> documentsAtStop);
   }
 
   @Override
