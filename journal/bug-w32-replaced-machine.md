@@ -23,6 +23,7 @@ paused during a write, both copies paused during the next query, and an exact an
 | The old process was only paused or cut off, and cannot reach its peer | The peer has reported it as superseded, and each coordinator withdraws its position until the peer names it again |
 | The peer has restarted meanwhile (W48, found by the independent test of this fix) | It cannot name the old process, so each coordinator remembers whom the peer's former process named. Superseding every other process of the node was rejected: a late heartbeat would withdraw a healthy copy. |
 | Only a follower has heard the peer | It reports the old process to the other coordinators for 60 s, and for as long as it hears that process. Each report is applied once, so that a dead follower's last one withdraws no process that was accepted again. |
+| Both processes use an aggregator that does not hear the peer, and it sends a probe to the old one (W96, suspected by the developer and shown in the simulation) | An aggregator's probe reply names the process, in 9 more bytes for each site. It is dropped if that process is superseded. A first version named it only in replies without a node, and failed: a site echoes the node. |
 | The same for a replica | The primary reports it. A replica that boots is never dialled, so it never serves. |
 
 The id comes from the clocks and not from the random generator, which keeps the seeds of the simulations.
@@ -31,11 +32,12 @@ The id comes from the clocks and not from the random generator, which keeps the 
 acknowledge a write, as they must without a coordinator (P43). The old process and all coordinators and aggregators receive the same messages in both, so they answer in both. A restarted coordinator that has heard neither
 copy is in the same position.
 
-Two short cases are outside that proof. A follower's report takes a few seconds to reach the leader. For two primaries behind one aggregator that does not hear the
-replica, a request can also reach the old one between two heartbeats.
+One short case is outside that proof: a follower's report takes a few seconds to reach the leader. `replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport` shows it, and is expected to fail.
+Two fixes were considered and not tried. Asking both followers for each answer needs a timeout, because one may be down (P46). Holding back a new pair's first acknowledgement for those seconds delays the writes after every power loss.
+Either shortens the case, but a report can be later than any such limit.
 
 **Cost.** Up to 30 bytes in each heartbeat. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
 
 **Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`,
-`replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy`.
+`replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy`, `replacedMachineBehindTheSameAggregatorGivesNoOutdatedAnswer`.
 The case that is not covered reproduces in `replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy`, which is expected to fail: the old process answers although its only batch has expired.

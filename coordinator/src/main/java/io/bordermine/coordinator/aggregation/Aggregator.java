@@ -170,6 +170,11 @@ public final class Aggregator {
     }
 
     @Override
+    public boolean needsProcessId(long requestId) {
+      return findRelay(requestId).filter(Relay::isProbe).isPresent();
+    }
+
+    @Override
     public void onRefusal(Refusal refusal) {
       findRelay(refusal.getRequestId()).ifPresent(relay -> relay.forwardRefusal(refusal));
     }

@@ -85,6 +85,10 @@ final class Relay {
     finishIfComplete();
   }
 
+  boolean isProbe() {
+    return request.hasProbe();
+  }
+
   void addReply(Reply reply) {
     if (reply.getRangesCount() != 1 || !pendingSites.remove(reply.getRanges(0).getSite())) {
       return;

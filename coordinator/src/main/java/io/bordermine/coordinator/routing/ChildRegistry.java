@@ -65,6 +65,11 @@ public final class ChildRegistry {
     /** Handles a reply, in which every range names the node that answered. */
     void onReply(Reply reply);
 
+    /** Returns whether the reply to {@code requestId}, from a site copy, must name its process. */
+    default boolean needsProcessId(long requestId) {
+      return false;
+    }
+
     void onRefusal(Refusal refusal);
 
     void onMissingPlan(ChildLink link, long version, List<Long> knownVersions);
@@ -220,6 +225,9 @@ public final class ChildRegistry {
     /** The last node that reported for each site; on a link from a site copy, the only one. */
     private final Map<String, String> nodesBySite = new LinkedHashMap<>();
 
+    /** On a link from a site copy: the id of its process. */
+    private long processId;
+
     LinkHandler(Connection connection) {
       link = new ChildLink(connection, runtime.loop()::nanoTime);
       links.add(link);
@@ -303,6 +311,7 @@ public final class ChildRegistry {
               .map(ChildRegistry.this::withdrawIfUncertain)
               .toList());
       nodesBySite.put(status.getSite(), status.getNode());
+      processId = status.getProcessId();
       // The answer to an inquiry may release the assignment for all nodes of the site.
       (status.getInquiryId() == 0 ? List.of(copy) : copies.values())
           .forEach(ChildRegistry.this::sendAssignmentIfNeeded);
@@ -318,15 +327,21 @@ public final class ChildRegistry {
     }
 
     private void deliverReply(Reply reply, Listener receiver) {
-      Reply.Builder named = reply.toBuilder();
-      for (int index = 0; index < reply.getRangesCount(); index++) {
-        SiteRange range = reply.getRanges(index);
+      Reply.Builder named = reply.toBuilder().clearRanges();
+      for (SiteRange received : reply.getRangesList()) {
+        SiteRange.Builder range = received.toBuilder();
         if (!checkPermission(range.getSite())) {
           return;
         }
         if (range.getNode().isEmpty()) {
-          named.setRanges(
-              index, range.toBuilder().setNode(nodesBySite.getOrDefault(range.getSite(), "")));
+          range.setNode(nodesBySite.getOrDefault(range.getSite(), ""));
+        }
+        if (receiver.needsProcessId(reply.getRequestId())) {
+          range.setProcessId(processId);
+        }
+        // A request names only a node, so an aggregator may have sent it to a former process.
+        if (!supersededProcesses.containsProcess(range.getSite(), range.getProcessId())) {
+          named.addRanges(range);
         }
       }
       receiver.onReply(named.build());

@@ -133,6 +133,10 @@ final class SupersededProcesses {
     }
   }
 
+  boolean containsProcess(String site, long processId) {
+    return processes.containsKey(new Key(site, processId));
+  }
+
   /** Returns whether the other copy has itself named the process as superseded. */
   boolean isReportedByPeer(CopyStatus status) {
     Supersession supersession = processes.get(new Key(status.getSite(), status.getProcessId()));

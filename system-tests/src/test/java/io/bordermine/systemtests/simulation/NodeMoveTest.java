@@ -494,6 +494,45 @@ class NodeMoveTest {
     assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6, 7})
+  void replacedMachineBehindTheSameAggregatorGivesNoOutdatedAnswer(int pauseSeconds)
+      throws IOException {
+    var test = new Fixture(FLAT.withAggregators(2), false);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    SiteNode successor = test.startNode(PRIMARY, machine);
+    List<SimulatedNode> copies = List.of(machine, test.getMachine(REPLICA));
+    for (String aggregator : List.of("aggregator-0", "aggregator-1")) {
+      copies.forEach(copy -> test.simulation.getNetwork().cutLink(copy.getHost(), aggregator));
+    }
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    copies.forEach(SimulatedNode::pause);
+    test.simulation.schedule(Duration.ofSeconds(pauseSeconds), test.getMachine(PRIMARY)::resume);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport() throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    List<String> hosts = List.of(machine.getHost(), REPLICA);
+    String leaderHost = test.cluster.getLeader().machine.getHost();
+    var network = test.simulation.getNetwork();
+    hosts.forEach(host -> network.cutLink(host, leaderHost));
+    test.runForSeconds(5);
+    SiteNode successor = test.startNodeWithoutWaiting(PRIMARY, machine);
+    test.simulation.waitUntil(successor.getIngestion().getLog()::isReplicating, TIMEOUT);
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    test.getMachine(REPLICA).pause();
+    test.getMachine(PRIMARY).resume();
+    expectFailure(
+        "W32", () -> assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1")));
+  }
+
   private static void assertRefused(String expectedMessagePart, Runnable command) {
     String message = assertThrows(CompletionException.class, command::run).toString();
     assertTrue(message.contains(expectedMessagePart), message);
@@ -554,12 +593,16 @@ class NodeMoveTest {
     }
 
     SiteNode startNode(String id, SimulatedNode machine) throws IOException {
+      SiteNode node = startNodeWithoutWaiting(id, machine);
+      runForSeconds(10);
+      return node;
+    }
+
+    SiteNode startNodeWithoutWaiting(String id, SimulatedNode machine) throws IOException {
       var platform = new SimulatedPlatform(machine, machine.start(), null);
       var context =
           new NodeContext(configuration, id, platform, FLAT.tuning(), new SimpleMeterRegistry());
-      SiteNode node = SiteServices.start(context).nodes().getFirst();
-      runForSeconds(10);
-      return node;
+      return SiteServices.start(context).nodes().getFirst();
     }
 
     /** Returns the membership version after the command. */
