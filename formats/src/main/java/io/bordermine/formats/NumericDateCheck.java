@@ -149,7 +149,10 @@ final class NumericDateCheck {
   private List<LocalDate> readDates(int[] columns, List<?> cells) {
     List<String> texts = new ArrayList<>(columns.length);
     for (int column : columns) {
-      texts.add(column < cells.size() ? cells.get(column).toString() : "");
+      texts.add(
+          column < cells.size() && !(cells.get(column) instanceof DurationCell)
+              ? cells.get(column).toString()
+              : "");
     }
     if (dateCache.size() == MAX_CACHE_SIZE) {
       dateCache.clear();

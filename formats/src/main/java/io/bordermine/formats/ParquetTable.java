@@ -18,23 +18,34 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file. */
 final class ParquetTable implements Closeable {
   private static final byte[] SIGNATURE = "PAR1".getBytes(UTF_8);
+
+  /** The continuation marker and the length that precede an Arrow IPC message. */
+  private static final int IPC_PREFIX_BYTES = 2 * Integer.BYTES;
 
   /** The library logs its start-up to standard error. The field keeps the level from being lost. */
   private final Logger libraryLogger = Logger.getLogger("dev.hardwood");
@@ -94,6 +105,7 @@ final class ParquetTable implements Closeable {
             ? ColumnProjection.all()
             : ColumnProjection.columns(names);
     List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
+    Set<String> durationColumns = findDurationColumns();
     long rowNumber = 1;
     try (RowReader rows = reader.buildRowReader().projection(projection).build()) {
       for (; rows.hasNext(); rowNumber++) {
@@ -108,6 +120,12 @@ final class ParquetTable implements Closeable {
                   : rows.getValue(node.name());
           if (index >= usedColumns.length && node instanceof SchemaNode.GroupNode) {
             cells.set(columns[index], value == null ? "" : formatNestedValue(value));
+            continue;
+          }
+          if (index >= usedColumns.length
+              && value instanceof Long
+              && durationColumns.contains(node.name())) {
+            cells.set(columns[index], new DurationCell(value.toString()));
             continue;
           }
           cells.set(
@@ -132,6 +150,30 @@ final class ParquetTable implements Closeable {
   @Override
   public void close() throws IOException {
     reader.close();
+  }
+
+  /**
+   * Parquet stores a duration as a plain integer. Its type is only in {@code ARROW:schema}, which
+   * is an Arrow IPC message in Base64.
+   */
+  private Set<String> findDurationColumns() {
+    String encoded = reader.getFileMetaData().keyValueMetadata().get("ARROW:schema");
+    if (encoded == null) {
+      return Set.of();
+    }
+    try {
+      ByteBuffer message =
+          ByteBuffer.wrap(Base64.getDecoder().decode(encoded)).position(IPC_PREFIX_BYTES);
+      var schema = (Schema) Message.getRootAsMessage(message).header(new Schema());
+      return IntStream.range(0, schema.fieldsLength())
+          .mapToObj(schema::fields)
+          .filter(field -> field.typeType() == Type.Duration)
+          .map(Field::name)
+          .collect(Collectors.toSet());
+    } catch (RuntimeException _) {
+      // FlatBuffers does not verify its input, and the rows are readable without this metadata.
+      return Set.of();
+    }
   }
 
   /**
