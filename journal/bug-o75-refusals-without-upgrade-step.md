@@ -36,9 +36,4 @@ and two new tests expect the refusal without the option.
 **Cost.** In those cases, new receipts are sent twice, and the site reads that date's batches for each request. The time was not measured.
 The exemptions are lists of words, so other such names still need `--date-column none`.
 
-**Open: W87.** Without `item_formatting`, Python does not look up dated ASCII ids, so they count again beside ids that were stored with marks.
-Neither does `ingest` without the option, on a date that only other clients have loaded.
-A lookup before every dated insert would fix it, and has not been tried. Expected to fail: `test_plain_id_after_a_kept_one_counts_once`.
-
-**Open: O90.** The check sees a Parquet duration as an integer, so a `scan_time` of 1.5 s in nanoseconds is refused as a Unix time.
-No fix has been tried. Expected to fail: `test_parquet_duration_is_no_date`.
+Two further cases are [W87](bug-w87-plain-ids-beside-marked-ids.md) and [O90](bug-o90-parquet-duration.md).

@@ -30,8 +30,8 @@ The lookup precedes the request, so it misses a first sale of the typed spelling
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A view that Python saved with a decomposed accent gave 0 rows, or ignored `exclude` | It was resolved neither when saved nor when read | `save_result` resolves it like a download's options | `test_saved_view_gets_the_stored_spelling` |
-| Such a filter gave an exact 0 rows for 2 while the item's only site restarted | With neither spelling visible, the request went on. `query` also set `allowLag` after its lookup. | That is refused while a site is absent; with `--allow-lag none`, the lookup waits | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
-| `["tea", " jam"]` counted 100 alone, and 0 beside `["jam"]` | Both spellings anywhere in a request disabled the lookup | That holds only for filters | `ItemSpellingsTest.resolvesEachCountedItemsetIndependently`, `test_absent_spelling_is_not_replaced` |
+| Such a filter gave an exact 0 rows for 2 while the item's only site restarted | With neither spelling visible, the request went on. `query` also set `allowLag` after its lookup. | That is refused while a site is absent; with `--allow-lag none`, the lookup waits | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent`, `test_unnormalized_item_is_refused_beside_an_absent_site` |
+| `["tea", " jam"]` counted 100 alone, and 0 beside `["jam"]` | Both spellings anywhere in a request disabled the lookup | That holds only for filters | `ItemSpellingsTest.resolvesEachCountedItemsetIndependently`, `test_each_counted_itemset_gets_the_stored_spelling` |
 
 Two expectations of the first fix asserted the last two bugs, and now assert the refusal and the right count.
 

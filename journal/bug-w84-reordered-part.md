@@ -36,4 +36,4 @@ The independent test of this fix found two regressions of `--replace-dates`. In 
 Standing orders without ids, or on a date that is new or mostly changed, are still refused beside a later batch of an earlier release.
 
 **Tests.** `PartialOverlapTest.replacementIsNotLookedUpOnTheDatesOfADatedEarlierRun`, `replacedReceiptsAreNotLookedUpOnTheDatesOfEarlierNightlyRuns` and `replacementMayRepeatTheStandingOrdersOfAnEarlierRelease`.
-Against regressions: `replacementIsRefusedIfAnEarlierReleaseStoredReusedIdsADayLate`. Expected to fail: `replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`.
+Against regressions: `replacementIsRefusedIfAnEarlierReleaseStoredReusedIdsADayLate`. Expected to fail: `replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups` and `changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease`.

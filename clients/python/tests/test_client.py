@@ -1,14 +1,15 @@
 import json
 import os
 import signal
+import subprocess
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from pathlib import Path
-from subprocess import CalledProcessError
 
 import httpx
 import pandas as pd
+import pyarrow.parquet
 import pytest
 from conftest import ROOT, run_command
 from mlxtend.frequent_patterns import association_rules, fpgrowth
@@ -92,6 +93,13 @@ def test_absent_spelling_is_not_replaced(client: Client, cluster_directory: Path
         saved.fetch_itemsets(include="jam\u200b")
     with pytest.raises(InvalidInputError, match="later baskets"):
         next(client.watch_itemsets(min_count=1, exclude=[marked]))
+
+
+def test_each_counted_itemset_gets_the_stored_spelling(client: Client) -> None:
+    marked = "\u202a4011\u202c"
+    client.insert_baskets([[marked]], site="site-000", batch_id="expired", item_formatting="keep")
+    client.expire_batch("site-000", "expired")
+    client.insert_baskets([["4011"]], site="site-000", batch_id="counted-spelling")
     assert list(client.count_itemsets([[marked], ["4011"]]).counts.values()) == [1, 1]
     client.delete_saved_result("marked")
 
@@ -256,15 +264,18 @@ def test_id_in_another_formatting_is_refused(client: Client) -> None:
     assert fetch_counts(client) == {"egg": 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug W87")
 def test_plain_id_after_a_kept_one_counts_once(client: Client) -> None:
     insert_receipt(client, "\u202d1\u202c", "kept-id", item_formatting="keep")
-    with suppress(InvalidInputError):
+    with pytest.raises(InvalidInputError, match="replace_dates"):
         insert_receipt(client, "1", "plain-id")
+    assert fetch_counts(client) == {"egg": 1}
+    insert_receipt(client, "2", "other-plain-id")
+    assert fetch_counts(client) == {"egg": 2}
+    insert_receipt(client, "1", "plain-id", replace_dates=True)
+    insert_receipt(client, "1", "plain-id-again")
     assert fetch_counts(client) == {"egg": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=CalledProcessError, reason="known bug O90")
 def test_parquet_duration_is_no_date(
     client: Client, cluster_directory: Path, tmp_path: Path
 ) -> None:
@@ -274,3 +285,28 @@ def test_parquet_duration_is_no_date(
     options = ("--site=site-000", "--date=2025-06-01", "--cluster", cluster_directory)
     run_command(ROOT / "bin/bordermine", "ingest", path, *options)
     assert fetch_counts(client) == {"egg": 1}
+
+
+@pytest.mark.parametrize("arrow_schema", [None, "", "not Base64", "/////wAAAAD///9/"])
+def test_parquet_integer_is_a_date_unless_the_schema_states_a_duration(
+    cluster_directory: Path, tmp_path: Path, arrow_schema: str | None
+) -> None:
+    seconds = pyarrow.array([1_500_000_000])
+    columns = {"scan_time": seconds.cast(pyarrow.duration("ns")), "sold_at": seconds}
+    table = pyarrow.table({"Receipt": ["1"], "Item": ["egg"]} | columns)
+    path = tmp_path / "times.parquet"
+    has_schema = arrow_schema is None
+    with pyarrow.parquet.ParquetWriter(path, table.schema, store_schema=has_schema) as writer:
+        writer.write_table(table)
+        if not has_schema:
+            writer.add_key_value_metadata({"ARROW:schema": arrow_schema})
+    options = ("--site=site-000", "--date=2025-06-01", f"--cluster={cluster_directory}")
+    result = subprocess.run(
+        [ROOT / "bin/bordermine", "ingest", path, *options],
+        capture_output=True,
+        text=True,
+        timeout=120,
+        check=False,
+    )
+    assert result.returncode == 2
+    assert f"is in '{'sold_at' if has_schema else 'scan_time'}'" in result.stderr

@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 
-from bordermine import BordermineError, Client, Interval, UnavailableError
+from bordermine import BordermineError, Client, Interval, InvalidInputError, UnavailableError
 
 RETRY_SECONDS = 0.3
 ANSWER = {
@@ -115,3 +115,20 @@ def test_change_reports_lagging_sites_and_incomplete_set() -> None:
         changes = islice(client.watch_itemsets(min_count=1), 2)
         states = [(change.unlisted_upper_bound, change.lagging_sites) for change in changes]
     assert states == [(0, []), (9, ["a"])]
+
+
+@pytest.mark.parametrize("site_field", ["laggingSites", "unreachableSites"])
+@pytest.mark.parametrize("normalized_count", [0, 7])
+def test_unnormalized_item_is_refused_beside_an_absent_site(
+    site_field: str, normalized_count: int
+) -> None:
+    marked = "\u202a4011\u202c"
+    rows = [{"items": [marked], "count": 0}, {"items": ["4011"], "count": normalized_count}]
+    counts = ANSWER | {"itemsets": rows}
+    with connect_client([counts], [ANSWER]) as client:
+        assert client.run_query(min_count=1, exclude=[marked]).is_exact
+    with (
+        connect_client([counts | {site_field: ["south"]}], [ANSWER]) as client,
+        pytest.raises(InvalidInputError, match="an absent site"),
+    ):
+        client.run_query(min_count=1, exclude=[marked])

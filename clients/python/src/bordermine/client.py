@@ -28,7 +28,7 @@ from bordermine.errors import (
     create_input_error,
 )
 from bordermine.lookup import assign_dates
-from bordermine.receipts import ReceiptOptions, has_non_ascii_ids, read_receipts
+from bordermine.receipts import ReceiptOptions, read_receipts
 from bordermine.records import (
     Change,
     ComparisonOptions,
@@ -210,14 +210,12 @@ class Client(DocumentClient):
         dates_by_site: dict[str, list[datetime.date | None]] = {}
         for site, date in groups:
             dates_by_site.setdefault(site, []).append(date)
-        may_be_unnormalized = options.get("item_formatting") or has_non_ascii_ids(
-            frame, basket_columns
-        )
 
         def iter_inserts(site: str) -> Iterator[Insert]:
             """Run in the site's own thread, so that its lookups delay no other site."""
             nodes = self._get_site(site)
-            for date in dates_by_site[site] if may_be_unnormalized else ():
+            # An insert compares ids exactly, and any stored id may have invisible characters.
+            for date in dates_by_site[site]:
                 if date:
                     assign_dates(nodes, site, batch_id, date, groups[site, date])
             for date in dates_by_site[site]:

@@ -39,7 +39,9 @@ def assign_dates(
                 raise create_input_error(
                     f"{site} has the receipt {ids[0]!r} of {stored_date} under an id with invisible"
                     " differences; pass item_formatting='keep' if the stored id has direction marks"
-                    " or control characters, 'remove' if it has none, or expire that batch first"
+                    " or control characters, or 'remove' if it has none. If the frame lacks those"
+                    " characters, expire that batch first, or pass replace_dates=True with all"
+                    " receipts of the date. For other receipts, add their till to basket_column"
                 )
             if match["kind"] == "ambiguous" and is_new_batch:
                 raise create_input_error(

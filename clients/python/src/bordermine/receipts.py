@@ -135,15 +135,6 @@ def read_receipts(
     return {key: sorted(group) for key, group in receipts.items()}
 
 
-def has_non_ascii_ids(frame: pd.DataFrame, basket_columns: Sequence[str]) -> bool:
-    """Return whether normalization may change an id."""
-    return not all(
-        str(value).isascii() and str(value).isprintable()
-        for name in basket_columns
-        for value in (frame[name] if name in frame else frame.index.get_level_values(name)).unique()
-    )
-
-
 def _select_rows(
     frame: pd.DataFrame,
     basket_columns: Sequence[str],

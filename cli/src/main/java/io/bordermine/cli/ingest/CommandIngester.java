@@ -443,7 +443,27 @@ final class CommandIngester {
     return owners;
   }
 
-  private static SiteLookup lookUpBaskets(
+  /** Includes the batches of other clients, which {@code listing} omits for dated receipts. */
+  private Set<LocalDate> listReceiptDates(
+      BordermineClient siteClient, String site, List<StoredBatch> listing) {
+    List<Partition> dated =
+        inputs.stream()
+            .filter(FileIngester::hasIds)
+            .flatMap(input -> input.getPartitions(site).stream())
+            .filter(partition -> partition.date() != null)
+            .toList();
+    List<StoredBatch> batches = new ArrayList<>(listing);
+    if (!dated.isEmpty() && !settings.additional()) {
+      batches.addAll(
+          StoredBatch.listBatchesOfOtherClients(siteClient, site, createDateFilter(dated)));
+    }
+    return batches.stream()
+        .filter(StoredBatch::hasIds)
+        .map(batch -> batch.entry().date())
+        .collect(Collectors.toSet());
+  }
+
+  private SiteLookup lookUpBaskets(
       BordermineClient siteClient,
       String site,
       List<StoredBatch> listing,
@@ -453,13 +473,14 @@ final class CommandIngester {
             .flatMap(resolution -> resolution.matchedBatches().stream())
             .filter(batch -> batch.site().equals(site))
             .collect(Collectors.toSet());
+    Set<LocalDate> receiptDates = listReceiptDates(siteClient, site, listing);
     var lookup = new SiteLookup(new ArrayList<>(), new ArrayList<>());
     resolutions.forEach((input, resolution) -> {
       if (input.getPartitions(site).isEmpty()) {
         return;
       }
       BitSet found = (BitSet) resolution.present().clone();
-      lookup.replies.addAll(input.findReceipts(siteClient, site, listing, found));
+      lookup.replies.addAll(input.findReceipts(siteClient, site, listing, receiptDates, found));
       found.or(resolution.outdated());
       // Separate tables may repeat each other.
       Set<StoredBatch> matched =
@@ -554,7 +575,8 @@ final class CommandIngester {
    */
   private void awaitPrimary(String site) {
     if (sites.size() > 1) {
-      client.findReceipts(site, null, RequestBody.ofText(new byte[0]));
+      // Without a date, the lookup fails while the site's clocks disagree.
+      client.findReceipts(site, LocalDate.EPOCH, RequestBody.ofText(new byte[0]));
     }
   }
 

@@ -9,6 +9,8 @@ import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.DatedBody;
 import io.bordermine.client.InsertCondition;
+import io.bordermine.client.ReceiptMatches;
+import io.bordermine.client.RequestBody;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Digests;
@@ -71,7 +73,7 @@ final class FileIngester {
   /** The further sources that hold baskets of an input with several files. */
   private final Set<String> otherSources = new TreeSet<>();
 
-  /** The options of {@code ingest} that have these names, and whether --item-formatting is set. */
+  /** The options of {@code ingest} that have these names. */
   record Settings(
       @Nullable String site,
       boolean spread,
@@ -79,19 +81,7 @@ final class FileIngester {
       @Nullable String source,
       boolean replace,
       boolean replaceDates,
-      boolean additional,
-      boolean hasItemFormatting) {
-    Settings(
-        @Nullable String site,
-        boolean spread,
-        @Nullable LocalDate date,
-        @Nullable String source,
-        boolean replace,
-        boolean replaceDates,
-        boolean additional) {
-      this(site, spread, date, source, replace, replaceDates, additional, false);
-    }
-
+      boolean additional) {
     /** Returns whether the user has stated that the input does not repeat another one. */
     boolean isDeclaredDistinct() {
       return source != null || additional;
@@ -297,6 +287,9 @@ final class FileIngester {
             partitions.isEmpty() ? settings.date : partitions.getFirst().date(),
             IntArrayList.toList(IntStream.range(0, input.getBasketCount())),
             partitions.isEmpty() ? List.of() : partitions.getFirst().emptyIds());
+    if (input.hasIds() && !settings.additional && !settings.replaceDates) {
+      checkIdSpellings(batch);
+    }
     WriteReply reply =
         settings.replaceDates && batch.date() != null
             ? client.replaceDates(site, batchId, List.of(createPart(batch)))
@@ -305,6 +298,20 @@ final class FileIngester {
       uploader.countDuplicate(reply, client.getBatch(site, batchId));
     } else {
       uploader.countInsert(reply);
+    }
+  }
+
+  /** Refuses {@code batch} if its date has an id that differs only in invisible characters. */
+  private void checkIdSpellings(BatchPlanner.Batch batch) {
+    String site = batch.site();
+    LocalDate date =
+        batch.date() != null
+            ? batch.date()
+            : client.findReceipts(site, null, RequestBody.ofText(new byte[0])).today();
+    RequestBody body = input.encodeBody(batch.baskets(), batch.emptyIds());
+    if (client.findReceipts(site, date, body).matches().stream()
+        .anyMatch(match -> match.kind() == ReceiptMatches.Kind.UNNORMALIZED)) {
+      throw StoredReceipts.createSpellingError(site, date);
     }
   }
 
@@ -423,10 +430,15 @@ final class FileIngester {
   /**
    * Looks up the receipts that {@code site} may have under another date, route or spelling.
    *
+   * @param receiptDates the dates on which the site has receipts of any client
    * @param found the receipts to omit; gains those whose ids the site has where they are sent
    */
   List<StoredReceipts.Reply> findReceipts(
-      BordermineClient siteClient, String site, List<StoredBatch> listing, BitSet found) {
+      BordermineClient siteClient,
+      String site,
+      List<StoredBatch> listing,
+      Set<LocalDate> receiptDates,
+      BitSet found) {
     List<StoredReceipts.Reply> replies = new ArrayList<>();
     if (!input.hasIds()) {
       return replies;
@@ -449,13 +461,8 @@ final class FileIngester {
           replies.add(reply);
           reply.markMatchedBaskets(found);
         }
-      } else if (!settings.additional
-          && date != null
-          && (settings.hasItemFormatting
-              || listing.stream()
-                  .anyMatch(batch -> batch.hasIds() && batch.entry().date().equals(date)))) {
+      } else if (!settings.additional && date != null && receiptDates.contains(date)) {
         // An insert compares ids exactly, so it misses those that differ in invisible characters.
-        // The listing of a dated input omits the batches of other clients.
         sendLookups(siteClient, site, date, partition, found).stream()
             .filter(StoredReceipts.Reply::hasUnnormalizedIds)
             .forEach(replies::add);

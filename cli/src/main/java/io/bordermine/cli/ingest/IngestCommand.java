@@ -117,15 +117,7 @@ public final class IngestCommand implements Runnable {
             "--batch-id needs one table, but the directory has " + tables.size());
       }
       var settings =
-          new FileIngester.Settings(
-              site,
-              spread,
-              date,
-              source,
-              replace,
-              replaceDates,
-              additional,
-              itemFormatting != null);
+          new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
       List<FileIngester> inputs =
           FileIngester.createAll(
               client,

@@ -2,6 +2,7 @@ package io.bordermine.cli.ingest;
 
 import io.bordermine.client.ReceiptMatches;
 import io.bordermine.client.ReceiptMatches.Kind;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -180,16 +181,20 @@ final class StoredReceipts {
                 location.site, location.date, new IntArrayList(), new ArrayList<>()));
   }
 
+  static BordermineException createSpellingError(String site, LocalDate date) {
+    return Validation.createError(
+        """
+        site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces.
+          If they were loaded with another --item-formatting, pass that value
+          If the input replaces them and is the whole content of its sites and dates, pass --replace-dates; otherwise first expire their source
+          If they are other receipts, pass --additional\
+        """
+            .formatted(site, date));
+  }
+
   private static void checkLocation(Partition partition, Location location) {
     if (location.kind == Kind.UNNORMALIZED) {
-      throw Validation.createError(
-          """
-          site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces.
-            If they were loaded with another --item-formatting, pass that value
-            If the input replaces them and is the whole content of its sites and dates, pass --replace-dates; otherwise first expire their source
-            If they are other receipts, pass --additional\
-          """
-              .formatted(location.site, location.date));
+      throw createSpellingError(location.site, location.date);
     }
     if (location.kind == Kind.AMBIGUOUS) {
       throw Validation.createError(

@@ -232,6 +232,17 @@ final class IngestCommandTest {
   }
 
   @Test
+  void datedInputNeedsNoUndatedLookup() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 5));
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      proxy.setUnavailablePaths(path -> path.endsWith("/receipts/lookup"));
+      runCommand(
+          new IngestCommand(), "x.csv", writeClusterFile("proxy.json", proxy.getUrl(), "a", "b"));
+    }
+    assertBaskets(formatBaskets(0, 5));
+  }
+
+  @Test
   void uploadWaitsForAReplyOfThePrimary() throws IOException {
     writeFile("x.csv", HEADER + formatReceipts(0, 5));
     try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
@@ -643,6 +654,28 @@ final class IngestCommandTest {
     writeFile("x.csv", HEADER + "a," + DATE + ",\u00021\u0003,egg\n");
     assertRefused("invisible characters", () -> runIngest("x.csv --item-formatting=KEEP"));
     assertBaskets("egg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --replace", " --site=a --batch-id=single"})
+  void plainIdAfterAnotherClientsMarkedIdIsRefused(String options) throws IOException {
+    insertReceipts("frame", List.of(new Receipt("\u202D1\u202C", List.of("egg"))));
+    writeFile("x.csv", HEADER + "a," + DATE + ",1,egg\n");
+    assertRefused("invisible characters", () -> runIngest("x.csv" + options));
+    assertBaskets("egg");
+    writeFile("x.csv", HEADER + "a," + DATE + ",2,ham\n");
+    runIngest("x.csv" + options);
+    assertBaskets("egg\nham");
+  }
+
+  @Test
+  void undatedSingleBatchIsComparedWithTheMarkedIdsOfItsArrivalDate() throws IOException {
+    insertReceipts("frame", List.of(new Receipt("1", List.of("ham"))));
+    writeFile("x.csv", "receipt,item\n\u202D1\u202C,egg\n");
+    runIngest("x.csv --site=a --batch-id=kept --item-formatting=KEEP");
+    writeFile("x.csv", "receipt,item\n1,egg\n");
+    assertRefused("invisible characters", () -> runIngest("x.csv --site=a --batch-id=plain"));
+    assertBaskets("egg\nham");
   }
 
   @Test

@@ -51,7 +51,7 @@ final class InterceptingProxy implements AutoCloseable {
     return methods;
   }
 
-  /** Replies with 503 to the requests whose path matches {@code predicate}. */
+  /** Replies with 503 to the requests whose path and query match {@code predicate}. */
   void setUnavailablePaths(Predicate<String> predicate) {
     unavailablePaths = predicate;
   }
@@ -67,7 +67,7 @@ final class InterceptingProxy implements AutoCloseable {
   private void forwardRequest(HttpExchange exchange) throws IOException {
     methods.add(exchange.getRequestMethod());
     try (exchange) {
-      if (unavailablePaths.test(exchange.getRequestURI().getPath())) {
+      if (unavailablePaths.test(exchange.getRequestURI().toString())) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAVAILABLE, -1);
         return;
       }

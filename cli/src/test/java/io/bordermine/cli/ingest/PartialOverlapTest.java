@@ -156,6 +156,41 @@ final class PartialOverlapTest {
     abort("known bug O91: the replacement needs a new --source");
   }
 
+  /** Expected to fail: the earlier release's batch may be an undated load of the day before. */
+  @ParameterizedTest
+  @CsvSource({"day.dat --input-format=fimi,2024-03-01", "day.csv,2024-02-29", "day.csv,2024-03-01"})
+  void changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease(String input, LocalDate date)
+      throws IOException {
+    insertEarlierDays(2, true, (day, id) -> id < 12 ? id : 100 * day + id);
+    writeFile("day.dat", formatBaskets(0, 30));
+    writeFile("day.csv", formatReceipts(IntStream.range(0, 30)));
+    String command = input + " --site=a --replace-dates --date=" + date;
+    assertRefused("source old", command);
+    assertEquals(60, sites.readBaskets().size());
+    runIngest(command + " --source=corrected");
+    assertEquals(date.getMonthValue() == 3 ? 60 : 90, sites.readBaskets().size());
+    abort("known bug O91: the replacement needs a new --source");
+  }
+
+  /** Expected to fail: the listed files do not identify every batch of the directory's source. */
+  @ParameterizedTest
+  @CsvSource({"19,day/a.dat day/b.dat", "1,day/a.dat day/b.dat", "150,day/a.dat"})
+  void appendedFileOfALoadedDirectoryMayBeListed(int otherCount, String files) throws IOException {
+    appendToLoadedDirectory(otherCount);
+    assertRefused("differs from the source day", files + DATED);
+    assertEquals(150 + otherCount, sites.readBaskets().size());
+    runIngest("day/" + DATED);
+    assertEquals(175 + otherCount, sites.readBaskets().size());
+    abort("known bug O102: the command must name the directory");
+  }
+
+  @Test
+  void appendedFileOfALoadedDirectoryMayBeListedBesideTwentyBaskets() throws IOException {
+    appendToLoadedDirectory(20);
+    runIngest("day/a.dat day/b.dat" + DATED);
+    assertEquals(195, sites.readBaskets().size());
+  }
+
   @Test
   void lookupFitsTheBodyLimitOfASmallHeap() throws IOException {
     writeFile("x.dat", formatBaskets(0, 10));
@@ -243,6 +278,29 @@ final class PartialOverlapTest {
     }
     assertEquals(11, sites.readBaskets().size());
     abort("known bug O87: site b has inserted its basket");
+  }
+
+  /** Expected to fail: the lookup of another spelling and the insert are two requests. */
+  @Test
+  void concurrentLoadsOfTwoSpellingsOfAnIdCountOnce() throws IOException {
+    writeFile("x.csv", formatReceipts(IntStream.of(1)));
+    var marked = RequestBody.ofReceipts(List.of(new Receipt("\u202D1\u202C", List.of("1"))));
+    LocalDate date = LocalDate.of(2024, 3, 1);
+    try (var proxy =
+        new InterceptingProxy(
+            sites.getUrl(), 1, () -> sites.getClient().insertBatch("a", "frame", date, marked))) {
+      writeClusterFile(proxy.getUrl());
+      runIngest("x.csv --site=a --date=" + date);
+    }
+    assertEquals(2, sites.readBaskets().size());
+    abort("known bug W97: the receipt counts twice");
+  }
+
+  private void appendToLoadedDirectory(int otherCount) throws IOException {
+    writeFile("day/a.dat", formatBaskets(0, 150));
+    writeFile("day/b.dat", formatBaskets(500, 500 + otherCount));
+    runIngest("day/" + DATED);
+    writeFile("day/a.dat", formatBaskets(0, 175));
   }
 
   /** Stores 30 receipts a day like release 0.3.0. {@code items} maps a day and an id to an item. */

@@ -85,10 +85,14 @@ public final class IngestionService {
     return submitWrite(expiry);
   }
 
-  /** Returns the date that a batch without one would get. */
-  CompletableFuture<LocalDate> getToday() {
-    return CompletableFuture.supplyAsync(
-        () -> LocalDate.ofEpochDay(window.resolveDate(null)), loop);
+  /**
+   * Returns the date that a batch without one would get. If the clocks disagree, returns {@code
+   * fallback}, or fails if that is null.
+   */
+  public CompletableFuture<LocalDate> getToday(@Nullable LocalDate fallback) {
+    CompletableFuture<LocalDate> today =
+        CompletableFuture.supplyAsync(() -> LocalDate.ofEpochDay(window.resolveDate(null)), loop);
+    return fallback == null ? today : today.exceptionally(_ -> fallback);
   }
 
   /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */

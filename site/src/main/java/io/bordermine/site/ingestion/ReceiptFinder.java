@@ -34,7 +34,7 @@ final class ReceiptFinder {
       IngestionService site, EncodedBatch request, @Nullable LocalDate date)
       throws InterruptedException {
     long committedSequence = getCommittedSequence(site);
-    LocalDate today = site.getToday().join();
+    LocalDate today = site.getToday(date).join();
     List<Map<String, Object>> matches = new ArrayList<>();
     if (request.hashes() != null) {
       runLookup(

@@ -260,6 +260,8 @@ class AutomaticWindowTest {
     site.assertRefused(
         ErrorCode.UNAVAILABLE, site.primary.getService().insertBatch("undated", null, batch));
     site.waitFor(insertBatch("dated", 0));
+    site.assertRefused(ErrorCode.UNAVAILABLE, site.primary.getService().getToday(null));
+    assertEquals(DAY_ZERO, site.waitFor(site.primary.getService().getToday(DAY_ZERO)));
     setClocks(-13, 0);
     assertDatedToday("coordinator");
   }
