@@ -117,7 +117,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W73 | [The clients replaced a correctly spelled item](bug-w73-stored-spelling-replaced.md) | Fixed | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
 | W74 | [Unix times and serials in unused columns were ignored](bug-w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
-| W87 | [Plain ids count again beside ids that were kept with marks](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_plain_id_after_a_kept_one_counts_once` |
+| W87 | [Plain ids counted again beside ids with marks](bug-w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
+| W97 | [Concurrent loads of two spellings of an id count twice](bug-w87-plain-ids-beside-marked-ids.md) | Open | Expected to fail: `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
@@ -260,10 +261,12 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O75 | [Nightly files of 0.3.0 were refused without an upgrade step](bug-o75-refusals-without-upgrade-step.md) | Fixed | `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
 | O76 | [Python refused rows that `ingest` loads](bug-o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](bug-o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
-| O90 | [A Parquet duration is refused as a date](bug-o75-refusals-without-upgrade-step.md) | Open | Expected to fail: `test_parquet_duration_is_no_date` |
-| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](bug-w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups` |
+| O90 | [A Parquet duration was refused as a date](bug-o90-parquet-duration.md) | Fixed | `test_parquet_duration_is_no_date` |
+| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](bug-w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`, `PartialOverlapTest.changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease` |
 | O92 | [A leader with a full disk ended watches with a permanent error](bug-o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
 | O95 | [At a level, an existing category was refused as unknown](bug-o95-category-at-a-level.md) | Fixed | `ItemCatalogTest` |
+| O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
+| O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
