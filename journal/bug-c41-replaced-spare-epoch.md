@@ -10,4 +10,7 @@ The first finder's script starts the node afterwards, and so still fails; `spare
 could then never be removed (O30). The untried fix stores the removal, and skips once the other spare has denied the epoch. That accepts a loss without a command at that moment, and
 the last automatic acceptance caused [L40](bug-l40-accepted-losses.md). When the removed node returns, the site stops, and both logs are kept.
 
+**An earlier skip: open.** The independent test of the operator's tools gave the coordinator and two nodes disks from before one skip. A second skip then reaches the same 10,000, which the spare has passed.
+No remaining node knows of the first. An epoch from the leader's clock would exceed it only while that clock is right, so it was not built. `removedSpareDoesNotImposeTheEpochOfAnEarlierSkip` is expected to fail.
+
 **Cost.** As C30's. **Tests.** `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; `spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` is expected to fail.

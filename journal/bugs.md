@@ -51,6 +51,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L46 | [Appended baskets were skipped if they equalled another source](bug-l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
 | L50, O100 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | Fixed | `ClockJumpReportTest` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
+| L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -119,6 +120,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
 | W87 | [Plain ids counted again beside ids with marks](bug-w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
 | W97 | [Concurrent loads of two spellings of an id count twice](bug-w87-plain-ids-beside-marked-ids.md) | Open | Expected to fail: `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
+| W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |

@@ -114,6 +114,8 @@ public final class ChildRegistry {
         .filter(assignment ->
             status.getHealth() != CopyHealth.REPLICATING
                 || status.hasNewerAssignment()
+                || (assignment.getMemberNodesCount() > 0
+                    && status.getSpareCount() != assignment.getMemberNodesCount() - 2)
                 || status.getLastChange().getNumber() < assignment.getLastChange().getNumber()
                 || (assignment.getRememberLeadership() && !isEchoed(assignment, status))
                 || status.getInquiryId() != assignment.getInquiryId()

@@ -57,6 +57,8 @@ final class EpochConfirmation implements Cancellable {
       addNode(assignment.getPrimary());
       addNode(assignment.getReplica());
     }
+    // An old disk can also hold a configuration from before a spare was added.
+    assignment.getMemberNodesList().forEach(this::addNode);
   }
 
   private void addNode(NodeEndpoint node) {

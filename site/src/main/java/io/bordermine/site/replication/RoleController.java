@@ -228,6 +228,7 @@ final class RoleController {
     status.setAddress(NodeAddresses.formatAddress(settings.node()));
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
+    status.setSpareCount(Math.max(0, memberNodes.size() - 2));
     leadership.describeLeadership(status);
     changeMark.describeMark(status);
     processIds.describeProcesses(status);

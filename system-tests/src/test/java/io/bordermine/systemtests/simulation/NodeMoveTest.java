@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -420,8 +421,81 @@ class NodeMoveTest {
     expectReturnOfSpare(test);
   }
 
+  @Test
+  void primaryWhoseOldConfigurationLacksTheSpareWaitsForIt() throws IOException {
+    var test = new Fixture(FLAT, false);
+    restoreMachineFromBeforeTheSpare(test, PRIMARY);
+    assertFalse(test.site.nodes().getFirst().getIngestion().getLog().isReplicating());
+    test.cluster.startIfStopped(test.getMachine("coordinator-0"));
+    test.startNode(SPARE, test.getMachine("new-host"));
+    test.runForSeconds(30);
+    assertEquals(Map.of("tea", 2L), test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy() throws IOException {
+    var test = new Fixture(FLAT, false);
+    restoreMachineFromBeforeTheSpare(test, "coordinator-0");
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+    test.cluster.startIfStopped(test.getMachine(PRIMARY));
+    test.startNode(SPARE, test.getMachine("new-host"));
+    test.runForSeconds(30);
+    assertEquals(Map.of("tea", 2L), test.client.queryCounts("0.1"));
+  }
+
+  /** Afterwards only {@code host} runs, and the replica, which has missed its replacement. */
+  private static void restoreMachineFromBeforeTheSpare(Fixture test, String host)
+      throws IOException {
+    var oldDisk = test.getMachine(host).getDisk().takeSnapshot();
+    test.configureNode(SPARE, "new-host");
+    test.configureSite(PRIMARY, REPLICA, SPARE);
+    test.startNode(SPARE, "new-host");
+    SiteNodes nodes = test.configuration.createSiteNodes(test.configuration.sites().getFirst());
+    test.waitFor(test.getService().addSite(nodes));
+    test.simulation.getNetwork().isolateHost(REPLICA);
+    test.runForSeconds(30);
+    test.client.insertBatch(0, "tea");
+    assertEquals(Map.of("tea", 2L), test.client.queryCounts("0.1"));
+
+    List.of("coordinator-0", PRIMARY, "new-host")
+        .forEach(name -> test.getMachine(name).losePower());
+    test.getMachine(host).getDisk().restoreSnapshot(oldDisk);
+    test.simulation.getNetwork().clearFaults();
+    test.cluster.startIfStopped(test.getMachine(host));
+    test.runForSeconds(30);
+  }
+
+  @Test
+  void removedSpareDoesNotImposeTheEpochOfAnEarlierSkip() {
+    var test = new Fixture(FLAT, true);
+    List<SimulatedNode> machines =
+        Stream.of("coordinator-0", PRIMARY, REPLICA).map(test::getMachine).toList();
+    var oldDisks = machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    SiteNodes nodes = test.readNodes();
+    loseReplacementOfReplica(test, false);
+    test.replaceNode(SPARE, null);
+    test.cluster.startIfStopped(test.getMachine(SPARE));
+    test.waitFor(test.getService().addSite(nodes));
+    test.replaceNode(REPLICA, SPARE);
+
+    test.getMachine(SPARE).losePower();
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).losePower();
+      machines.get(index).getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    machines.forEach(test.cluster::startIfStopped);
+    test.runForSeconds(30);
+    test.replaceNode(SPARE, null);
+    assertFalse(test.readNodes().listNodeIds().contains(SPARE));
+    expectRestoredRoleOfSpare(test);
+  }
+
   private static void expectReturnOfSpare(Fixture test) throws IOException {
     test.startNode("other", "other-host");
+    expectRestoredRoleOfSpare(test);
+  }
+
+  private static void expectRestoredRoleOfSpare(Fixture test) {
     test.client.insertBatch(0, "rye");
     test.cluster.startIfStopped(test.getMachine(SPARE));
     test.runForSeconds(30);

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies, once per term, that no replacement of a site's copy was lost with a coordinator's disk.
@@ -23,6 +24,10 @@ public final class EpochVerifier {
   private final RandomGenerator random;
   private final Function<String, Collection<SiteCopy>> copiesBySite;
   private Map<String, Inquiry> inquiries = new HashMap<>();
+
+  /** Sites of two nodes, which need an inquiry only if their first report knows of a spare. */
+  private Map<String, Membership.Member> unreportedPairs = new HashMap<>();
+
   private Set<String> knownSites = Set.of();
   private boolean diskProven;
 
@@ -37,18 +42,24 @@ public final class EpochVerifier {
 
   public void updateMembership(ClusterStateStore.LeaderState state) {
     Map<String, Inquiry> next = new HashMap<>();
+    Map<String, Membership.Member> nextPairs = new HashMap<>();
+    boolean reassessed = knownSites.isEmpty() || (state.diskProven() && !diskProven);
     for (Membership.Member member : state.membership().members()) {
       String site = member.site();
       boolean unverified =
-          (knownSites.isEmpty() || (state.diskProven() && !diskProven))
+          reassessed
               ? state.uncertainSites().contains(site)
               : inquiries.containsKey(site) || !knownSites.contains(site);
       // Two nodes can form no other pair.
       if (unverified && member.nodes().size() > 2) {
         next.put(site, new Inquiry(random.nextLong() | 1, member));
+      } else if (member.nodes().size() <= 2
+          && (unverified || (!reassessed && unreportedPairs.containsKey(site)))) {
+        nextPairs.put(site, member);
       }
     }
     inquiries = next;
+    unreportedPairs = nextPairs;
     diskProven = state.diskProven();
     knownSites = Set.copyOf(state.membership().getSites());
   }
@@ -60,7 +71,7 @@ public final class EpochVerifier {
   /** Returns what the nodes may be told: {@code assignment}, or an inquiry about its epoch. */
   public Optional<SiteAssignment> findAnnouncement(SiteAssignment assignment) {
     String site = assignment.getSite();
-    Inquiry inquiry = inquiries.get(site);
+    Inquiry inquiry = findInquiry(site);
     if (inquiry == null || isVerified(site)) {
       // The store knows of an added site before this class does.
       return Optional.of(assignment).filter(_ -> knownSites.contains(site));
@@ -73,8 +84,25 @@ public final class EpochVerifier {
             .build());
   }
 
+  private @Nullable Inquiry findInquiry(String site) {
+    if (unreportedPairs.containsKey(site) && !copiesBySite.apply(site).isEmpty()) {
+      Membership.Member member = unreportedPairs.remove(site);
+      if (countPossibleNodes(member) > 2) {
+        inquiries.put(site, new Inquiry(random.nextLong() | 1, member));
+      }
+    }
+    return inquiries.get(site);
+  }
+
+  /** An old disk may lack a spare both in its membership and in its configuration. */
+  private int countPossibleNodes(Membership.Member member) {
+    return copiesBySite.apply(member.site()).stream()
+        .mapToInt(copy -> 2 + copy.status().getSpareCount())
+        .reduce(member.nodes().size(), Math::max);
+  }
+
   boolean isVerified(String site) {
-    Inquiry inquiry = inquiries.get(site);
+    Inquiry inquiry = findInquiry(site);
     if (inquiry != null && excludesLaterEpoch(inquiry)) {
       inquiries.remove(site);
       return true;
@@ -100,6 +128,7 @@ public final class EpochVerifier {
             .toList();
     int nodeCount = member.nodes().size();
     return denials.size() == nodeCount
-        || denials.stream().filter(CopyStatus::getEpochConfirmed).count() == nodeCount - 1;
+        || denials.stream().filter(CopyStatus::getEpochConfirmed).count()
+            == countPossibleNodes(member) - 1;
   }
 }
