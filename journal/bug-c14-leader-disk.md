@@ -30,8 +30,27 @@ record of the epoch when it grows. Either would also make a primary of a copy th
 
 An automatic replacement now needs a survivor whose [test write](bug-c26-survivor-disk.md) has just succeeded. Test: `CopyFailoverTest.copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement`.
 
-`replace-node` is refused if the survivor's last test write has failed, which covers a dead or failing peer. None runs while the peer is healthy, so that replacement still stops exact answers until the survivor has space.
-So does a disk that fills in the second after its test. `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers` passes with a dead primary, and is expected to fail with a running one.
+`replace-node` is refused if the survivor's last test write has failed, which covers a dead or failing peer.
+
+## `replace-node` of a healthy copy, with a full survivor
+
+No test write runs while the peer is healthy, so the command froze the site. Exact answers then waited for space if the replaced copy was full too, or stopped.
+So did they if a disk filled in the second after its test.
+
+**Fix.** A frozen epoch has the copies of the previous one and accepts no write. While it lasts, the leader also takes answers from a copy in that previous epoch
+which reports `DISK_FAILED`. The replacement itself still waits until the survivor has stored the epoch. No format or message changes.
+
+Former machines are compared only with the processes of their own epoch. Without a further condition, a former pair with full disks served beside the current primary.
+So once any copy has served in the frozen epoch, the full copy must have the same position as one that did.
+
+**Tests.** In `CopyFailoverTest`: `manualReplacementWithAFullSurvivorKeepsExactAnswers`, `fullSurvivorAnswersAfterTheReplacedCopyHasStopped` and
+`replacedCopyWithoutTheFrozenEpochAnswersNothingInTheNextEpoch`. `ConcurrentProcessesTest.formerPairWithFullDisksDoesNotAnswerDuringAReplacement` fails without the last condition.
+
+**What remains.** If the coordinator restarts in that state and the site is uncertain, answers wait for space. The copies' echoes count only in the membership's epoch, and
+a node that is writing an epoch denies none. Both rules protect against a coordinator's old disk, so they stay. By the code, answers also wait if the replaced copy restarts,
+because its position is then no longer reported. `CopyFailoverTest.fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement` is expected to fail.
+
+**Rejected.** A test write at all times costs a sync for each copy and second. One that starts when the free space is low misses a quota.
 
 **Failed attempt.** The leader requested a test write with the assignment, and refused the command after 5 s without a success. Two cases of `MembershipSimulationTest` failed; one requires that a replacement
 starts while the leader's messages reach neither copy. The case with a running primary failed too, because that primary's disk stays full, so its writes need the replacement.

@@ -2,6 +2,7 @@ package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +12,7 @@ import io.bordermine.node.NodeContext;
 import io.bordermine.node.SiteNode;
 import io.bordermine.node.SiteServices;
 import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
@@ -107,6 +109,32 @@ class ConcurrentProcessesTest {
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
   }
 
+  /** The survivor's full disk keeps the site frozen. Only the new primary stores that epoch. */
+  @Test
+  void formerPairWithFullDisksDoesNotAnswerDuringAReplacement() throws IOException {
+    List<SimulatedNode> formerPair = List.of(primary, replica);
+    formerPair.forEach(SimulatedNode::pause);
+    IngestionService ingestion = replaceBothMachines().getIngestion();
+    restartAggregatorsAndLeader();
+    expireFirstBatch(ingestion);
+    List.of(primary, replica, newReplica).forEach(machine -> machine.getDisk().setFull(true));
+    NodeEndpoint replacement =
+        site.getAssignment().getPrimary().toBuilder().setId("third").setHost("third").build();
+    var _ =
+        cluster.getLeader().getMembership().replaceNode(site.id(), primary.getHost(), replacement);
+    runSeconds(5);
+    assertTrue(ingestion.getLog().getAssignment().getFrozen());
+    newReplica.crash();
+    runSeconds(5);
+    formerPair.forEach(SimulatedNode::resume);
+    for (int step = 0; step < 150; step++) {
+      cluster.simulation.runFor(Duration.ofMillis(100));
+      assertFalse(listServingHealths().contains(CopyHealth.DISK_FAILED));
+    }
+    newPrimary.pause();
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+  }
+
   @Test
   void restartedCopyServesAtOnce() {
     for (SimulatedNode machine : List.of(primary, replica, primary)) {
@@ -123,7 +151,14 @@ class ConcurrentProcessesTest {
 
   private void replaceReplicaAndRestartOtherNodes() throws IOException {
     startSuccessor(replica, newReplica);
-    List<SimulatedNode> machines = new ArrayList<>(List.of(primary));
+    primary.crash();
+    cluster.startIfStopped(primary);
+    runSeconds(15);
+    restartAggregatorsAndLeader();
+  }
+
+  private void restartAggregatorsAndLeader() {
+    List<SimulatedNode> machines = new ArrayList<>();
     cluster.simulation.getNodes().stream()
         .filter(machine -> machine.getHost().startsWith("aggregator"))
         .forEach(machines::add);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedDisk;
@@ -134,10 +135,57 @@ class CopyFailoverTest extends SpareSiteTest {
     second.machine.getDisk().setFull(false);
     runSeconds(30);
     assertSecondBatchCounts();
-    if (primaryDies) {
-      assertEquals(Map.of("tea", 1L), query.getCounts());
-      return;
-    }
+    assertEquals(Map.of("tea", 1L), query.getCounts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void fullSurvivorAnswersAfterTheReplacedCopyHasStopped(int survivorIndex) {
+    // A spare with free space would replace the survivor instead.
+    List<Copy> fullNodes = List.of(site.nodes().get(survivorIndex), spare);
+    Copy replaced = site.nodes().get(1 - survivorIndex);
+    fullNodes.forEach(node -> node.machine.getDisk().setFull(true));
+    startBlockedReplacement(replaced);
+    replaced.machine.crash();
+    runSeconds(30);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+
+    fullNodes.forEach(node -> node.machine.getDisk().setFull(false));
+    runSeconds(30);
+    assertSecondBatchCounts();
+    client.checkHistory();
+  }
+
+  @Test
+  void replacedCopyWithoutTheFrozenEpochAnswersNothingInTheNextEpoch() {
+    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
+    startBlockedReplacement(first);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    simulation.getNetwork().cutLink(cluster.getLeader().machine.getHost(), first.machine.getHost());
+    second.machine.getDisk().setFull(false);
+    waitForEpoch(2, 5);
+    assertEquals(
+        List.of(false),
+        client.getStatus().sites().getFirst().copies().stream()
+            .filter(copy -> copy.epoch() == 0 && copy.report().hasCommitted())
+            .map(NodeStatus::serving)
+            .toList());
+  }
+
+  @Test
+  void fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement() {
+    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
+    startBlockedReplacement(first);
+    restartMachine(cluster.getLeader().machine);
+    runSeconds(30);
+    AnswerStream query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(), Threshold.parseSupport("0.1"), AllowLag.NONE, TIMEOUT);
+    simulation.waitUntil(query::hasEnded, TIMEOUT.multipliedBy(2));
+
+    second.machine.getDisk().setFull(false);
+    runSeconds(30);
+    assertSecondBatchCounts();
     expectFailure(
         "C14", () -> assertEquals(Map.of("tea", 1L), assertDoesNotThrow(query::getCounts)));
   }
@@ -218,6 +266,14 @@ class CopyFailoverTest extends SpareSiteTest {
     simulation.waitFor(
         cluster.getLeader().getMembership().replaceNode(site.id(), copy.machine.getHost(), null),
         TIMEOUT);
+  }
+
+  /** The survivor's disk must be full, so that the site stays in the frozen epoch. */
+  private void startBlockedReplacement(Copy copy) {
+    var _ =
+        cluster.getLeader().getMembership().replaceNode(site.id(), copy.machine.getHost(), null);
+    runSeconds(30);
+    assertTrue(site.getAssignment().getFrozen());
   }
 
   private void restartMachine(SimulatedNode machine) {

@@ -299,7 +299,7 @@ public final class Call {
     Map<PendingSite, SiteRange> accepted = new LinkedHashMap<>();
     for (SiteRange range : reply.getRangesList()) {
       PendingSite pending = pendingSites.get(range.getSite());
-      if (pending != null && range.getEpoch() >= pending.site.getMember().epoch()) {
+      if (pending != null && pending.site.acceptsReply(range)) {
         accepted.put(pending, range);
       }
     }

@@ -6,6 +6,9 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -247,7 +250,31 @@ public final class Site {
         && (member.nodes().isEmpty() || member.nodes().contains(copy.getNode()))
         && copy.status().hasCommitted()
         && isEpochVerified()
-        && copy.status().getEpoch() >= member.epoch();
+        && (copy.status().getEpoch() >= member.epoch() || mayLackFrozenEpoch(copy.status()));
+  }
+
+  /**
+   * Returns whether a copy whose disk fails writes may answer in the epoch before a frozen one. No
+   * write bypasses it until the next epoch. A former machine is only compared with the processes of
+   * its own epoch, so once a copy has served in the frozen epoch, their positions must be equal.
+   */
+  private boolean mayLackFrozenEpoch(CopyStatus status) {
+    return member.frozen()
+        && status.getEpoch() == member.epoch() - 1
+        && status.getHealth() == CopyHealth.DISK_FAILED
+        && (findCommittedEpoch() < member.epoch()
+            || getCopies().stream()
+                .map(SiteCopy::status)
+                .filter(other -> other.getEpoch() == member.epoch() && other.hasCommitted())
+                .anyMatch(other -> other.getCommitted().equals(status.getCommitted())));
+  }
+
+  /** Returns whether the node of {@code range} may answer in the epoch of {@code range}. */
+  boolean acceptsReply(SiteRange range) {
+    return range.getEpoch() >= member.epoch()
+        || getCopies().stream()
+            .filter(copy -> copy.getNode().equals(range.getNode()))
+            .anyMatch(copy -> copy.status().getEpoch() == range.getEpoch() && isServing(copy));
   }
 
   boolean isReachable(SiteCopy copy) {

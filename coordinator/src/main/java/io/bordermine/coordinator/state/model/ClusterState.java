@@ -225,6 +225,7 @@ public final class ClusterState {
               id,
               site.getJoinedVersion(),
               site.getAssignment().getEpoch(),
+              site.getAssignment().getFrozen(),
               SiteNodes.fromRecord(site).listNodeIds()));
     });
     return new Members(
