@@ -34,4 +34,5 @@ The repeat of an exact query must stay exact under the fault, unless its tier gr
 answer was exact by chance, below the support of a bloated tier that was then rebuilt. The queries come one at a time, and no watch runs.
 
 Without these fixes, 2 of the 24 default seeds failed. Larger runs found five more causes, which are in
-[C5](bug-c5-slow-site-with-backlog.md) and [C6](bug-c6-blocked-exact-answers.md). Seeds 0 to 1,999 now pass.
+[C5](bug-c5-slow-site-with-backlog.md) and [C6](bug-c6-blocked-exact-answers.md). Seeds 0 to 1,999 then passed.
+With later timing, seeds 1,000 to 1,299 found [C46](bug-c46-refusal-from-lagging-counts.md) and [C47](bug-c47-most-sites-slow.md).

@@ -34,6 +34,15 @@ The same happens when `/v1/counts`, whose reply is small, names the latest seque
 cut would break its freshness, and an exact answer below the published cut would break monotonic cuts. The right answer wins: the query
 waits. `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` shows it, and is expected to fail.
 
+In that test no count of the published sequence ever reaches the tier, so every fix must give up something else:
+
+| Option | What it breaks |
+|---|---|
+| Answer at the counted sequence | The cut goes backwards |
+| Name the published sequence with the old counts | The exact counts are wrong |
+| Hold the other answer at the counted sequence | It lacks an acknowledged write, although it allowed no lag |
+| Delay the other answer until every tier has counted | One slow site, or the deepest tier, delays answers that do not need its counts |
+
 Cost: after an idle period the first approximate answer is older. Each change of a watched set costs a refresh. An oversized tier keeps
 its memory until it is rebuilt or evicted.
 

@@ -11,4 +11,8 @@ The manual of 0.3.0 promised no wait once both copies of half the sites report.
 such a copy. In both runs the coordinator sees a valid witness and rebooted copies with its last id, so it cannot wait in one and answer in the other. A fence that needs both copies
 would separate them, and would stop queries beside one dead copy instead. `confirm-cut` ends the wait.
 
-**Test.** `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted`, expected to fail. The seed still fails, and is outside CI's range.
+**Test.** `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted`, expected to fail.
+
+**Seeds.** About 1% of the scenario's seeds meet it, and a change of timing moves them. Seed 60 did, and 331, 428, 500 and 570 among 200 to 599; CI runs 0 to 59.
+In seed 60, one of two sites reboots as the other goes off and the coordinator restarts. With a build that echoes the id from the disk, all five ran to their end
+and passed the history check, so they hide no other fault.

@@ -241,6 +241,56 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     assertEquals(2, runQuery(20, ALL).getCounts().size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult(boolean expires) {
+    startSites(3);
+    insertAtEverySite("50x tea");
+    String smallBatchId = client.insertBatch(1, "tea");
+    String denseBatchId = client.insertBatch(1, "20x " + createBundle(11));
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery("10%", ALL));
+    var faults = new FaultInjector(cluster);
+    faults.dropCounts(cluster.sites.get(1));
+    client.expireBatch(1, smallBatchId);
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery("10%", ALL));
+    if (expires) {
+      client.expireBatch(1, denseBatchId);
+    } else {
+      client.insertBatch(1, "90x tea");
+    }
+    Threshold threshold = Threshold.parseSupport("10%");
+    var topKStep =
+        new QueryEngine.Query(
+            threshold,
+            AllowLag.SLOW,
+            TIMEOUT,
+            true,
+            false,
+            ALL,
+            QueryEngine.Restriction.NONE,
+            /* expectsFewRows= */ true,
+            false);
+    assertError(
+        ErrorCode.RESULT_TOO_LARGE,
+        awaitEnd(client.sendQuery(cluster.getLeader().getEngine(), topKStep)));
+    AnswerStream stream = sendQuery(threshold, ALL, AllowLag.SLOW, Integer.MAX_VALUE);
+    runSeconds(4);
+    faults.healAll();
+    assertEquals(Map.of("tea", expires ? 150L : 240L), awaitEnd(stream).getCounts());
+  }
+
+  @Test
+  void twoSlowSitesOfThreeDoNotBlockTheExactAnswer() {
+    startSites(3);
+    insertAtEverySite("1000x tea jam");
+    runQuery("10%", ALL).getExactAnswer();
+    new FaultInjector(cluster).dropCounts(cluster.sites.getFirst());
+    client.insertBatch(0, "tea jam");
+    applyToSecondSite(SimulatedNode::pause);
+    AnswerStream stream = runQuery("10%", ALL);
+    expectFailure("C47", () -> assertNull(stream.error));
+  }
+
   /**
    * The parent has polled the bundle for its margin, so its fork meets the limit without a step.
    */

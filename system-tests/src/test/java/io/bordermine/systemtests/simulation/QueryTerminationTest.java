@@ -76,6 +76,11 @@ class QueryTerminationTest {
     new Scenario(seed, SimulatedTuning.createSmallBulkTuning()).runFaults();
   }
 
+  @Test
+  void uncountedExpiryOfASlowSiteCausesNoRefusal() {
+    new Scenario(1110, SimulatedTuning.createSmallBulkTuning()).runFaults();
+  }
+
   private enum Fault {
     SLOW,
     PAUSED,

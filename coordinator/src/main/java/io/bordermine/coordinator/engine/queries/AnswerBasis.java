@@ -19,6 +19,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,20 +137,39 @@ record AnswerBasis(
     return snapshot.needsGrowth(minCount(), widening);
   }
 
-  /** Lists the exact result, or throws if the query for {@code space} may not have one so large. */
-  ItemsetListing listExactResult(SearchSpace space, EngineSettings settings) {
+  /** Returns the lowest count at this cut that is certainly frequent after {@code changes}. */
+  long computeProvenCount(CutChanges changes) {
+    long maxBasketChange =
+        snapshot.getLayout().space().scope().limitsDates()
+            ? changes.inserted()
+            : changes.basketChange();
+    return Math.max(
+        minCount(), threshold.getMinCount(basketCount + maxBasketChange) + changes.expired());
+  }
+
+  /**
+   * Lists the exact result, or nothing if the query for {@code space} may not have one so large.
+   * Throws if even the itemsets that reach {@code provenCount} exceed that limit.
+   */
+  Optional<ItemsetListing> listExactResult(
+      SearchSpace space, EngineSettings settings, long provenCount) {
     ItemsetListing listing = ItemsetListing.ofExact(snapshot.getCounts(), minCount());
     // The limit refers to the restricted result, which is smaller than a wider tier's listing.
     if (snapshot.getLayout().plan().size() > settings.maxResultItemsets()
         && snapshot.getLayout().space().equals(space)
         && listing.countRows() > settings.maxResultItemsets()) {
+      if (provenCount > minCount()
+          && ItemsetListing.ofExact(snapshot.getCounts(), provenCount).countRows()
+              <= settings.maxResultItemsets()) {
+        return Optional.empty();
+      }
       throw ResultLimit.createError(
           minCount(),
           ResultLimit.describeLimit(settings),
           List.of(new SizeCurve(snapshot)),
           settings);
     }
-    return listing;
+    return Optional.of(listing);
   }
 
   Answer createAnswer(

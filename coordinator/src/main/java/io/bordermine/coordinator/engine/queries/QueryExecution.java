@@ -4,6 +4,7 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.counts.Approximation;
+import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
@@ -457,20 +458,39 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         CompletableFuture.allOf(
             publishCut(basis.cut(), basis.cutTimeMillis()),
             sources.tiers().flushVectors(lag.unreachableSites()));
+    long provenCount = basis.computeProvenCount(sumUncountedChanges(basis, lag));
     continueWith(
         CompletableFuture.supplyAsync(
-                () -> basis.listExactResult(demand.space(), context.settings()), getExecutor(basis))
-            .thenCombine(durable, (listing, _) -> listing),
-        listing ->
-            deliverAnswer(
-                basis.createAnswer(
-                    membership,
-                    lag,
-                    basis.snapshot().getLayout().space(),
-                    listing,
-                    basis.minCount() - 1,
-                    /* converged= */ false,
-                    /* unmasked= */ false)));
+                () -> basis.listExactResult(demand.space(), context.settings(), provenCount),
+                getExecutor(basis))
+            .thenCombine(durable, (result, _) -> result),
+        result ->
+            result.ifPresentOrElse(
+                listing ->
+                    deliverAnswer(
+                        basis.createAnswer(
+                            membership,
+                            lag,
+                            basis.snapshot().getLayout().space(),
+                            listing,
+                            basis.minCount() - 1,
+                            /* converged= */ false,
+                            /* unmasked= */ false)),
+                () -> state = State.WAITING));
+  }
+
+  /** Sums the changes of the slow sites, for which a query waits if they may avert its refusal. */
+  private CutChanges sumUncountedChanges(AnswerBasis basis, Lag lag) {
+    // A refusal makes a topK search raise its threshold, and ends a watch at any cut.
+    if (query.expectsFewRows() || !isInteractive()) {
+      return CutChanges.NONE;
+    }
+    return lag.sites().stream()
+        .filter(name -> !lag.unreachableSites().contains(name))
+        .flatMap(name -> sources.directory().findSite(name).stream())
+        .map(site ->
+            CutChanges.between(basis.cut().getPosition(site.getName()), site.getVerifiedPosition()))
+        .reduce(CutChanges.NONE, CutChanges::add);
   }
 
   private void sendConvergedAnswer(Tier tier, AnswerBasis basis, Lag lag) {
