@@ -124,3 +124,21 @@ which did not know the position of a retired site.
 
 Shifted timing also made two other scenarios find streams whose unlisted bound rose at one cut. In a date range, two snapshots estimate different basket
 counts and thus thresholds. Comparing their widenings fixed one seed and not the other, so such an answer is now dropped by its bound.
+
+## Seeds beyond those of CI, for 0.4.0
+
+No seed lost an acknowledged write or had a wrong count.
+
+| Scenario | Seeds | Failing seeds |
+|---|---|---|
+| Cluster: random faults | 200 to 599, 2,000 to 2,299 | 2284: [L52](bug-l52-outdated-coordinator-clock.md) |
+| Cluster: outages | The same | 331, 428, 500, 570: [O38](bug-o38-rebooted-sites-prove-no-disk.md) |
+| Cluster: administration | The same | |
+| Cluster: watches; coordinators' disks | 200 to 599 | |
+| Query termination | 1,000 to 1,299, 2,000 to 2,299 | 1110: [C46](bug-c46-refusal-from-lagging-counts.md); 1194: [C47](bug-c47-most-sites-slow.md) |
+| Membership faults; site disk faults | 0 to 599 | |
+| Corrections; standby faults; borrowed vectors | 60 to 359 | |
+| Forecasts; item groups | 1,000 to 1,299 | |
+| Many sites | 3 to 202 | |
+| Replication (`SiteSimulationTest`) | 301 to 1,000 | |
+| `BorderPropertyTest`, `LogBaseTest`; `BoundsPropertyTest` | 0 to 699; 0 to 599 | |

@@ -239,7 +239,7 @@ final class ClockMonitor {
     OptionalLong coordinator = clocks.estimateTime(Source.COORDINATOR);
     OptionalLong agreed = clocks.estimateTime(Source.AGREED);
     long millis;
-    if (coordinator.isPresent()) {
+    if (coordinator.isPresent() && canSelectAmongThreeClocks(own, replica)) {
       millis = selectAmongThreeClocks(own, replica, coordinator.getAsLong());
     } else if (clocks.agreesWithReplica()) {
       millis = own;
@@ -255,6 +255,15 @@ final class ClockMonitor {
       millis = getTrustedMillis();
     }
     return new Estimate(millis, millis);
+  }
+
+  /** If no two clocks agree, the coordinator's reading may predate a correction of its clock. */
+  private boolean canSelectAmongThreeClocks(long own, long replica) {
+    return corroborated
+        || followsCoordinator
+        || Math.abs(own - replica) <= MAX_JUMP_MILLIS
+        || agreesWith(Source.COORDINATOR, own)
+        || agreesWith(Source.COORDINATOR, replica);
   }
 
   private boolean isSetBack(long millis) {

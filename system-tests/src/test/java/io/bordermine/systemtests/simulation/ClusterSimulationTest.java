@@ -40,6 +40,12 @@ class ClusterSimulationTest {
         "border.checkpoints restored");
   }
 
+  /** A primary's clock turns wrong just as the coordinator's is corrected. */
+  @Test
+  void outdatedCoordinatorReadingMisdatesNoBatch() {
+    HiddenFailureDetector.runScenario(() -> new ClusterScenario(2284, false).runQueries());
+  }
+
   @Test
   void everyPromiseHoldsThroughRetirementsReplacementsAndARestore() {
     runSeeds(60, seed -> new ClusterScenario(seed, true).runAdministration());
