@@ -9,4 +9,6 @@
 
 **Fix.** The procedure passes no options, and copies all three files. The command is right to apply an explicit option, so no code changed, and the finder's scripts still fail with the former steps.
 
+**A fault of the first version**, from its independent test. Without `--pack`, the first run left valid keys of other ids in the bundles, which a host's revocation missed. The procedure now deletes them.
+
 **Cost.** None. **Test.** `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` runs the procedure.

@@ -8,4 +8,6 @@
 
 **Fix.** It knows all categories of the catalog, and such a category matches no value. A saved result stores only the level's values, so a new filter on it still gets the 400.
 
-**Cost.** None. **Test.** `ItemCatalogTest`.
+**A fault of the first version**, from its independent test. A saved view with such a category was refused too. A level's saved result now uses the matches that are stored with its view.
+
+**Cost.** None. **Tests.** `ItemCatalogTest` and `ResultLabelsTest.savedViewOfALevelKeepsACategoryWithoutValues`.

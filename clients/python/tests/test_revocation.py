@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 from conftest import ROOT, run_command
 
-from bordermine import Client, UnavailableError
+from bordermine import Client, InvalidInputError, UnavailableError
 
 
 @contextlib.contextmanager
@@ -52,3 +52,15 @@ def test_coordinator_with_a_revoked_certificate_is_skipped(tmp_path, has_second_
             pytest.raises(UnavailableError, match="revoked"),
         ):
             client.get_status()
+
+
+def test_file_that_ends_within_its_second_list_is_refused(tmp_path):
+    hosts = tmp_path / "hosts.txt"
+    hosts.write_text("coordinator 127.0.0.1\nsite s x.invalid y.invalid\n")
+    run_command(
+        ROOT / "bin/bordermine", "cluster", "init", "--hosts", hosts, "--deployment-dir", tmp_path
+    )
+    revocations = tmp_path / "credentials/revoked.pem"
+    revocations.write_text((2 * revocations.read_text())[:-100])
+    with pytest.raises(InvalidInputError, match=r"revoked\.pem"):
+        Client("https://x.invalid", ca_file=tmp_path / "credentials/ca.pem")

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from cryptography import x509
 
+from bordermine.errors import create_input_error
+
 _REVOCATION_LIST = re.compile(rb"-----BEGIN X509 CRL-----.*?-----END X509 CRL-----", re.DOTALL)
 
 
@@ -15,6 +17,10 @@ def create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:
     if not ca_file or not (file := Path(ca_file).with_name("revoked.pem")).exists():
         return context
     content = file.read_bytes()
+    if not content.strip() or (
+        content.startswith(b"-") and _REVOCATION_LIST.split(content)[-1].strip()
+    ):
+        raise create_input_error(f"the revocation list {file} is truncated")
     # OpenSSL's own check uses one list for each issuer, and refuses an issuer without one.
     lists = [
         x509.load_pem_x509_crl(block) for block in _REVOCATION_LIST.findall(content) or [content]

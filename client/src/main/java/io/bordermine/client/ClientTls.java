@@ -8,10 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CRL;
-import java.security.cert.CRLException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.TrustAnchor;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +35,7 @@ public final class ClientTls {
           factory.generateCertificates(input).stream()
               .map(certificate -> new TrustAnchor((X509Certificate) certificate, null))
               .collect(Collectors.toSet());
-      List<CRL> lists = readRevocations(factory, caFile.resolveSibling(REVOCATIONS_FILE));
+      List<X509CRL> lists = readRevocations(caFile.resolveSibling(REVOCATIONS_FILE));
       TrustManager trustManager =
           RevocationChecker.createTrustManager(
               authorities,
@@ -49,13 +48,9 @@ public final class ClientTls {
     }
   }
 
-  private static List<CRL> readRevocations(CertificateFactory factory, Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
-      List<CRL> lists = List.copyOf(factory.generateCRLs(input));
-      if (lists.isEmpty()) {
-        throw new CRLException("the file is empty");
-      }
-      return lists;
+  private static List<X509CRL> readRevocations(Path file) {
+    try {
+      return RevocationChecker.parseLists(Files.readAllBytes(file));
     } catch (NoSuchFileException absent) {
       return List.of();
     } catch (IOException | GeneralSecurityException e) {

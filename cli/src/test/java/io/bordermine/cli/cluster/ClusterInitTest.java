@@ -455,13 +455,15 @@ final class ClusterInitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt(int length) throws Exception {
+  @ValueSource(doubles = {0, 0.5, 1.5})
+  void truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt(double listCount)
+      throws Exception {
     runInit(HOST_LIST);
     runCredentialCommand(new CredentialCommands.Revoke(), "analyst");
     Path file = directory.resolve("hosts/a1.invalid/credentials/revoked.pem");
     var node = new Credentials(file.resolveSibling(""), "a-primary");
-    Files.writeString(file, Files.readString(file).substring(0, length));
+    int length = (int) (listCount * Files.size(file));
+    Files.writeString(file, Files.readString(file).repeat(2).substring(0, length));
     assertRefused("revoked.pem", () -> ClientTls.createContext(file.resolveSibling("ca.pem")));
     var failure =
         assertThrows(
@@ -499,19 +501,23 @@ final class ClusterInitTest {
 
   @Test
   void newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites(@TempDir Path parent) throws Exception {
-    runInit(HOST_LIST + "site b x y z", "--window-days=30");
+    runInit(HOST_LIST + "site b x y z", "--window-days=30", "--pack");
     ClusterConfiguration expected = runInit(HOST_LIST + "site b y z", "--window-days=90");
     runInit(HOST_LIST);
     Path oldDirectory = Files.move(directory, parent.resolve("old"));
     Files.createDirectory(directory);
 
     runInit(HOST_LIST);
+    Files.move(directory.resolve("hosts"), parent.resolve("deleted"));
     for (String name : List.of("cluster.json", "former-sites.json", "host-history.json")) {
       Files.copy(
           oldDirectory.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
     }
     runInit(HOST_LIST);
     assertEquals(expected, runInit(HOST_LIST + "site b y z"));
+    Path credentials = directory.resolve("hosts/a1.invalid/credentials");
+    assertTrue(Files.exists(Credentials.getKeyFile(credentials, "sites-a1_invalid")));
+    assertFalse(Files.exists(Credentials.getKeyFile(credentials, "a-primary")));
   }
 
   @Test

@@ -95,18 +95,17 @@ record SavedResults(DocumentStore store, ResultStore results, ResourceLimit load
    * resultId}.
    */
   ItemCatalog selectCatalog(String resultId, Result result, ItemCatalog currentCatalog) {
-    if (result.view().catalog().hasLevelValues()) {
-      return result.view().catalog();
-    }
+    ItemCatalog catalog =
+        result.view().catalog().hasLevelValues() ? result.view().catalog() : currentCatalog;
     if (!isSavedId(resultId)) {
-      return currentCatalog;
+      return catalog;
     }
     SavedView.StoredMatches matches =
         decodeDocument(findDocument(resultId).orElseThrow(() -> createExpiredError(resultId)))
             .viewMatches();
     return matches == null
-        ? currentCatalog
-        : currentCatalog.withFixedMatches(matches.decodeMatches(result.rows().itemNames()));
+        ? catalog
+        : catalog.withFixedMatches(matches.decodeMatches(result.rows().itemNames()));
   }
 
   static BordermineException createExpiredError(String resultId) {

@@ -247,6 +247,20 @@ final class ResultLabelsTest {
   }
 
   @Test
+  void savedViewOfALevelKeepsACategoryWithoutValues() throws Exception {
+    String catalog =
+        """
+        {'items': [{'code': 'tea', 'category': 'Food', 'levels': {'brand': 'i000000'}},
+          {'code': 'gin', 'category': 'Alcohol', 'levels': {'brand': 'i000000'}}]}
+        """;
+    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", catalog).statusCode());
+    String view = "{'excludeCategory': 'Alcohol'}";
+    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5, 'scope': {'level': 'brand'}}");
+    JsonNode saved = saveResult("brands", answer, view);
+    assertEquals(2, parseLines(api.sendRequest("POST", getPath(saved), view)).size());
+  }
+
+  @Test
   void savingAgainChangesOnlyTheView() throws Exception {
     JsonNode answer = sendPost("/v1/queries", "{'minCount': 5}");
     JsonNode saved = saveResult("week", answer, "null");

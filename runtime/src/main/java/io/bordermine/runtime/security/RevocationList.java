@@ -1,12 +1,11 @@
 package io.bordermine.runtime.security;
 
-import java.io.ByteArrayInputStream;
+import io.bordermine.core.RevocationChecker;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.CRLException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.util.ArrayList;
@@ -27,15 +26,9 @@ public record RevocationList(Set<BigInteger> serials, List<X509CRL> signedLists,
   /** Parses one or more lists in DER or PEM and verifies their signatures. */
   static RevocationList parse(byte[] bytes, PublicKey authorityKey)
       throws GeneralSecurityException {
-    List<X509CRL> lists = new ArrayList<>();
-    for (var parsed :
-        CertificateFactory.getInstance("X.509").generateCRLs(new ByteArrayInputStream(bytes))) {
-      var list = (X509CRL) parsed;
+    List<X509CRL> lists = RevocationChecker.parseLists(bytes);
+    for (X509CRL list : lists) {
       list.verify(authorityKey);
-      lists.add(list);
-    }
-    if (lists.isEmpty()) {
-      throw new CRLException("expected a revocation list, got " + bytes.length + " other bytes");
     }
     return createUnion(lists);
   }
