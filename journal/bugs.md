@@ -129,6 +129,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W86, W95 | [A former coordinator disk answered from an outdated catalog](bug-w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest` |
 | W84 | [A large part of an undated load counted twice](bug-w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
 | W85 | [`--replace-dates` repeated an edited file of another date](bug-w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
+| W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Fixed | `test_day_start.py` |
+| W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -269,6 +271,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O90 | [A Parquet duration was refused as a date](bug-o90-parquet-duration.md) | Fixed | `test_parquet_duration_is_no_date` |
 | O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](bug-w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`, `PartialOverlapTest.changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease` |
 | O92 | [A leader with a full disk ended watches with a permanent error](bug-o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
+| O94 | [An unused date that equalled `--date` was refused](bug-o94-equal-unused-date.md) | Fixed | `InputOptionsTest.unusedDateEqualsTheStatedDateInAnySpelling` |
 | O95 | [At a level, an existing category was refused as unknown](bug-o95-category-at-a-level.md) | Fixed | `ItemCatalogTest` |
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |

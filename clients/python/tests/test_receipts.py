@@ -97,7 +97,7 @@ def test_timestamps_across_daylight_saving_have_local_dates() -> None:
     frame["utc"] = instants
     for name in frame.columns:
         times = read_date_column(frame, name, "America/Los_Angeles" if name == "utc" else None)
-        assert [time.date() for time in times] == expected
+        assert [cell.local_time.date() for cell in times] == expected
 
 
 def test_catalog_that_matches_no_item_is_reported(

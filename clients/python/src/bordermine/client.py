@@ -20,6 +20,7 @@ from bordermine.answer import Answer, parse_answer, parse_progress
 from bordermine.baskets import Baskets, format_named_items, read_baskets
 from bordermine.cells import ItemFormatting
 from bordermine.concurrency import run_sequences
+from bordermine.day_start import check_previous_dates
 from bordermine.documents import DocumentClient
 from bordermine.errors import (
     InvalidInputError,
@@ -202,10 +203,26 @@ class Client(DocumentClient):
         if replace_dates and (replace or additional):
             raise create_input_error("replace_dates excludes replace and additional")
         basket_columns = [basket_column] if isinstance(basket_column, str) else basket_column
-        groups = read_receipts(frame, basket_columns, item_column, options, self._sites)
+        keys_without_time: set[tuple[str, datetime.date | None, str]] = set()
+        groups = read_receipts(
+            frame, basket_columns, item_column, options, self._sites, keys_without_time
+        )
         bodies = {key: encode_batches(receipts) for key, receipts in groups.items()}
+
+        def iter_checked(site: str, inserts: Iterable[Insert]) -> Iterator[Insert]:
+            receipts_by_date = {
+                date: [
+                    receipt for receipt in receipts if (site, date, receipt[0]) in keys_without_time
+                ]
+                for (other_site, date), receipts in groups.items()
+                if keys_without_time and date and other_site == site
+            }
+            check_previous_dates(self._get_site(site), site, receipts_by_date, replace=replace)
+            yield from inserts
+
         if replace_dates:
-            return self._send_inserts(plan_date_replacements(bodies, batch_id))
+            plans = plan_date_replacements(bodies, batch_id)
+            return self._send_inserts({site: iter_checked(site, plans[site]) for site in plans})
         plan = partial(plan_inserts, batch_id=batch_id, replace=replace, additional=additional)
         dates_by_site: dict[str, list[datetime.date | None]] = {}
         for site, date in groups:
@@ -229,7 +246,9 @@ class Client(DocumentClient):
                     parts: Bodies = {(site, stored_date): encode_batches(receipts)}
                     yield from plan(parts, dated_ids=stored_date != own_date)[site]
 
-        return self._send_inserts({site: iter_inserts(site) for site in dates_by_site})
+        return self._send_inserts(
+            {site: iter_checked(site, iter_inserts(site)) for site in dates_by_site}
+        )
 
     @convert_errors()
     def expire_batch(self, site: str, batch_id: str, *, force: bool = False) -> WriteReply:

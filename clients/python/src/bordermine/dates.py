@@ -4,7 +4,7 @@ import datetime
 import re
 from contextlib import suppress
 from functools import lru_cache
-from typing import Any
+from typing import Any, NamedTuple
 from zoneinfo import ZoneInfo
 
 import pandas as pd
@@ -32,7 +32,22 @@ _TIME_FORMATS = ("%H:%M:%S", "%H:%M", "%H:%M:%S.%f", "%I:%M%p", "%I:%M:%S%p", "%
 _DATE_AND_TIME = re.compile(
     r"(.+?)(?:[T ](\d\d?:[\d:.,]+(?: ?[AP]M)?) ?(Z|[+-][\d:]+|[A-Z]{3,5})?)?", re.IGNORECASE
 )
+_SPREADSHEET_SERIAL = re.compile(r"[3-6]\d{4}([.,]\d+)?")
+_UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}")
 _SPREADSHEET_EPOCH = datetime.datetime(1899, 12, 30)
+
+
+class DateCell(NamedTuple):
+    """The value of a cell of the date column."""
+
+    local_time: datetime.datetime
+    """Without a zone. A date without a time has 00:00."""
+    has_time: bool
+    is_midnight: bool
+    """Whether the time is 00:00 as written or in the time zone, and so may only pad a date."""
+
+    def is_before(self, day_start: datetime.time) -> bool:
+        return self.has_time and self.local_time.time() < day_start
 
 
 def is_date(text: str) -> bool:
@@ -43,9 +58,9 @@ def is_date(text: str) -> bool:
 
 def states_date(text: str, allows_day_numbers: bool) -> bool:
     """Also accept a number that has a time, and with ``allows_day_numbers`` one without."""
-    if re.fullmatch(r"[3-6]\d{4}([.,]\d+)?", text):
+    if _SPREADSHEET_SERIAL.fullmatch(text):
         return allows_day_numbers
-    if re.fullmatch(r"1\d{9}(\d{3}){0,3}", text):
+    if _UNIX_TIME.fullmatch(text):
         return True
     if re.fullmatch(r"(19|20)\d{6}([T _]?\d{2,9}Z?)?", text):
         return (allows_day_numbers or len(text) > 8) and bool(_parse_date(text[:8]))
@@ -54,8 +69,8 @@ def states_date(text: str, allows_day_numbers: bool) -> bool:
 
 def read_date_column(
     frame: pd.DataFrame, name: str, time_zone: str | None, date_order: str | None = None
-) -> list[datetime.datetime]:
-    """Return the local time of each cell, without a zone. A date has the time 00:00.
+) -> list[DateCell]:
+    """Return the value of each cell.
 
     A timestamp has the time that it shows, unless it has an offset and ``time_zone`` is given.
     """
@@ -78,8 +93,20 @@ def read_date_column(
             )
     if any(len({cell[order] for order in orders}) > 1 for cell in cells):
         raise create_input_error(f"the dates of column {name!r} are ambiguous; pass date_order")
-    times = [_convert_time(cell[min(orders)], zone) for cell in cells]
-    return [times[index] for index in indexes.tolist()]
+    dates = []
+    for value, cell in zip(values.tolist(), cells, strict=True):
+        written_time = cell[min(orders)]
+        local_time = _convert_time(written_time, zone)
+        is_midnight = datetime.time() in (written_time.time(), local_time.time())
+        dates.append(DateCell(local_time, _has_time(value), is_midnight))
+    return [dates[index] for index in indexes.tolist()]
+
+
+def _has_time(value: Any) -> bool:
+    if isinstance(value, datetime.datetime):
+        return True
+    text = normalize_text(format_value(value))
+    return ":" in text or bool(_SPREADSHEET_SERIAL.fullmatch(text) or _UNIX_TIME.fullmatch(text))
 
 
 def _convert_time(time: datetime.datetime, zone: ZoneInfo | None) -> datetime.datetime:
@@ -100,10 +127,10 @@ def _parse_cell(
     if isinstance(value, datetime.datetime) and not pd.isna(value):
         return dict.fromkeys(_ORDER_FORMATS, value)
     text = normalize_text(format_value(value))
-    if re.fullmatch(r"[3-6]\d{4}([.,]\d+)?", text):
+    if _SPREADSHEET_SERIAL.fullmatch(text):
         seconds = round(float(text.replace(",", ".")) * 86_400)
         return _parse_cell(_SPREADSHEET_EPOCH + datetime.timedelta(seconds=seconds), zone, None)
-    if re.fullmatch(r"1\d{9}(\d{3}){0,3}", text):
+    if _UNIX_TIME.fullmatch(text):
         return _parse_cell(
             datetime.datetime.fromtimestamp(int(text[:10]), datetime.UTC), zone, None
         )

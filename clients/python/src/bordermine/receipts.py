@@ -32,7 +32,8 @@ from bordermine.columns import (
     find_usual_columns,
     normalize_name,
 )
-from bordermine.dates import read_date_column
+from bordermine.dates import DateCell, read_date_column
+from bordermine.day_start import check_day_start
 from bordermine.errors import create_input_error
 from bordermine.lists import parse_list
 from bordermine.quantities import QuantityParser
@@ -71,8 +72,12 @@ def read_receipts(
     item_column: str,
     options: ReceiptOptions,
     cluster_sites: Collection[str] = (),
+    keys_without_time: set[_Key] | None = None,
 ) -> Receipts:
-    """Return the ids and items of the receipts of each site and date, sorted by id."""
+    """Return the ids and items of the receipts of each site and date, sorted by id.
+
+    ``keys_without_time`` gains the receipts that ``day_start`` cannot move for lack of a time.
+    """
     if unknown := options.keys() - ReceiptOptions.__annotations__.keys():
         raise create_input_error(f"unexpected keyword arguments {sorted(unknown)}")
     if not basket_columns:
@@ -90,11 +95,26 @@ def read_receipts(
     frame = frame.loc[[not skipped for skipped in incomplete]]
     rows = [items for items, skipped in zip(rows, incomplete, strict=True) if not skipped]
     sites = _read_sites(frame, roles.get("site_column"), options, cluster_sites)
-    keys = _read_keys(frame, basket_columns, roles.get("date_column"), sites, options)
+    date_column = roles.get("date_column")
+    keys, dates = _read_keys(frame, basket_columns, date_column, sites, options)
 
     sales = frame.loc[[bool(items) for items in rows]]
     sale_keys = [key for key, items in zip(keys, rows, strict=True) if items]
     sale_rows = [items for items in rows if items]
+    day_start = options.get("day_start")
+    if date_column is not None and day_start and day_start != datetime.time():
+        sale_dates = [date for date, items in zip(dates, rows, strict=True) if items]
+        date_texts = read_text_column(sales, date_column, is_code=False)
+        check_day_start(
+            day_start,
+            date_column,
+            list(zip(sale_keys, date_texts, sale_dates, strict=True)),
+            ((name, _read_unused_column(sales, name)) for name in unused_names),
+        )
+        if keys_without_time is not None:
+            keys_without_time.update(
+                key for key, date in zip(keys, dates, strict=True) if not date.has_time
+            )
     sort_keys = [(date, site, len(text), text) for site, date, text in sale_keys]
     for name in unused_names if sale_rows else ():
         column = UnusedColumn(name, _read_unused_column(sales, name), sale_rows)
@@ -270,7 +290,8 @@ def _read_keys(
     date_column: str | None,
     sites: list[str],
     options: ReceiptOptions,
-) -> list[_Key]:
+) -> tuple[list[_Key], list[DateCell]]:
+    """Return the key of each row, and the cells of ``date_column`` if there is one."""
     formatting = options.get("item_formatting")
     id_columns = [_read_id_column(frame, name, formatting) for name in basket_columns]
     if not options.get("allow_float_codes"):
@@ -280,16 +301,22 @@ def _read_keys(
     _check_not_labels(id_columns[0])
     ids = list(map(_ID_SEPARATOR.join, zip(*id_columns, strict=True)))
     if date_column is None:
-        return list(zip(sites, [None] * len(ids), ids, strict=True))
-    times = read_date_column(
+        return list(zip(sites, [None] * len(ids), ids, strict=True)), []
+    cells = read_date_column(
         frame, date_column, options.get("time_zone"), options.get("date_order")
     )
     day_start = options.get("day_start")
     if day_start is None:
-        _check_midnight(zip(sites, times, ids, strict=True))
+        _check_midnight(
+            (site, cell.local_time, receipt_id)
+            for site, cell, receipt_id in zip(sites, cells, ids, strict=True)
+            if cell.has_time
+        )
     start = day_start or datetime.time()
-    dates = (time.date() - datetime.timedelta(days=time.time() < start) for time in times)
-    return list(zip(sites, dates, ids, strict=True))
+    dates = (
+        cell.local_time.date() - datetime.timedelta(days=cell.is_before(start)) for cell in cells
+    )
+    return list(zip(sites, dates, ids, strict=True)), cells
 
 
 def _read_id_column(frame: pd.DataFrame, name: str, formatting: ItemFormatting | None) -> list[str]:

@@ -74,6 +74,7 @@ final class DateParser {
   private final List<Map<DateOrder, LocalDate>> candidatesByCode =
       new ArrayList<>(List.of(Map.of()));
   private @Nullable LocalTime lastTime;
+  private boolean isLastWrittenTimeMidnight;
   private boolean hasConvertedHour24;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
@@ -150,6 +151,11 @@ final class DateParser {
   /** Returns the local time of the last parsed cell, if it has one. */
   @Nullable LocalTime getLastTime() {
     return lastTime;
+  }
+
+  /** Returns whether {@link #getLastTime}, if not null, is 00:00 as written or in the time zone. */
+  boolean isLastTimeMidnight() {
+    return isLastWrittenTimeMidnight || LocalTime.MIDNIGHT.equals(lastTime);
   }
 
   /** Returns the dates that {@code code} can mean, given the dates parsed so far. */
@@ -241,6 +247,7 @@ final class DateParser {
     LocalTime time = isHour24 ? LocalTime.MAX : fields.query(TemporalQueries.localTime());
     ZoneId zone = fields.query(TemporalQueries.zone());
     lastTime = time;
+    isLastWrittenTimeMidnight = LocalTime.MIDNIGHT.equals(time);
     if (time == null) {
       return candidates;
     }
@@ -290,7 +297,7 @@ final class DateParser {
   }
 
   /** Returns the index of the character before the hour, or the length of {@code text}. */
-  private static int findTimeIndex(String text) {
+  static int findTimeIndex(String text) {
     int index = text.indexOf(':') - 1;
     while (index > 0 && Character.isDigit(text.charAt(index))) {
       index--;

@@ -180,7 +180,7 @@ final class NumericDateCheck {
                 .map(rest -> IntStream.concat(IntStream.of(index), IntStream.of(rest)).toArray()));
   }
 
-  private boolean isBeforeDayStart(String cell) {
+  boolean isBeforeDayStart(String cell) {
     Matcher time = LOCAL_TIME.matcher(cell);
     return dayStart != null
         && time.matches()

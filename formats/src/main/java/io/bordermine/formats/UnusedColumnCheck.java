@@ -1,6 +1,7 @@
 package io.bordermine.formats;
 
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,7 +56,12 @@ final class UnusedColumnCheck {
   private final boolean datesUsed;
   private final boolean quantityMissing;
   private final @Nullable NumericDateCheck numericDateCheck;
-  private final @Nullable String statedDate;
+  private final @Nullable DayStartCheck dayStartCheck;
+  private final @Nullable LocalDate statedDate;
+
+  /** Stays small, because a column is parsed only until its first other date. */
+  private final Map<String, List<LocalDate>> datesByText = new HashMap<>();
+
   private @Nullable Object currentKey;
   private int[] firstValues = {};
   private int[] previousValues = {};
@@ -129,16 +135,19 @@ final class UnusedColumnCheck {
     dateMissing = layout.dateColumn() < 0 && !settings.columns().containsKey(ColumnRole.DATE);
     quantityMissing =
         layout.quantityColumn() < 0 && !settings.columns().containsKey(ColumnRole.QUANTITY);
-    LocalDate date = settings.dates().statedDate();
-    statedDate = date == null ? null : date.toString();
+    statedDate = settings.dates().statedDate();
+    LocalTime dayStart = settings.dates().dayStart();
+    dayStartCheck =
+        dayStart != null && layout.dateColumn() >= 0 ? new DayStartCheck(layout, dayStart) : null;
     numericDateCheck =
-        dateMissing && datesUsed
-            ? new NumericDateCheck(layout, date, settings.dates().dayStart())
-            : null;
+        dateMissing && datesUsed ? new NumericDateCheck(layout, statedDate, dayStart) : null;
   }
 
   /** Takes null for {@code basketKey} if the row is a whole basket. */
   void addRow(@Nullable Object basketKey, Object item, List<?> cells) {
+    if (dayStartCheck != null && basketKey != null) {
+      dayStartCheck.addRow(basketKey, cells, grouper.getDateParser());
+    }
     if (columns.isEmpty()) {
       return;
     }
@@ -166,7 +175,8 @@ final class UnusedColumnCheck {
       }
       column.hasDates |=
           basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
-      column.hasOnlyStatedDate = column.hasOnlyStatedDate && cell.equals(statedDate);
+      column.hasOnlyStatedDate =
+          column.hasOnlyStatedDate && column.hasDates && matchesStatedDate(cell);
       if (quantityMissing) {
         column.addNumber(cell, rowCount - 1);
       }
@@ -194,6 +204,20 @@ final class UnusedColumnCheck {
       firstValues = values;
     }
     previousValues = values;
+  }
+
+  /** Returns whether there is a stated date, and {@code cell} is missing or can mean it. */
+  private boolean matchesStatedDate(String cell) {
+    if (statedDate == null || numericDateCheck == null) {
+      return false;
+    }
+    List<LocalDate> dates =
+        datesByText.computeIfAbsent(
+            cell.substring(0, DateParser.findTimeIndex(cell)),
+            text -> DateParser.listDates(text, true));
+    return dates.contains(statedDate)
+        || (dates.contains(statedDate.plusDays(1)) && numericDateCheck.isBeforeDayStart(cell))
+        || CellValues.MISSING_VALUE.matcher(cell).matches();
   }
 
   /** Returns {@code text} as one token of a nested value. */
@@ -252,7 +276,7 @@ final class UnusedColumnCheck {
       if (column.differentPairCount + statistics.getDifferentResumptionCount() == 0) {
         continue;
       }
-      if (column.hasDates) {
+      if (column.hasDates && !column.hasOnlyStatedDate) {
         throw createDateError(column);
       }
       if (column.nestedTillName != null) {
@@ -270,6 +294,9 @@ final class UnusedColumnCheck {
   }
 
   void checkColumns(Consumer<String> warningConsumer) {
+    if (dayStartCheck != null) {
+      dayStartCheck.checkRows();
+    }
     for (Column column : columns) {
       String name = ColumnRole.normalizeName(column.name);
       if (column.hasDates && datesUsed && !column.hasOnlyStatedDate) {

@@ -300,6 +300,50 @@ final class InputOptionsTest {
     assertThrows(RuntimeException.class, () -> readBaskets("--day-start 00:10", file));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "created_at, 2026-03-14 10:15:00, 2026-03-14 10:15:07, 2026-03-15 10:15:00",
+    "business_day, 14.03.2026, 14.03.2026, 15.03.2026",
+    "Booked, 3/14/2026, 14 Mar 2026, 3/15/2026",
+    "Booked, 2026-03-14, '', 2026-03-13"
+  })
+  void unusedDateEqualsTheStatedDateInAnySpelling(
+      String name, String firstCell, String secondCell, String otherDate) throws IOException {
+    statedDate = LocalDate.of(2026, 3, 14);
+    String lines = "Bill,SKU,%s~1,egg,%s~1,ham,%s".formatted(name, firstCell, secondCell);
+    assertEquals("egg ham", readBaskets(null, writeFile("a.csv", lines)));
+    assertRefused("--date-column", writeFile("b.csv", lines + "~2,fig," + otherDate));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"created_at", "Booked"})
+  void unusedTimestampBeforeDayStartEqualsTheStatedDate(String name) throws IOException {
+    statedDate = LocalDate.of(2026, 3, 14);
+    Path file = writeFile("a.csv", "Bill,SKU," + name + "~1,egg,2026-03-15 00:10:00");
+    assertRefused("--date-column", file);
+    assertEquals("egg", readBaskets("--day-start 04:00", file));
+  }
+
+  @Test
+  void dayStartRefusesDatesThatArePaddedWithMidnightInUtc() throws IOException {
+    String lines =
+        "Bill,SKU,Date~1,egg,%s~2,fig,%1$s~3,ham,%1$s~4,nut,%1$s".formatted("2025-06-02T00:00:00Z");
+    Path file = writeFile("a.csv", lines);
+    assertRefused("--day-start 04:00 --time-zone Europe/Berlin", "no time other than 00:00", file);
+  }
+
+  @Test
+  void dayStartAcceptsDirectoryWithPlainDatesAndMidnightFile() throws IOException {
+    String lines =
+        "Bill,SKU,Date~1,egg,%s~2,egg,%1$s~3,egg,%1$s~4,egg,%1$s".formatted("2025-06-02 00:00");
+    writeFile("a.csv", lines);
+    writeFile("b.csv", "Bill,SKU,Date~5,egg,2025-06-02 00:01");
+    writeFile("c.csv", "Bill,SKU,Date~6,ham,2025-06-02");
+    assertEquals(
+        "2025-06-01 egg + ".repeat(5) + "2025-06-02 ham",
+        readBaskets("--day-start 04:00", directory));
+  }
+
   @Test
   void otherCalendarColumnsNeedNoOption() throws IOException {
     Path undated = writeFile("a.csv", "Bill,SKU,Year,Month,Weekday~1,egg,2025,6,7~1,ham,2025,6,7");
