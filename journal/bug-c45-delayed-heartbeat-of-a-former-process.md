@@ -9,4 +9,9 @@ The earlier correction covered only the primary's heartbeat.
 
 **Fix.** A process that its peer has reported as superseded withdraws no other, unless it has a commit that the other lacks. That holds for either copy.
 
-**Cost.** None. **Test.** `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`.
+**That was not enough.** Its independent test still showed the bug in 5 of 7 runs with 16 sites, because the primary's report can be in the same aggregator, or lost.
+Of two processes with the same peer and commits, one now withdraws the other for good only if its heartbeats go on for 2 s. Until then the other is withdrawn only while that one is connected.
+
+**Cost.** [W32](bug-w32-replaced-machine.md) also covers a new copy that is heard for under 4 s, without a new commit, while its peer is unheard.
+
+**Tests.** `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit` and `replicaServesUnlessAnotherProcessKeepsReplicating`.

@@ -7,6 +7,7 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.Position;
 import io.bordermine.runtime.Connection;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +56,24 @@ class DelayedHeartbeatTest {
     processes.recordHeartbeat(replica);
     processes.recordHeartbeat(createCopy(former));
     processes.recordHeartbeat(createCopy(former.setDisconnected(true)));
+    assertEquals(expectedServing, processes.withdrawIfUncertain(replica).status().hasCommitted());
+  }
+
+  /** The primary's heartbeats are lost, so only the passing of time shows which process runs. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "4, false"})
+  void replicaServesUnlessAnotherProcessKeepsReplicating(
+      long intervalSeconds, boolean expectedServing) {
+    var reports = new CommittedReports();
+    var processes = new ConcurrentProcesses(reports, new SupersededProcesses(reports), () -> 0);
+    SiteCopy replica =
+        createCopy(createStatus("replica", 21, 10, 2).setHealth(CopyHealth.PEER_UNREACHABLE));
+    CopyStatus.Builder other = createStatus("replica", 20, 10, 2).setHealth(CopyHealth.REPLICATING);
+    processes.recordHeartbeat(replica);
+    processes.recordHeartbeat(createCopy(other));
+    processes.recordHeartbeat(
+        new SiteCopy(other.build(), link, TimeUnit.SECONDS.toNanos(intervalSeconds), 0));
+    processes.recordHeartbeat(createCopy(other.setDisconnected(true)));
     assertEquals(expectedServing, processes.withdrawIfUncertain(replica).status().hasCommitted());
   }
 
