@@ -273,6 +273,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O92 | [A leader with a full disk ended watches with a permanent error](bug-o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
 | O94 | [An unused date that equalled `--date` was refused](bug-o94-equal-unused-date.md) | Fixed | `InputOptionsTest.unusedDateEqualsTheStatedDateInAnySpelling` |
 | O95 | [At a level, an existing category was refused as unknown](bug-o95-category-at-a-level.md) | Fixed | `ItemCatalogTest` |
+| O96 | [A retired site that keeps running acknowledges writes](bug-o96-retired-site-accepts-writes.md) | No bug; now documented | None |
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
