@@ -515,6 +515,7 @@ paths:
     get:
       tags: [site]
       summary: Read the last operation of a batch
+      parameters: [{$ref: "#/components/parameters/current"}]
       responses:
         "200":
           description: One line
@@ -530,6 +531,7 @@ paths:
         - {name: toDate, in: query, schema: {type: string, format: date}}
         - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
         - {name: expired, in: query, schema: {type: boolean, default: false}}
+        - {$ref: "#/components/parameters/current"}
       responses:
         "200":
           description: One batch a line
@@ -567,7 +569,9 @@ paths:
     get:
       tags: [site]
       summary: List the committed operations
-      parameters: [{name: from, in: query, schema: {type: integer, default: 1}}]
+      parameters:
+        - {name: from, in: query, schema: {type: integer, default: 1}}
+        - {$ref: "#/components/parameters/current"}
       responses:
         "200":
           description: One operation a line
@@ -618,6 +622,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   parameters:
     site: {name: site, in: path, required: true, schema: {type: string}}
+    current: {name: current, in: query, schema: {type: boolean, default: false}}
     name: {name: name, in: path, required: true, schema: {type: string, maxLength: 100}}
     resultId: {name: resultId, in: path, required: true, schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [ndjson, csv, excel, parquet, table], default: ndjson}}

@@ -63,7 +63,9 @@ def assign_dates(
 
 def _find_batch_date(nodes: NodeGroup, path: str, batch_id: str) -> datetime.date | None:
     """A repeated call must divide the receipts as the first one did."""
-    body = nodes.fetch_bytes("GET", f"{path}/batches", params={"prefix": batch_id})
+    body = nodes.fetch_bytes(
+        "GET", f"{path}/batches", params={"prefix": batch_id, "current": "true"}
+    )
     for batch in map(json.loads, body.splitlines()):
         if batch["batchId"] == batch_id:
             return datetime.date.fromisoformat(batch["date"])

@@ -142,7 +142,12 @@ public final class BordermineClient implements AutoCloseable {
    * on.
    */
   public WriteReply replaceDates(String site, String batchId, List<DatedBody> parts) {
-    Validation.checkArgument(!parts.isEmpty(), "parts is empty, so it names no date to replace");
+    stageParts(site, batchId, parts);
+    return activatePartsIf(null, site, batchId, parts);
+  }
+
+  /** The first step of {@link #replaceDates}: stages all {@code parts} but the last. */
+  public void stageParts(String site, String batchId, List<DatedBody> parts) {
     for (int number = 1; number < parts.size(); number++) {
       DatedBody part = parts.get(number - 1);
       putBatch(
@@ -151,12 +156,20 @@ public final class BordermineClient implements AutoCloseable {
           Map.of("date", part.date(), "stage", true),
           part.body().get());
     }
+  }
+
+  /**
+   * The second step of {@link #replaceDates}. Throws {@code PRECONDITION_FAILED} unless {@code
+   * condition} holds or is null; the parts then stay staged.
+   */
+  public WriteReply activatePartsIf(
+      @Nullable InsertCondition condition, String site, String batchId, List<DatedBody> parts) {
+    Validation.checkArgument(!parts.isEmpty(), "parts is empty, so it names no date to replace");
     DatedBody last = parts.getLast();
-    return putBatch(
-        site,
-        batchId,
-        Map.of("date", last.date(), "replaceDates", true, "parts", parts.size() - 1),
-        last.body().get());
+    Map<String, Object> parameters =
+        new TreeMap<>(condition == null ? Map.of() : condition.getParameters());
+    parameters.putAll(Map.of("date", last.date(), "replaceDates", true, "parts", parts.size() - 1));
+    return putBatch(site, batchId, parameters, last.body().get());
   }
 
   /**
@@ -178,7 +191,10 @@ public final class BordermineClient implements AutoCloseable {
         site, ApiRequest.create("PUT", getBatchPath(site, batchId), parameters, body));
   }
 
-  /** Returns the committed operations of {@code site} from {@code fromSequence} on. */
+  /**
+   * Returns the committed operations of {@code site} from {@code fromSequence} on. Either copy
+   * replies, so the latest ones may be missing.
+   */
   public List<LogEntry> readLog(String site, long fromSequence) {
     return readLines(
         site, getSitePath(site) + "/log", Map.of("from", fromSequence), LogEntry.class);
@@ -186,9 +202,12 @@ public final class BordermineClient implements AutoCloseable {
 
   /**
    * Returns the unexpired batches that match {@code fromDate}, {@code toDate} and {@code prefix}.
+   * Only the current primary replies, unless {@code current} is false.
    */
   public List<BatchEntry> listBatches(String site, Map<String, ?> filters) {
-    return readLines(site, getSitePath(site) + "/batches", filters, BatchEntry.class);
+    Map<String, Object> parameters = new TreeMap<>(filters);
+    parameters.putIfAbsent("current", true);
+    return readLines(site, getSitePath(site) + "/batches", parameters, BatchEntry.class);
   }
 
   /** Finds the receipts of {@code body} among those of {@code date}, or of all dates if null. */
@@ -223,7 +242,8 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Returns the last operation of a batch, or throws {@code NOT_FOUND}. */
   public BatchEntry getBatch(String site, String batchId) {
-    return readLines(site, getBatchPath(site, batchId), Map.of(), BatchEntry.class).getFirst();
+    return readLines(site, getBatchPath(site, batchId), Map.of("current", true), BatchEntry.class)
+        .getFirst();
   }
 
   private <T> List<T> readLines(

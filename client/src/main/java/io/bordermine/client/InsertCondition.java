@@ -8,9 +8,28 @@ import java.util.Map;
  *
  * @param prefixes of the batch ids that count; empty for all
  * @param ownIdPart batch ids that contain it do not count, unless it is empty
+ * @param patterns of the batch ids that count, each with one {@code *} and any {@code ?}; empty for
+ *     all
  */
-public record InsertCondition(long listedSequence, List<String> prefixes, String ownIdPart) {
+public record InsertCondition(
+    long listedSequence, List<String> prefixes, String ownIdPart, List<String> patterns) {
+  public InsertCondition(long listedSequence, List<String> prefixes, String ownIdPart) {
+    this(listedSequence, prefixes, ownIdPart, List.of());
+  }
+
+  public InsertCondition withPatterns(List<String> newPatterns) {
+    return new InsertCondition(listedSequence, prefixes, ownIdPart, newPatterns);
+  }
+
   Map<String, Object> getParameters() {
-    return Map.of("ifNoneAfter", listedSequence, "prefix", prefixes, "except", ownIdPart);
+    return Map.of(
+        "ifNoneAfter",
+        listedSequence,
+        "prefix",
+        prefixes,
+        "except",
+        ownIdPart,
+        "pattern",
+        patterns);
   }
 }

@@ -8,6 +8,7 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.DatedBody;
 import io.bordermine.client.InsertCondition;
 import io.bordermine.client.RequestBody;
+import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
@@ -37,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -76,8 +78,11 @@ final class CommandIngester {
   /** A site's replies to the lookups of receipts, and the refusals of {@link OverlapCheck}. */
   private record SiteLookup(List<StoredReceipts.Reply> replies, List<String> refusals) {}
 
-  /** A site's batches outside the replaced dates, and the refusals of {@link OverlapCheck}. */
-  private record ReplacementLookup(List<StoredBatch> retainedBatches, List<String> refusals) {}
+  /**
+   * A site's batches, those outside the replaced dates, and the refusals of {@link OverlapCheck}.
+   */
+  private record ReplacementLookup(
+      List<StoredBatch> listing, List<StoredBatch> retainedBatches, List<String> refusals) {}
 
   CommandIngester(
       BordermineClient client,
@@ -180,29 +185,69 @@ final class CommandIngester {
     requests.runRequests(
         partsBySite.keySet(),
         site -> {
-          if (!lookups.containsKey(site)) {
-            checkReplacement(lookUpReplacement(client, site));
+          ReplacementLookup lookup = lookups.get(site);
+          if (lookup == null) {
+            lookup = lookUpReplacement(client, site);
+            checkReplacement(lookup);
           }
           awaitPrimary(site);
           String batchId = batchIds.createId(source);
           List<DatedBody> parts = requireNonNull(partsBySite.get(site));
-          return List.of(
-              siteClient -> uploader.countInsert(siteClient.replaceDates(site, batchId, parts)));
+          Function<BordermineClient, WriteReply> request =
+              createReplacement(site, batchId, parts, lookup.listing);
+          return List.of(siteClient -> uploader.countInsert(request.apply(siteClient)));
         });
   }
 
+  /** Returns an idempotent replacement that is also compared with batches after {@code listing}. */
+  private Function<BordermineClient, WriteReply> createReplacement(
+      String site, String batchId, List<DatedBody> parts, List<StoredBatch> listing) {
+    InsertCondition planned = batchIds.createCondition(listing);
+    if (inputs.stream().noneMatch(FileIngester::comparesAllDates)) {
+      planned = planned.withPatterns(StoredBatch.UNDATED_OR_SPREAD_PATTERNS);
+    }
+    Function<BordermineClient, WriteReply> activation =
+        new ConditionalWriter(site, listing, planned)
+            .createRequest(
+                (siteClient, added) -> checkReplacement(lookUpReplacement(siteClient, site, added)),
+                (siteClient, condition) ->
+                    siteClient.activatePartsIf(condition, site, batchId, parts));
+    return siteClient -> {
+      siteClient.stageParts(site, batchId, parts);
+      try {
+        return activation.apply(siteClient);
+      } catch (BordermineException e) {
+        // After another error, the parts may be active.
+        if (e.getCode() == ErrorCode.INVALID_ARGUMENT
+            || e.getCode() == ErrorCode.PRECONDITION_FAILED) {
+          for (int number = 1; number < parts.size(); number++) {
+            siteClient.expireBatch(site, batchId + "." + number, Map.of("force", true));
+          }
+        }
+        throw e;
+      }
+    };
+  }
+
   private ReplacementLookup lookUpReplacement(BordermineClient siteClient, String site) {
+    return lookUpReplacement(siteClient, site, StoredBatch.listPrefixedBatches(siteClient, site));
+  }
+
+  private ReplacementLookup lookUpReplacement(
+      BordermineClient siteClient, String site, List<StoredBatch> listing) {
     Set<LocalDate> dates =
         inputs.stream()
             .flatMap(input -> input.getPartitions(site).stream())
             .map(partition -> requireNonNull(partition.date()))
             .collect(Collectors.toSet());
     List<StoredBatch> retained =
-        StoredBatch.listBatches(siteClient, site, Map.of()).stream()
+        listing.stream()
+            .filter(StoredBatch::hasSource)
             .filter(batch -> !batch.entry().staged() && batch.entry().basketCount() > 0)
             .filter(batch -> !dates.contains(batch.entry().date()))
             .toList();
     return new ReplacementLookup(
+        listing,
         retained,
         inputs.stream()
             .flatMap(input ->
@@ -242,16 +287,31 @@ final class CommandIngester {
             .stream()
                 .filter(site -> targetSites.contains(site) || !lateSites.contains(site))
                 .toList();
+    // A site with one running copy has no current listing, but its batches can still cause a
+    // refusal.
+    Map<String, List<StoredBatch>> copyListings = new ConcurrentHashMap<>();
+    BiFunction<BordermineClient, String, List<StoredBatch>> listSite =
+        (siteClient, site) -> {
+          if (!requiredSites.contains(site)) {
+            copyListings.put(
+                site, StoredBatch.listBatches(siteClient, site, Map.of("current", false)));
+          }
+          return listBatches(siteClient, site);
+        };
     Map<String, List<StoredBatch>> listings =
-        collectReplies(listedSites, requiredSites, deadlineNanos, this::listBatches);
-    listedSites.stream().filter(site -> !listings.containsKey(site)).forEach(lateSites::add);
+        collectReplies(listedSites, requiredSites, deadlineNanos, listSite);
+    listedSites.stream()
+        .filter(site -> !listings.containsKey(site) && !copyListings.containsKey(site))
+        .forEach(lateSites::add);
     // Without ids, and after --spread, the other sites reveal an earlier run with other options.
     if (hasIds && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
       List<String> otherSites = sites.stream().filter(site -> !targetSites.contains(site)).toList();
-      listings.putAll(requests.collectReplies(otherSites, COMPARISON_TIMEOUT, this::listBatches));
+      listings.putAll(requests.collectReplies(otherSites, COMPARISON_TIMEOUT, listSite));
     }
+    Map<String, List<StoredBatch>> comparedListings = new TreeMap<>(copyListings);
+    comparedListings.putAll(listings);
     Map<FileIngester, Resolution> resolutions =
-        resolveInputs(listings.values().stream().flatMap(List::stream).toList());
+        resolveInputs(comparedListings.values().stream().flatMap(List::stream).toList());
     Map<String, SiteLookup> lookups =
         collectReplies(
             targetSites.stream().filter(listings::containsKey).toList(),
@@ -552,13 +612,12 @@ final class CommandIngester {
       List<StoredBatch> listing,
       Map<FileIngester, Resolution> resolutions,
       Map<FileIngester, List<BatchPlanner.Batch>> plan) {
-    InsertCondition condition = batchIds.createCondition(listing);
     List<List<Consumer<BordermineClient>>> phases = new ArrayList<>();
     resolutions.forEach((input, resolution) ->
         phases.add(
             input
                 .createRequests(
-                    site, requireNonNull(plan.get(input)), resolution, batchIds, condition)
+                    site, requireNonNull(plan.get(input)), resolution, batchIds, listing)
                 .stream()
                 .map(request -> recordOutdatedPlan(site, request))
                 .toList()));

@@ -28,6 +28,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,7 +37,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -391,7 +394,7 @@ final class FileIngester {
   }
 
   /** Without ids, the same baskets under another --date or date directory are a mistake. */
-  private boolean comparesAllDates() {
+  boolean comparesAllDates() {
     return !isDated() || (!input.hasIds() && (settings.date != null || input.datedByDirectories()));
   }
 
@@ -572,13 +575,17 @@ final class FileIngester {
       List<BatchPlanner.Batch> batches,
       Resolution resolution,
       BatchIds batchIds,
-      InsertCondition condition) {
+      List<StoredBatch> listing) {
+    InsertCondition condition = batchIds.createCondition(listing);
+    var datedWriter =
+        new ConditionalWriter(
+            site, listing, condition.withPatterns(StoredBatch.UNDATED_OR_SPREAD_PATTERNS));
     Set<@Nullable LocalDate> additionalDates = new HashSet<>();
     partitionsBySite.getOrDefault(site, List.of()).stream()
         .filter(partition -> containsAllBatchesWithoutIds(partition, resolution))
         .forEach(partition -> additionalDates.add(partition.date()));
     // The site itself recognizes a receipt whose site and date the input states.
-    boolean conditional =
+    boolean dependsOnAllLoads =
         !input.hasIds()
             || !isDated()
             || settings.spread
@@ -591,18 +598,16 @@ final class FileIngester {
             batchIds.createId(selectSource(batch, resolution, source), batch.date() == null);
         boolean additional =
             input.hasIds() && (settings.additional || additionalDates.contains(batch.date()));
+        BiFunction<BordermineClient, InsertCondition, WriteReply> insert =
+            (siteClient, current) ->
+                uploader.sendBatch(siteClient, input, batchId, batch, additional, current);
+        Function<BordermineClient, WriteReply> request =
+            dependsOnAllLoads
+                ? siteClient -> insert.apply(siteClient, condition)
+                : datedWriter.createRequest(
+                    (siteClient, added) -> checkAddedBatches(siteClient, batch, added), insert);
         siteRequests.add(siteClient -> {
-          uploader.countInsert(
-              nameFileInErrors(
-                  file,
-                  () ->
-                      uploader.sendBatch(
-                          siteClient,
-                          input,
-                          batchId,
-                          batch,
-                          additional,
-                          conditional ? condition : null)));
+          uploader.countInsert(nameFileInErrors(file, () -> request.apply(siteClient)));
           synchronized (acknowledged) {
             batch.baskets().intStream().forEach(acknowledged::set);
           }
@@ -610,6 +615,28 @@ final class FileIngester {
       }
     }
     return siteRequests;
+  }
+
+  /**
+   * Throws {@code PRECONDITION_FAILED}, which causes a new plan, if {@code added} may repeat {@code
+   * batch}.
+   */
+  private void checkAddedBatches(
+      BordermineClient siteClient, BatchPlanner.Batch batch, List<StoredBatch> added) {
+    if (batch.baskets().isEmpty()) {
+      return;
+    }
+    // A run of repeated baskets may continue in the adjacent batches.
+    int margin = SourceResolver.MIN_IDENTIFYING_BASKETS;
+    IntSummaryStatistics indexes = batch.baskets().intStream().summaryStatistics();
+    BitSet skipped = new BitSet();
+    skipped.set(0, input.getBasketCount());
+    skipped.clear(Math.max(0, indexes.getMin() - margin), indexes.getMax() + 1 + margin);
+    if (added.stream().anyMatch(StoredBatch::spread)
+        || findOverlapRefusal(siteClient, batch.site(), added, skipped).isPresent()) {
+      throw new BordermineException(
+          ErrorCode.PRECONDITION_FAILED, "another load may have inserted the same receipts");
+    }
   }
 
   private String selectSource(

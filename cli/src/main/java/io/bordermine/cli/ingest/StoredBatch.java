@@ -42,6 +42,13 @@ record StoredBatch(
   /** Set in the number of a batch that was sent without a date, and so got its day of arrival. */
   static final int UNDATED_FLAG = 1 << 31;
 
+  /**
+   * Matches the ids of undated and of spread batches. Their receipts may have another date or site
+   * than in a dated input, so a site does not recognize them.
+   */
+  static final List<String> UNDATED_OR_SPREAD_PATTERNS =
+      List.of("ingest.*.8???????-????????????????", "spread.*");
+
   private static final Pattern ID =
       Pattern.compile(
           "(?<routing>ingest|spread)\\.(?<source>.+)\\.((?<earlierRun>[0-9a-f]{8})[0-9a-f]{8}(_[0-9a-f]{16})*|(?<number>[0-9a-f]{8})-(?<run>[0-9a-f]{16}))(\\.\\d{1,6})?");

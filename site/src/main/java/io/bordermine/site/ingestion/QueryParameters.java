@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** The query string of one request to a site. */
 final class QueryParameters {
   private static final String DATE_FORMAT = "YYYY-MM-DD";
-  private static final Set<String> REPEATABLE_NAMES = Set.of("prefix", "ignore", "ignorePrefix");
+  private static final Set<String> REPEATABLE_NAMES =
+      Set.of("prefix", "pattern", "ignore", "ignorePrefix");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
   private final Map<String, List<String>> valuesByName;

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,12 @@ public final class SiteRoutes {
   private interface PrimaryHandler {
     CompletableFuture<?> startRequest(IngestionService site, JsonExchange exchange)
         throws InterruptedException;
+  }
+
+  /** A request that either copy serves, unless it has {@code current=true}. */
+  private interface ListingHandler {
+    void writeReply(IngestionService site, Context context, QueryParameters parameters)
+        throws IOException;
   }
 
   /** {@code dictionary} has the items of all windows in the process. */
@@ -89,20 +96,31 @@ public final class SiteRoutes {
         "/v1/sites/{site}/overlaps/lookup",
         Access.INGESTION,
         new DrainingHandler(routeToPrimary(this::findOverlaps)));
-    routes.get("/v1/sites/{site}/log", Access.INGESTION, this::listOperations);
-    routes.get("/v1/sites/{site}/batches", Access.INGESTION, this::listLiveBatches);
+    routes.get(
+        "/v1/sites/{site}/log",
+        Access.INGESTION,
+        context -> serveListing(context, SiteRoutes::listOperations, "from", "current"));
+    routes.get(
+        "/v1/sites/{site}/batches",
+        Access.INGESTION,
+        context ->
+            serveListing(
+                context,
+                SiteRoutes::listLiveBatches,
+                "fromDate",
+                "toDate",
+                "prefix",
+                "expired",
+                "current"));
     routes.get(
         BATCH_PATH,
         Access.INGESTION,
-        context ->
-            new LogListing(findSite(context.pathParam("site")), context)
-                .writeBatch(checkBatchId(context.pathParam("batchId"))));
+        context -> serveListing(context, SiteRoutes::describeBatch, "current"));
     routes.addDirect(
         "POST",
         "/v1/sites/{site}/clock/confirm",
         Access.ADMINISTRATOR,
-        routeToPrimary(
-            (site, _) -> site.confirmClock().thenApply(time -> Map.of("time", time.toString()))));
+        routeToPrimary(SiteRoutes::confirmClock));
   }
 
   private JsonExchange.Handler routeToPrimary(PrimaryHandler handler) {
@@ -124,6 +142,44 @@ public final class SiteRoutes {
     };
   }
 
+  private void serveListing(Context context, ListingHandler handler, String... parameterNames)
+      throws IOException, InterruptedException {
+    IngestionService site = findSite(context.pathParam("site"));
+    var parameters = new QueryParameters(Requests.getQueryParameters(context), parameterNames);
+    if (parameters.parseFlag("current")) {
+      String primaryUrl = site.getRedirectUrl();
+      if (!primaryUrl.isEmpty()) {
+        Requests.redirectRequest(context, primaryUrl);
+        return;
+      }
+      requireCurrentPrimary(site);
+    }
+    handler.writeReply(site, context, parameters);
+  }
+
+  /** Throws unless the replica confirms it: an isolated primary does not learn of its successor. */
+  private static void requireCurrentPrimary(IngestionService site) throws InterruptedException {
+    try {
+      site.getLog()
+          .submitWrite(new WriteRequest.ReadBarrier())
+          .get(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof BordermineException refusal
+          ? refusal
+          : new IllegalStateException(e);
+    } catch (TimeoutException e) {
+      throw new BordermineException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the replica did not confirm this primary within " + WRITE_TIMEOUT_SECONDS + " s");
+    }
+  }
+
+  private static CompletableFuture<?> confirmClock(IngestionService site, JsonExchange exchange)
+      throws InterruptedException {
+    requireCurrentPrimary(site);
+    return site.confirmClock().thenApply(time -> Map.of("time", time.toString()));
+  }
+
   private CompletableFuture<?> insertBatch(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
     String batchId = checkBatchId(exchange.getPathParameter("batchId"));
@@ -138,13 +194,19 @@ public final class SiteRoutes {
             "parts",
             "ifNoneAfter",
             "prefix",
+            "pattern",
             "except");
     LocalDate date = parameters.parseDate("date");
     InsertOptions options = parseInsertOptions(parameters, date != null);
     EncodedBatch batch = readBatch(exchange);
     // A repeat gets its first reply.
     if (site.getLog().getIndex().findInsert(batchId) == null) {
-      itemLimit.checkBatch(batch);
+      try {
+        itemLimit.checkBatch(batch);
+      } catch (BordermineException e) {
+        requireCurrentPrimary(site);
+        throw e;
+      }
     }
     return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
   }
@@ -152,6 +214,7 @@ public final class SiteRoutes {
   private CompletableFuture<?> findReceipts(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
     LocalDate date = new QueryParameters(exchange.getQueryParameters(), "date").parseDate("date");
+    requireCurrentPrimary(site);
     return CompletableFuture.completedFuture(
         receipts.findReceipts(site, readBatch(exchange), date));
   }
@@ -159,6 +222,7 @@ public final class SiteRoutes {
   private CompletableFuture<?> findOverlaps(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
     var _ = new QueryParameters(exchange.getQueryParameters());
+    requireCurrentPrimary(site);
     return CompletableFuture.completedFuture(
         batches.processContent(getBody(exchange), content -> receipts.findOverlaps(site, content)));
   }
@@ -199,17 +263,19 @@ public final class SiteRoutes {
 
   private static @Nullable InsertCondition parseCondition(QueryParameters parameters) {
     List<String> prefixes = parameters.getValues("prefix");
+    List<String> patterns = parameters.getValues("pattern");
     List<String> ownIdParts = parameters.getValues("except");
     if (parameters.getValues("ifNoneAfter").isEmpty()) {
       Validation.checkArgument(
-          prefixes.isEmpty() && ownIdParts.isEmpty(),
-          "prefix and except need the parameter ifNoneAfter");
+          prefixes.isEmpty() && patterns.isEmpty() && ownIdParts.isEmpty(),
+          "prefix, pattern and except need the parameter ifNoneAfter");
       return null;
     }
     return new InsertCondition(
         parameters.parseNumber("ifNoneAfter", Long.MAX_VALUE, "a sequence number"),
         prefixes,
-        ownIdParts.isEmpty() ? "" : ownIdParts.getFirst());
+        ownIdParts.isEmpty() ? "" : ownIdParts.getFirst(),
+        patterns);
   }
 
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
@@ -242,18 +308,19 @@ public final class SiteRoutes {
     return reply;
   }
 
-  private void listOperations(Context context) throws IOException {
-    IngestionService site = findSite(context.pathParam("site"));
-    var parameters = new QueryParameters(Requests.getQueryParameters(context), "from");
+  private static void describeBatch(
+      IngestionService site, Context context, QueryParameters parameters) throws IOException {
+    new LogListing(site, context).writeBatch(checkBatchId(context.pathParam("batchId")));
+  }
+
+  private static void listOperations(
+      IngestionService site, Context context, QueryParameters parameters) throws IOException {
     long from = parameters.parseNumber("from", Long.MAX_VALUE, "a sequence number");
     new LogListing(site, context).writeOperations(from, _ -> true);
   }
 
-  private void listLiveBatches(Context context) throws IOException {
-    IngestionService site = findSite(context.pathParam("site"));
-    var parameters =
-        new QueryParameters(
-            Requests.getQueryParameters(context), "fromDate", "toDate", "prefix", "expired");
+  private static void listLiveBatches(
+      IngestionService site, Context context, QueryParameters parameters) throws IOException {
     long firstDay =
         requireNonNullElse(parameters.parseDate("fromDate"), LocalDate.MIN).toEpochDay();
     long lastDay = requireNonNullElse(parameters.parseDate("toDate"), LocalDate.MAX).toEpochDay();

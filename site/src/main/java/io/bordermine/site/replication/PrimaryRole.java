@@ -214,7 +214,7 @@ final class PrimaryRole implements Cancellable {
           transfer.getRecordsCount()
               + transfer.getRepairsCount()
               + reply.getTransfer().getRepairsCount();
-      if (reconciled && recordCount == 0 && !heartbeatDue && !writes.hasUnconfirmedRefusal()) {
+      if (reconciled && recordCount == 0 && !heartbeatDue && !writes.needsExchange()) {
         idleReply = reply;
         setTimer(PeerMonitor.HEARTBEAT_INTERVAL, this::resumeExchange);
       } else {

@@ -69,6 +69,7 @@ final class WriteGroup {
                       || (insert.batch().hashes() != null && (hasExpiry || hasInsertWithoutIds));
               case WriteRequest.Expiry expiry -> !expiry.force() && hasInsertWithIds;
               case WriteRequest.Relocation _ -> true;
+              case WriteRequest.ReadBarrier _ -> false;
             };
     return isEmpty() || (!dependsOnMembers && payloadBytes < copy.settings().log().groupBytes());
   }

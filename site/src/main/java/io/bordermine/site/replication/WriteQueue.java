@@ -42,10 +42,10 @@ final class WriteQueue {
 
     boolean duplicate;
 
-    /** Withheld until a later exchange shows that this primary has not been replaced. */
     @Nullable BordermineException refusal;
 
-    boolean refusalInExchange;
+    /** Whether a request has been sent to the replica since {@link #needsExchange} became true. */
+    boolean inExchange;
 
     /** The end of the log that the refusal may rest on. It is withheld until that is committed. */
     long refusalSequence;
@@ -53,6 +53,14 @@ final class WriteQueue {
     Write(WriteRequest request, CompletableFuture<WriteResult> future) {
       this.request = request;
       this.future = future;
+    }
+
+    /**
+     * A reply that appends no record is withheld until a later exchange shows that this primary has
+     * not been replaced.
+     */
+    boolean needsExchange() {
+      return refusal != null || duplicate || request instanceof WriteRequest.ReadBarrier;
     }
 
     long getSize() {
@@ -84,6 +92,9 @@ final class WriteQueue {
                   MAX_PENDING_WRITES,
                   MAX_PENDING_BYTES);
       future.completeExceptionally(new BordermineException(ErrorCode.OVERLOADED, message));
+    } else if (request instanceof WriteRequest.ReadBarrier) {
+      pending.add(new Write(request, future));
+      runForwarder();
     } else {
       pending.add(new Write(request, future));
       unsequenced.add(pending.getLast());
@@ -103,13 +114,13 @@ final class WriteQueue {
     failPendingWrites(ErrorCode.REPLICA_UNAVAILABLE);
   }
 
-  boolean hasUnconfirmedRefusal() {
-    return pending.stream().anyMatch(write -> write.refusal != null);
+  boolean needsExchange() {
+    return pending.stream().anyMatch(Write::needsExchange);
   }
 
   /** Records that a request has been sent to the replica. */
   void startExchange() {
-    pending.forEach(write -> write.refusalInExchange = write.refusal != null);
+    pending.forEach(write -> write.inExchange = write.needsExchange());
   }
 
   /**
@@ -118,7 +129,16 @@ final class WriteQueue {
    */
   void acknowledgeWrites(long sequence) {
     confirmedSequence = sequence;
-    pending.removeIf(write -> completeIfConfirmed(write) || completeIfRefused(write));
+    pending.removeIf(write ->
+        completeIfConfirmed(write) || completeIfRefused(write) || completeIfBarrier(write));
+  }
+
+  private boolean completeIfBarrier(Write write) {
+    if (!(write.request instanceof WriteRequest.ReadBarrier) || !write.inExchange) {
+      return false;
+    }
+    write.future.complete(new WriteResult(confirmedSequence, 0, false));
+    return true;
   }
 
   private void recordRefusal(Write write, BordermineException refusal) {
@@ -127,9 +147,7 @@ final class WriteQueue {
   }
 
   private boolean completeIfRefused(Write write) {
-    if (write.refusal == null
-        || !write.refusalInExchange
-        || write.refusalSequence > confirmedSequence) {
+    if (write.refusal == null || !write.inExchange || write.refusalSequence > confirmedSequence) {
       return false;
     }
     write.future.completeExceptionally(write.refusal);
@@ -138,7 +156,9 @@ final class WriteQueue {
 
   private boolean completeIfConfirmed(Write write) {
     RecordHeader record = write.record;
-    if (record == null || record.getSequence() > confirmedSequence) {
+    if (record == null
+        || record.getSequence() > confirmedSequence
+        || (write.duplicate && !write.inExchange)) {
       return false;
     }
     if (write.duplicate
@@ -166,7 +186,6 @@ final class WriteQueue {
       return;
     }
     WriteGroup group = collectGroup();
-    pending.removeIf(this::completeIfConfirmed);
     if (group.isEmpty()) {
       runForwarder();
       return;

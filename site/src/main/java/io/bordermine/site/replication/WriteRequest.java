@@ -46,4 +46,15 @@ public sealed interface WriteRequest {
       return "";
     }
   }
+
+  /**
+   * Writes nothing. It succeeds once a later exchange shows that this primary has not been
+   * replaced, so that its committed log has every write that was acknowledged before.
+   */
+  record ReadBarrier() implements WriteRequest {
+    @Override
+    public String batchId() {
+      return "";
+    }
+  }
 }

@@ -142,6 +142,51 @@ class SiteRoutesTest {
   }
 
   @Test
+  void conditionCountsOnlyTheBatchesThatMatchAPattern() throws Exception {
+    putText("load.till.81", "1\n");
+    String condition = "?ifNoneAfter=0&pattern=other.*&pattern=";
+    assertReply(412, "batch load.till.81", putText("a" + condition + "load.*.8%3F", "2\n"));
+    assertReply(200, "\"sequence\":2", putText("a" + condition + "load.*.0%3F", "2\n"));
+    assertReply(200, "\"sequence\":3", putText("b" + condition + "load.till.*.81", "2\n"));
+    assertReply(400, "exactly one", putText("c" + condition + "*.*", "2\n"));
+    assertReply(400, "ifNoneAfter", putText("c?pattern=*", "2\n"));
+  }
+
+  @Test
+  void primaryWithoutItsReplicaServesOnlyPlainListings() throws Exception {
+    putText("a", "1\n");
+    services.removeLast().close().join();
+    assertReply(503, "REPLICA_UNAVAILABLE", postOverlapLookup("0123456789abcdef\na"));
+    assertReply(
+        503,
+        "REPLICA_UNAVAILABLE",
+        sendRequest(
+            HttpRequest.newBuilder(primary.resolvePath("/receipts/lookup"))
+                .header("Content-Type", "text/plain")
+                .POST(HttpRequest.BodyPublishers.noBody())));
+    assertReply(503, "REPLICA_UNAVAILABLE", sendRequest(primary, "POST", "/clock/confirm"));
+    for (String path : List.of("/log", "/batches", "/batches/a")) {
+      assertReply(200, "\"sequence\":1", sendRequest(primary, "GET", path));
+      assertReply(503, "REPLICA_UNAVAILABLE", sendRequest(primary, "GET", path + "?current=true"));
+    }
+    primary.dictionary.encodeNames(
+        IntStream.range(0, 300_000).mapToObj("item-%d"::formatted).toArray(String[]::new));
+    assertReply(503, "REPLICA_UNAVAILABLE", putText("new", "milk\n"));
+  }
+
+  @Test
+  void replicaRedirectsCurrentListings() throws Exception {
+    putText("a", "1\n");
+    for (String path : List.of("/log", "/batches", "/batches/a")) {
+      String target = path + "?current=true";
+      assertReply(200, "\"sequence\":1", sendRequest(primary, "GET", target));
+      assertEquals(
+          Optional.of(primary.resolvePath(target).toString()),
+          sendRequest(replica, "GET", target).headers().firstValue("Location"));
+    }
+  }
+
+  @Test
   void newItemsAreRefusedWhileTheWindowHasTooMany() throws Exception {
     assertReply(200, "\"sequence\":1", putText("repeated", "expired-item\n"));
     String[] names =

@@ -72,6 +72,13 @@ class ReplicationTest {
   }
 
   @Test
+  void isolatedPrimaryDoesNotAcknowledgeARepeat() {
+    site.insertBatch("a");
+    site.simulation.getNetwork().isolateHost("primary");
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("a"));
+  }
+
+  @Test
   void refusalWaitsUntilTheRecordsBeforeItAreCommitted() {
     // The records queue up during one exchange, and then need several.
     replica.machine.pause();

@@ -1,0 +1,172 @@
+package io.bordermine.cli.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.BatchEntry;
+import io.bordermine.core.BordermineException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs commands whose first listing would lack a site's latest writes. */
+@Timeout(120)
+final class OutdatedListingTest {
+  private static final String LOAD = "ingest baskets.dat --date=2024-03-01";
+
+  @TempDir Path directory;
+  private InProcessSites sites;
+
+  @BeforeEach
+  void startSites() throws Exception {
+    sites = new InProcessSites(directory, "a", "b");
+    writeClusterFile("direct", sites.getUrl(), sites.getUrl());
+    writeBaskets("baskets.dat", 0);
+  }
+
+  @AfterEach
+  void stopSites() {
+    sites.close();
+  }
+
+  @Test
+  void commandsIgnoreTheListingOfAReplacedPrimary() throws Exception {
+    try (var replaced = new InProcessSites(directory.resolve("replaced"), "a", "b")) {
+      writeClusterFile("failover", replaced.getUrl(), sites.getUrl());
+      runCommand("failover", LOAD + " --site=a --source=monday");
+      List.of("a", "b").forEach(replaced::stopReplica);
+      runCommand("failover", LOAD + " --site=a --source=monday");
+      assertEquals(200, sites.readBaskets().size());
+      runCommand("failover", LOAD + " --site=a --source=tuesday");
+      runCommand("failover", "expire --source=monday --source=tuesday");
+      runCommand("failover", LOAD + " --site=b");
+      assertEquals(200, sites.readBaskets().size());
+    }
+  }
+
+  @Test
+  void siteWithoutItsReplicaStillRevealsALoadToAnotherSite() {
+    runCommand("direct", LOAD + " --site=a");
+    sites.stopReplica("a");
+    assertRefused("direct", LOAD + " --site=b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "receipts.csv --site=a --date=2024-03-01, receipts.csv --site=a",
+    "receipts.csv --site=a --date=2024-03-01 --replace, receipts.csv --site=a",
+    "receipts.csv --site=a --date=2024-03-01, baskets.dat --site=a",
+    "receipts.csv --site=a --date=2024-03-01, receipts.csv --spread --date=2024-03-01",
+    "days.csv --site=a, receipts.csv --site=a",
+    "days.csv --site=a --replace-dates, receipts.csv --site=a",
+    "receipts.csv --site=a --date=2024-03-01 --replace-dates, receipts.csv --site=a",
+    "baskets.dat --site=a --date=2024-03-01 --replace-dates, baskets.dat --site=a",
+    "baskets.dat --site=a --date=2024-03-01 --replace-dates, baskets.dat --site=a --date=2024-02-01"
+  })
+  void loadIsRefusedIfACopyOvertakesIt(String arguments, String otherArguments) throws IOException {
+    writeBaskets("receipts.csv", 0);
+    writeDays();
+    try (var proxy =
+        new InterceptingProxy(
+            sites.getUrl(), 1, () -> runCommand("direct", "ingest " + otherArguments))) {
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      assertRefused("proxied", "ingest --parallelism=1 " + arguments);
+    }
+    assertEquals(200, sites.readBaskets().size());
+    assertTrue(sites.getClient().listBatches("a", Map.of()).stream().noneMatch(BatchEntry::staged));
+  }
+
+  /** A repeated write means that the site has refused its condition. */
+  @ParameterizedTest
+  @CsvSource({
+    "days.csv, --date=2024-02-01, 50",
+    "days.csv, --additional, 51",
+    "days.csv --replace-dates, --date=2024-02-01, 50",
+    "days.csv --replace-dates, --additional, 51",
+    "baskets.dat --date=2024-03-01 --replace-dates, --date=2024-02-01, 2"
+  })
+  void loadFinishesBesideOtherBaskets(String arguments, String otherOption, int expectedWriteCount)
+      throws IOException {
+    writeBaskets("80000000-till.csv", 1000);
+    writeDays();
+    Runnable otherLoad =
+        () -> runCommand("direct", "ingest 80000000-till.csv --site=a " + otherOption);
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, otherLoad)) {
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      runCommand("proxied", "ingest --site=a --parallelism=1 " + arguments);
+      assertEquals(expectedWriteCount, Collections.frequency(proxy.getMethods(), "PUT"));
+    }
+    assertEquals(400, sites.readBaskets().size());
+  }
+
+  /** Writes the receipts 0 to 199. Each of the 50 dates has too few to be recognized by itself. */
+  private void writeDays() throws IOException {
+    Files.writeString(
+        directory.resolve("days.csv"),
+        IntStream.range(0, 200)
+            .mapToObj(id -> "%s,%d,%2$d\n".formatted(LocalDate.of(2024, 3, 1).plusDays(id / 4), id))
+            .collect(Collectors.joining("", "date,receipt,item\n", "")));
+  }
+
+  /** A word of {@code arguments} with a dot is a file. */
+  private void runCommand(String clusterName, String arguments) {
+    String[] words =
+        Arrays.stream((arguments + " --cluster " + clusterName + ".json").split(" ", -1))
+            .skip(1)
+            .map(word -> word.contains(".") ? directory.resolve(word).toString() : word)
+            .toArray(String[]::new);
+    Runnable command = arguments.startsWith("ingest") ? new IngestCommand() : new ExpireCommand();
+    CommandLine.populateCommand(command, words).run();
+  }
+
+  private void assertRefused(String clusterName, String arguments) {
+    String message =
+        assertThrows(BordermineException.class, () -> runCommand(clusterName, arguments))
+            .toString();
+    assertTrue(message.contains("bordermine expire --source"), message);
+  }
+
+  private void writeClusterFile(String name, URI primaryUrl, URI replicaUrl) {
+    JsonMapper.shared()
+        .writeValue(
+            directory.resolve(name + ".json"),
+            Map.of(
+                "queryUrls",
+                List.of(primaryUrl),
+                "processes",
+                List.of(Map.of("id", "p", "url", primaryUrl), Map.of("id", "r", "url", replicaUrl)),
+                "sites",
+                Stream.of("a", "b")
+                    .map(site -> Map.of("id", site, "primary", "p", "replica", "r"))
+                    .toList()));
+  }
+
+  /** Writes 200 baskets, which have ids in a CSV file. */
+  private void writeBaskets(String name, int firstItem) throws IOException {
+    boolean hasIds = name.endsWith(".csv");
+    Files.writeString(
+        directory.resolve(name),
+        IntStream.range(firstItem, firstItem + 200)
+            .mapToObj(item -> (hasIds ? item + "," : "") + item + "\n")
+            .collect(Collectors.joining("", hasIds ? "receipt,item\n" : "", "")));
+  }
+}
