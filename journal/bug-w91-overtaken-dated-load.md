@@ -22,6 +22,6 @@ A replacement repeats only its last part, and expires its staged parts if it is 
 **Cost.** Each such write scans the site's unexpired batches. After a concurrent undated load, each remaining batch needs further lookups. Neither was timed.
 
 **What remains.** A command that loses the race may be refused after some of its batches. For a spread load, those at other sites count twice until its source is expired.
-Two concurrent dated loads whose ids differ only in invisible characters both succeed.
+Two concurrent dated loads whose ids differ only in invisible characters both succeed (W97).
 
 **Tests.** `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt` and `loadFinishesBesideOtherBaskets`, and `SiteRoutesTest.conditionCountsOnlyTheBatchesThatMatchAPattern`.

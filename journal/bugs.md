@@ -49,6 +49,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L43 | [A habitual `--data-dir` selected an abandoned directory](bug-l43-constant-data-directory.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | L45 | [A new file joined an unrelated source](bug-l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
 | L46 | [Appended baskets were skipped if they equalled another source](bug-l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
+| L47 | [`ingest` trusted the listing of a replaced primary](bug-l47-replaced-primary-lists.md) | Fixed | `OutdatedListingTest.commandsIgnoreTheListingOfAReplacedPrimary` |
 | L50, O100 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | Fixed | `ClockJumpReportTest` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
@@ -129,6 +130,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W86, W95 | [A former coordinator disk answered from an outdated catalog](bug-w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest` |
 | W84 | [A large part of an undated load counted twice](bug-w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
 | W85 | [`--replace-dates` repeated an edited file of another date](bug-w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
+| W91 | [A dated load counted twice beside a concurrent undated one](bug-w91-overtaken-dated-load.md) | Fixed | `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt` |
 | W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Fixed | `test_day_start.py` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
