@@ -133,6 +133,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W91 | [A dated load counted twice beside a concurrent undated one](bug-w91-overtaken-dated-load.md) | Fixed | `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt` |
 | W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Fixed | `test_day_start.py` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
+| W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
