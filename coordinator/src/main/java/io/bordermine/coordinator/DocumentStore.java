@@ -31,6 +31,9 @@ public interface DocumentStore {
   /** Returns the documents whose names start with {@code prefix}, ordered by name. */
   List<Document> listDocuments(String prefix);
 
+  /** Returns how often this process has begun to save or delete the notice of lost changes. */
+  long getLossNoticeChangeCount();
+
   /** Creates or replaces a document. */
   CompletableFuture<Document> saveDocument(String name, byte[] content);
 

@@ -57,6 +57,8 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       try {
         Answer answer = answers.awaitAnswer(stream);
         Answer base = baseAnswers.awaitAnswer(stream);
+        services.scopes().checkNoRepeatedChange(request.scope());
+        services.scopes().checkNoRepeatedChange(request.baseScope());
         permit.checkAnswer(answer);
         basePermit.checkAnswer(base);
         return joinAnswers(answer, base);

@@ -50,6 +50,7 @@ record CountEndpoint(ApiServices services) {
     QueryEngine.ItemsetCounts counts =
         permit.hideUncheckedSites(
             connection.awaitResult(services.engine().countItemsets(countRequest)));
+    services.scopes().checkNoRepeatedChange(scope);
     connection.getMemory().addBytes(arrayBytes * counts.laggingSites().size());
 
     Map<String, Long> siteBasketCounts = new TreeMap<>();

@@ -114,7 +114,7 @@ public final class QueryApi implements AutoCloseable {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
     var scopes =
         new ScopeResolver(
-            new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));
+            documents, new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));
     var services = new ApiServices(engine, results, workspace, disclosure, scopes, audit);
     var query = new QueryEndpoint(services, router.localId(), metrics);
     var watch = new WatchEndpoint(services);

@@ -277,6 +277,7 @@ final class QueryEndpoint {
     private Answer awaitCheckedAnswer(QueryEngine.Query query, AnswerQueue answers) {
       while (true) {
         Answer answer = answers.awaitAnswer(stream);
+        services.scopes().checkNoRepeatedChange(request.scope());
         if (query.endsWith(answer)) {
           requireNonNull(permit).checkAnswer(answer);
           return answer;

@@ -16,13 +16,15 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param catalog describes the scope's items, which are the values of its level if it has one
  * @param group the site group at that time, if the request names one
+ * @param lossNoticeChangeCount that of the document store before the lookup
  */
 record ResolvedScope(
     ScopeRequest request,
     QueryEngine.Scope engineScope,
     ItemCatalog catalog,
     long catalogVersion,
-    Optional<SiteGroupEndpoints.SiteGroup> group) {
+    Optional<SiteGroupEndpoints.SiteGroup> group,
+    long lossNoticeChangeCount) {
   ResultView createView(ItemsetFilter filter, int topK) {
     return new ResultView(filter, catalog, topK);
   }

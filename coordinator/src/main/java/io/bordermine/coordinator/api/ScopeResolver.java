@@ -1,7 +1,10 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.core.plan.PlanScope;
 import io.javalin.http.Context;
@@ -14,7 +17,8 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
 /** Translates the scopes of requests into those of the engine. */
-record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
+record ScopeResolver(
+    DocumentStore documents, CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
   ResolvedScope readScope(Context context, RequestParameters parameters, String name)
       throws InterruptedException, ExecutionException {
     return resolveScope(ClientConnection.of(context), ScopeRequest.readField(parameters, name));
@@ -22,6 +26,7 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
 
   ResolvedScope resolveScope(ClientConnection connection, ScopeRequest request)
       throws InterruptedException, ExecutionException {
+    long lossNoticeChangeCount = documents.getLossNoticeChangeCount();
     CatalogEndpoints.VersionedCatalog catalog = catalogs.getCatalog();
 
     List<String> namedSites = Objects.requireNonNullElse(request.sites(), List.of());
@@ -47,7 +52,8 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
             Collections.unmodifiableSet(sites), baskets, group.isPresent() && namedSites.isEmpty()),
         catalog.items().selectLevel(request.level()),
         catalog.version(),
-        group);
+        group,
+        lossNoticeChangeCount);
   }
 
   /**
@@ -57,6 +63,21 @@ record ScopeResolver(CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
   boolean isOutdated(ResolvedScope scope) {
     return catalogs.getCatalog().version() != scope.catalogVersion()
         || !findGroup(scope.request()).equals(scope.group());
+  }
+
+  /**
+   * Throws if a document of {@code scope} has since been replaced by what may be the repeat of a
+   * lost change. Call it after the engine's answer, which checks only the current documents.
+   */
+  void checkNoRepeatedChange(ResolvedScope scope) {
+    if ((LossNotice.findWarning(documents).isPresent()
+            || documents.getLossNoticeChangeCount() != scope.lossNoticeChangeCount())
+        && isOutdated(scope)) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "the coordinators have started from empty or old disks, and the catalog or the site group"
+              + " that this request read from them has since changed; repeat the request");
+    }
   }
 
   private Optional<SiteGroupEndpoints.SiteGroup> findGroup(ScopeRequest request) {

@@ -65,6 +65,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
           services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
       try {
         Answer answer = answers.awaitAnswer(stream);
+        services.scopes().checkNoRepeatedChange(request.scope());
         permit.checkAnswer(answer);
         return answer;
       } finally {

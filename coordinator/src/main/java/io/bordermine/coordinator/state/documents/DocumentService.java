@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,6 +47,8 @@ public final class DocumentService implements DocumentStore {
 
   /** The attachments whose documents may still be logged. */
   private final Set<String> unfinishedKeys = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong lossNoticeChangeCount = new AtomicLong();
 
   /** {@code requireTerm} returns the current leadership, and throws on a follower. */
   public DocumentService(
@@ -100,7 +103,19 @@ public final class DocumentService implements DocumentStore {
   }
 
   @Override
+  public long getLossNoticeChangeCount() {
+    return lossNoticeChangeCount.get();
+  }
+
+  private void countLossNoticeChange(String name) {
+    if (name.equals(LossNotice.DOCUMENT_NAME)) {
+      lossNoticeChangeCount.incrementAndGet();
+    }
+  }
+
+  @Override
   public CompletableFuture<Document> saveDocument(String name, byte[] content) {
+    countLossNoticeChange(name);
     var document = createDocument(name, ByteString.copyFrom(content));
     return runAsLeader(term -> logDocument(term, document));
   }
@@ -179,6 +194,7 @@ public final class DocumentService implements DocumentStore {
 
   @Override
   public CompletableFuture<Void> deleteDocument(String name) {
+    countLossNoticeChange(name);
     return runAsLeader(term ->
         changes.submitOperation(
             () -> logChange(term, DocumentChange.newBuilder().addDeletedNames(name))));

@@ -19,6 +19,12 @@ public class InMemoryDocumentStore implements DocumentStore {
   private final SortedMap<String, Document> documentsByName = new TreeMap<>();
   private final Map<String, ByteString> attachmentsByKey = new HashMap<>();
   private long lastVersion;
+  private long lossNoticeChangeCount;
+
+  @Override
+  public synchronized long getLossNoticeChangeCount() {
+    return lossNoticeChangeCount;
+  }
 
   @Override
   public synchronized Optional<Document> findDocument(String name) {
@@ -54,6 +60,7 @@ public class InMemoryDocumentStore implements DocumentStore {
     var document =
         new Document(name, ++lastVersion, id, ByteString.copyFrom(content), source.attachmentKey());
     documentsByName.put(name, document);
+    lossNoticeChangeCount += name.equals(LossNotice.DOCUMENT_NAME) ? 1 : 0;
     return CompletableFuture.completedFuture(document);
   }
 
@@ -80,6 +87,7 @@ public class InMemoryDocumentStore implements DocumentStore {
   @Override
   public synchronized CompletableFuture<Void> deleteDocument(String name) {
     documentsByName.remove(name);
+    lossNoticeChangeCount += name.equals(LossNotice.DOCUMENT_NAME) ? 1 : 0;
     attachmentsByKey
         .keySet()
         .retainAll(documentsByName.values().stream().map(Document::attachmentKey).toList());
