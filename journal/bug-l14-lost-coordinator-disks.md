@@ -32,7 +32,7 @@ The log has the last mark of each leadership, so an echo that it lacks proves a 
 | Refuse after any proven loss | P95 promises that a single coordinator recovers with an empty disk. Not built. |
 | Refuse while the checksum differs from that of the last lost change (chosen) | Repeating the changes ends it, and so does `confirm-cut`. Documents stay readable and writable, for the repair. |
 
-Three kinds of proven loss only get the warning. A saved result is in no answer to a query. A log that started empty after the change has no outdated document. A single coordinator takes its members from `cluster.json` (P95).
+Two kinds of proven loss only get the warning. A saved result is in no answer to a query. A log that started empty after the change has no outdated document. A single coordinator's members were exempt too, until [W104](bug-w104-old-configuration-omits-site.md).
 The checksum omits a restore, because the site's epoch already stops the answers.
 
 Cost: each such change writes a file on every site node, and waits for the fastest one. A `PUT` of a site group took a median of 49, 53 and 74 ms instead of 18, 20 and 31 ms, in the runs of [L15](bug-l15-corrupt-last-record.md).

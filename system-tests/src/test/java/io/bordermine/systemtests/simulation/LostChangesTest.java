@@ -1,20 +1,26 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.UnwitnessedLossTest.revertDisksAfter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sites' marks reveal the changes that the coordinators have lost with their disks. */
 class LostChangesTest {
@@ -32,6 +38,89 @@ class LostChangesTest {
     test.assertRefused();
     test.retireLastSite();
     assertEquals(Set.of("milk"), test.client.queryCounts("0.1").keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced(boolean emptyDisk) {
+    var test = new Fixture(SINGLE);
+    SimulatedNode machine = test.coordinators.getFirst();
+    test.cluster.configurationsByHost.put(machine.getHost(), test.cluster.getConfiguration());
+    revertDisksAfter(test.cluster, test.coordinators, test::addSite);
+    if (emptyDisk) {
+      machine.losePower();
+      machine.getDisk().wipe();
+      test.cluster.startIfStopped(machine);
+    }
+    test.assertRefused();
+    test.cluster.configurationsByHost.clear();
+    test.rebootAllMachines();
+    test.assertAnswered();
+    assertEquals(2, test.client.queryCounts("0.1").get("tea"));
+  }
+
+  @Test
+  void currentConfigurationRepeatsALostAddition() {
+    var test = new Fixture(SINGLE);
+    revertDisksAfter(test.cluster, test.coordinators, test::addSite);
+    test.assertAnswered();
+    assertEquals(2, test.client.queryCounts("0.1").get("tea"));
+  }
+
+  @Test
+  void emptyDiskAnswersWithASiteThatOnlyTheConfigurationHas() {
+    var test = new Fixture(SINGLE);
+    test.saveDocument("catalog", "first");
+    test.cluster.createSite().nodes().forEach(node -> test.cluster.startIfStopped(node.machine));
+    test.coordinators.getFirst().losePower();
+    test.coordinators.getFirst().getDisk().wipe();
+    test.rebootAllMachines();
+    test.assertAnswered();
+  }
+
+  @Test
+  void oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions() {
+    var test = new Fixture(Shape.createFlat(3));
+    test.cluster.configurationsByHost.put(
+        test.coordinators.getFirst().getHost(), test.cluster.getConfiguration());
+    revertDisksAfter(
+        test.cluster,
+        test.coordinators,
+        () -> {
+          test.addSite();
+          for (SimulatedCluster.Site site : test.cluster.sites.subList(1, 3)) {
+            test.cluster.simulation.waitFor(
+                test.cluster.getLeader().getMembership().retireSite(site.id()),
+                SimulatedCluster.TIMEOUT);
+          }
+        });
+    test.runSeconds(30);
+    var query = test.client.runQuery("0.1", QueryEngine.AllowLag.NONE);
+    assertTrue(test.hasWarning());
+    expectFailure("W104", () -> assertNotNull(query.error));
+  }
+
+  @Test
+  void lostCatalogStopsAnswersWhileTheOnlySiteWithItsMarkIsOff() {
+    var test = new Fixture(Shape.createFlat(3));
+    List<SimulatedNode> copiesWithoutMark = test.copies.subList(0, 4);
+    test.saveDocument("catalog", "first");
+    copiesWithoutMark.forEach(SimulatedNode::crash);
+    revertDisksAfter(
+        test.cluster,
+        test.coordinators,
+        () -> {
+          test.saveDocument("catalog", "second");
+          test.copies.subList(4, 6).forEach(SimulatedNode::crash);
+        });
+    copiesWithoutMark.forEach(test.cluster::startIfStopped);
+    test.runSeconds(30);
+    var scope =
+        new QueryEngine.Scope(
+            Set.of(test.cluster.sites.getFirst().id()), QueryEngine.Scope.ALL.baskets(), false);
+    var query =
+        test.client.runUntilConverged(new Threshold.MinCount(1), scope, Duration.ofMinutes(6));
+    expectFailure("L14", () -> assertNotNull(query.error));
   }
 
   @Test
@@ -202,6 +291,16 @@ class LostChangesTest {
       cluster.simulation.waitFor(
           cluster.getLeader().getStore().getDocuments().saveDocument(name, content.getBytes(UTF_8)),
           SimulatedCluster.TIMEOUT);
+    }
+
+    void addSite() {
+      SimulatedCluster.Site site = cluster.createSite();
+      site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+      cluster.simulation.waitFor(
+          cluster.getLeader().getMembership().addSite(site.toSiteNodes()),
+          SimulatedCluster.TIMEOUT);
+      cluster.waitUntilHealthy();
+      client.insertBatch(cluster.sites.size() - 1, "tea");
     }
 
     void retireLastSite() {

@@ -56,6 +56,10 @@ final class SimulatedCluster {
   final List<Site> sites = new ArrayList<>();
   final List<Coordinator> coordinators = new ArrayList<>();
   final @Nullable RaftModel raft;
+
+  /** The configuration that a host reads at its start instead of the current one. */
+  final Map<String, ClusterConfiguration> configurationsByHost = new LinkedHashMap<>();
+
   private final Map<String, Runnable> starters = new LinkedHashMap<>();
   private final Shape shape;
   private final boolean spares;
@@ -285,9 +289,10 @@ final class SimulatedCluster {
         () -> {
           var platform = new SimulatedPlatform(machine, machine.start(), raft);
           try {
+            ClusterConfiguration cluster =
+                configurationsByHost.getOrDefault(host, getConfiguration());
             starter.startRole(
-                new NodeContext(
-                    getConfiguration(), host, platform, shape.tuning(), createRegistry(host)));
+                new NodeContext(cluster, host, platform, shape.tuning(), createRegistry(host)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -302,7 +307,7 @@ final class SimulatedCluster {
     return registry;
   }
 
-  private ClusterConfiguration getConfiguration() {
+  ClusterConfiguration getConfiguration() {
 
     if (configuration == null) {
       configuration =

@@ -147,8 +147,14 @@ final class ChangeWitnesses {
    * document. The two times may be from skewed clocks, so they exempt no log that has been in use.
    */
   private boolean contradictsLoss(ClusterState state, ChangeMark lost) {
-    return (!state.getChanges().newLog() || getLogCreationMillis(state) <= lost.getTimeMillis())
-        && computeContentChecksum(state) != lost.getContentChecksum();
+    boolean newLog =
+        state.getChanges().newLog() && getLogCreationMillis(state) > lost.getTimeMillis();
+    // A current configuration may also list sites that are retired or not yet added.
+    boolean mayHaveAllMembers =
+        (newLog || configurationHasMembers)
+            && state.getMembership().members().size() > lost.getMemberCount();
+    return (!mayHaveAllMembers && computeMembersChecksum(state) != lost.getMembersChecksum())
+        || (!newLog && computeContentChecksum(state) != lost.getContentChecksum());
   }
 
   private static long getLogCreationMillis(ClusterState state) {
@@ -161,6 +167,8 @@ final class ChangeWitnesses {
         .setNumber(number)
         .setTimeMillis(Math.max(loop.currentTimeMillis(), getLogCreationMillis(state)))
         .setContentChecksum(computeContentChecksum(state))
+        .setMembersChecksum(computeMembersChecksum(state))
+        .setMemberCount(state.getMembership().members().size())
         .build();
   }
 
@@ -175,11 +183,14 @@ final class ChangeWitnesses {
         || documentName.startsWith(DocumentStore.SITE_GROUP_PREFIX);
   }
 
-  private int computeContentChecksum(ClusterState state) {
+  private static int computeMembersChecksum(ClusterState state) {
     var checksum = new CRC32C();
-    if (!configurationHasMembers) {
-      checksum.update(String.join(" ", state.getMembership().getSites()).getBytes(UTF_8));
-    }
+    checksum.update(String.join(" ", state.getMembership().getSites()).getBytes(UTF_8));
+    return (int) checksum.getValue();
+  }
+
+  private static int computeContentChecksum(ClusterState state) {
+    var checksum = new CRC32C();
     for (StoredDocument document : state.getDocuments().byName().values()) {
       String name = document.getName();
       if (affectsAnswers(name)) {
