@@ -17,7 +17,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L10 | [A changed request was taken for a repeat](bug-l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
 | L11 | [Expiring a replacement of a date emptied that date](bug-l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
 | L13, O18 | [Wrong clocks misdated and expired batches](bug-l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
-| L14 | [Lost coordinator disks undid changes in silence](bug-l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt` |
+| L14 | [Lost coordinator disks undid changes in silence](bug-l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt`, `LostChangesTest.lostCatalogStopsAnswersWhileTheOnlySiteWithItsMarkIsOff` |
 | L15 | [A corrupt last record was dropped as torn](bug-l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
 | L16 | [A passing disk fault discarded the Raft logs](bug-l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
 | L17 | [Ids and directories followed the order of the host list](bug-l17-host-order.md) | Fixed | `ClusterInitTest` |
@@ -134,6 +134,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Fixed | `test_day_start.py` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
+| W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Partly fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`; expected to fail: `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
+| W105 | [A waiting query answered from the lost catalog](bug-w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
