@@ -54,6 +54,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt` |
+| L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
+| L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -136,6 +138,9 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Partly fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`; expected to fail: `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](bug-w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
+| W92 | [A dated reload counted twice if either load used Python](bug-w92-python-dated-reload.md) | Fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py` |
+| W93 | [A correction of every receipt hid an undated load](bug-w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
+| W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](bug-w103-replacement-with-batch-id.md) | Fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -285,6 +290,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
 | O87 | [Three faults around refusals of overlaps](bug-o87-overlap-lookup-limits.md) | Partly fixed | `PartialOverlapTest.lookupFitsTheBodyLimitOfASmallHeap`; expected to fail: `PartialOverlapTest.refusalByALateSiteInsertsNothing` |
+| O93 | [A repeated undated Python insert conflicted after an upgrade](bug-o93-python-repeat-after-upgrade.md) | Fixed | `test_undated_insert_of_an_earlier_release_can_be_repeated` |
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |

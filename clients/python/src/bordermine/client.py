@@ -17,6 +17,7 @@ import httpx
 import pandas as pd
 
 from bordermine.answer import Answer, parse_answer, parse_progress
+from bordermine.arrivals import check_arrival_dates
 from bordermine.baskets import Baskets, format_named_items, read_baskets
 from bordermine.cells import ItemFormatting
 from bordermine.concurrency import run_sequences
@@ -218,6 +219,15 @@ class Client(DocumentClient):
                 if keys_without_time and date and other_site == site
             }
             check_previous_dates(self._get_site(site), site, receipts_by_date, replace=replace)
+            if not additional:
+                dated = {
+                    date: groups[site, date]
+                    for other_site, date in groups
+                    if date and other_site == site
+                }
+                check_arrival_dates(
+                    self._get_site(site), site, batch_id, dated, replace_dates=replace_dates
+                )
             yield from inserts
 
         if replace_dates:

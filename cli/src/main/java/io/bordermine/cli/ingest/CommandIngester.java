@@ -25,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +42,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Loads the inputs of one command. All of them are compared with the sites' batches before anything
@@ -246,13 +249,31 @@ final class CommandIngester {
             .filter(batch -> !batch.entry().staged() && batch.entry().basketCount() > 0)
             .filter(batch -> !dates.contains(batch.entry().date()))
             .toList();
+    List<StoredBatch> compared =
+        addReceiptsOfOtherClients(siteClient, site, listing).stream()
+            .filter(batch -> !dates.contains(batch.entry().date()))
+            .toList();
     return new ReplacementLookup(
         listing,
         retained,
         inputs.stream()
             .flatMap(input ->
-                input.findOverlapRefusal(siteClient, site, retained, new BitSet()).stream())
+                input.findOverlapRefusal(siteClient, site, compared, new BitSet()).stream())
             .toList());
+  }
+
+  /**
+   * Checks a replacement with {@code --batch-id}, unless the site knows that id from a former run.
+   */
+  void checkSingleReplacement(String site, String batchId) {
+    try {
+      client.getBatch(site, batchId);
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      checkReplacement(lookUpReplacement(client, site));
+    }
   }
 
   /** Refuses a replacement whose baskets would also stay under another date. */
@@ -503,37 +524,48 @@ final class CommandIngester {
     return owners;
   }
 
-  /** Includes the batches of other clients, which {@code listing} omits for dated receipts. */
-  private Set<LocalDate> listReceiptDates(
+  /**
+   * Returns {@code listing} and the receipts of other clients from the first date of the dated
+   * receipts on. A later date may be their day of arrival.
+   */
+  private List<StoredBatch> addReceiptsOfOtherClients(
       BordermineClient siteClient, String site, List<StoredBatch> listing) {
-    List<Partition> dated =
+    Optional<LocalDate> firstDate =
         inputs.stream()
             .filter(FileIngester::hasIds)
             .flatMap(input -> input.getPartitions(site).stream())
-            .filter(partition -> partition.date() != null)
-            .toList();
-    List<StoredBatch> batches = new ArrayList<>(listing);
-    if (!dated.isEmpty() && !settings.additional()) {
-      batches.addAll(
-          StoredBatch.listBatchesOfOtherClients(siteClient, site, createDateFilter(dated)));
+            .map(Partition::date)
+            .filter(Objects::nonNull)
+            .min(LocalDate::compareTo);
+    if (firstDate.isEmpty() || settings.additional()) {
+      return listing;
     }
-    return batches.stream()
-        .filter(StoredBatch::hasIds)
-        .map(batch -> batch.entry().date())
-        .collect(Collectors.toSet());
+    return Stream.concat(
+            listing.stream(),
+            StoredBatch.listBatchesOfOtherClients(
+                    siteClient, site, Map.of("fromDate", firstDate.get()))
+                .stream()
+                .filter(StoredBatch::hasIds))
+        .distinct()
+        .toList();
   }
 
   private SiteLookup lookUpBaskets(
       BordermineClient siteClient,
       String site,
-      List<StoredBatch> listing,
+      List<StoredBatch> comparedBatches,
       Map<FileIngester, Resolution> resolutions) {
     Set<StoredBatch> matchedByCommand =
         resolutions.values().stream()
             .flatMap(resolution -> resolution.matchedBatches().stream())
             .filter(batch -> batch.site().equals(site))
             .collect(Collectors.toSet());
-    Set<LocalDate> receiptDates = listReceiptDates(siteClient, site, listing);
+    List<StoredBatch> listing = addReceiptsOfOtherClients(siteClient, site, comparedBatches);
+    Set<LocalDate> receiptDates =
+        listing.stream()
+            .filter(StoredBatch::hasIds)
+            .map(batch -> batch.entry().date())
+            .collect(Collectors.toSet());
     var lookup = new SiteLookup(new ArrayList<>(), new ArrayList<>());
     resolutions.forEach((input, resolution) -> {
       if (input.getPartitions(site).isEmpty()) {

@@ -25,16 +25,16 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -446,14 +446,11 @@ final class FileIngester {
     if (!input.hasIds()) {
       return replies;
     }
-    NavigableMap<LocalDate, Set<String>> earlierSourcesByDate = new TreeMap<>();
-    listMisdatableBatches(listing)
-        .forEach(batch ->
-            earlierSourcesByDate
-                .computeIfAbsent(batch.entry().date(), _ -> new TreeSet<>())
-                .add(batch.source()));
+    NavigableSet<LocalDate> earlierDates = new TreeSet<>();
+    listMisdatableBatches(listing).forEach(batch -> earlierDates.add(batch.entry().date()));
     for (Partition partition : getPartitions(site)) {
       LocalDate date = partition.date();
+      BitSet changed = new BitSet();
       if (listing.stream()
           .filter(StoredBatch::hasIds)
           .anyMatch(batch ->
@@ -463,6 +460,9 @@ final class FileIngester {
         for (StoredReceipts.Reply reply : sendLookups(siteClient, site, date, partition, found)) {
           replies.add(reply);
           reply.markMatchedBaskets(found);
+          if (!reply.hasMostlyEqualReceipts()) {
+            changed.or(reply.findChangedBaskets());
+          }
         }
       } else if (!settings.additional && date != null && receiptDates.contains(date)) {
         // An insert compares ids exactly, so it misses those that differ in invisible characters.
@@ -472,26 +472,53 @@ final class FileIngester {
       }
       if (date != null && !settings.additional) {
         // Receipts do not arrive before their date, so a nightly job needs no further lookup.
-        var sourcesByDate = new TreeMap<>(earlierSourcesByDate.tailMap(date, false));
+        Set<LocalDate> arrivalDates = new TreeSet<>(earlierDates.tailSet(date, false));
         for (StoredBatch batch : input.hasConvertedHour24() ? listing : List.<StoredBatch>of()) {
           if (batch.earlierRelease() && batch.entry().date().equals(date.minusDays(1))) {
-            sourcesByDate
-                .computeIfAbsent(date.minusDays(1), _ -> new TreeSet<>())
-                .add(batch.source());
+            arrivalDates.add(date.minusDays(1));
           }
         }
-        sourcesByDate.forEach((arrivalDate, sources) -> {
-          if (found.nextClearBit(partition.start()) < partition.end()) {
-            BitSet omitted = findEqualReceipts(partition, arrivalDate);
-            omitted.or(found);
-            sendLookups(siteClient, site, arrivalDate, partition, omitted).stream()
-                .filter(StoredReceipts.Reply::hasMostlyEqualReceipts)
-                .forEach(reply -> replies.add(reply.withMisdatedSources(sources)));
-          }
-        });
+        replies.addAll(
+            findMisdatedReceipts(siteClient, site, listing, partition, arrivalDates, found));
+        // If ids restart, the stored ones may be those of the day before, loaded after midnight.
+        // A single receipt may equal that of another date by coincidence.
+        if (changed.cardinality() > 1) {
+          BitSet unchanged = (BitSet) changed.clone();
+          unchanged.flip(partition.start(), partition.end());
+          List<LocalDate> nearestDates =
+              arrivalDates.stream().limit(OverlapCheck.MAX_UNCERTAIN_DATES).toList();
+          replies.addAll(
+              findMisdatedReceipts(siteClient, site, listing, partition, nearestDates, unchanged));
+        }
       }
     }
     return replies;
+  }
+
+  /**
+   * Returns the replies of those {@code arrivalDates} on which most matching ids have equal items.
+   */
+  private List<StoredReceipts.Reply> findMisdatedReceipts(
+      BordermineClient siteClient,
+      String site,
+      List<StoredBatch> listing,
+      Partition partition,
+      Collection<LocalDate> arrivalDates,
+      BitSet skipped) {
+    if (skipped.nextClearBit(partition.start()) >= partition.end()) {
+      return List.of();
+    }
+    return arrivalDates.stream()
+        .flatMap(arrivalDate -> {
+          BitSet omitted = findEqualReceipts(partition, arrivalDate);
+          omitted.or(skipped);
+          return sendLookups(siteClient, site, arrivalDate, partition, omitted).stream();
+        })
+        .filter(StoredReceipts.Reply::hasMostlyEqualReceipts)
+        .map(reply ->
+            reply.withMisdatedOwners(
+                ReceiptOwners.findOwners(siteClient, input, reply.request(), listing)))
+        .toList();
   }
 
   /** Omits the runs that have read their dates: an undated run spans at most one midnight. */
@@ -535,7 +562,7 @@ final class FileIngester {
                     request,
                     siteClient.findReceipts(
                         site, date, input.encodeBody(request.baskets(), request.emptyIds())),
-                    Set.of()))
+                    null))
             .toList();
   }
 

@@ -174,6 +174,9 @@ public final class IngestCommand implements Runnable {
       runUpload(
           List.of(new Summary(only.getFile().toString(), only.getUploader(), () -> "batch " + id)),
           () -> {
+            if (replaceDates) {
+              ingester.checkSingleReplacement(targetSite, id);
+            }
             only.ingestSingleBatch(targetSite, id);
             ingester.countOmittedBaskets();
           });

@@ -12,10 +12,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -32,7 +32,13 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
   /** Consecutive requests share these, so that their boundary hides no run. */
   private static final int REPEATED_HASHES = 1000;
 
-  private static final int MAX_REQUEST_BATCHES = 1000;
+  static final int MAX_REQUEST_BATCHES = 1000;
+
+  /**
+   * Of the later dates that are not known to have an undated load, only this many are asked.
+   * Otherwise a long history needs one lookup for each pair of dates.
+   */
+  static final int MAX_UNCERTAIN_DATES = 7;
 
   /** Bounds the duration of one request. */
   private static final int MAX_REQUEST_STORED_BASKETS = 1_000_000;
@@ -103,7 +109,8 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
             return Optional.of(
                 formatRefusal(
                     new Target(site, batch.entry().date()),
-                    Set.of(batch.source()),
+                    "source " + batch.source(),
+                    "bordermine expire --source " + batch.source() + " [--date DATE]",
                     overlap.distinctCount()));
           }
         }
@@ -129,8 +136,7 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         ReceiptMatches result =
             client.findReceipts(
                 site, request.date(), input.encodeBody(request.baskets(), List.of()));
-        if (new StoredReceipts.Reply(partition, request, result, Set.of())
-            .hasMostlyEqualReceipts()) {
+        if (new StoredReceipts.Reply(partition, request, result, null).hasMostlyEqualReceipts()) {
           result.matches().stream()
               .filter(match -> match.kind() == ReceiptMatches.Kind.EQUAL)
               .flatMap(match -> match.indexes().stream())
@@ -148,43 +154,70 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
       List<Partition> partitions,
       List<StoredBatch> unmatched,
       BitSet skipped) {
-    Map<LocalDate, Set<String>> sourcesByDate = new TreeMap<>();
+    NavigableSet<LocalDate> arrivalDates = new TreeSet<>();
+    NavigableSet<LocalDate> uncertainDates = new TreeSet<>();
     // Without --replace-dates, FileIngester.findReceipts covers the earlier releases.
     Set<StoredBatch> misdatable =
         settings.replaceDates()
             ? new HashSet<>(FileIngester.listMisdatableBatches(unmatched))
             : Set.of();
+    // A batch without baskets counts, because the correction that emptied it has kept its date.
     for (StoredBatch batch : unmatched) {
-      if (isComparable(batch)
-          && batch.hasIds()
-          && (batch.isUndated() || misdatable.contains(batch))) {
-        sourcesByDate
-            .computeIfAbsent(batch.entry().date(), _ -> new TreeSet<>())
-            .add(batch.source());
+      if (!batch.hasIds()
+          || batch.entry().staged()
+          || (settings.source() != null && !batch.source().equals(settings.source()))) {
+        continue;
+      }
+      if (batch.isUndated() || misdatable.contains(batch)) {
+        arrivalDates.add(batch.entry().date());
+      } else if (hasUncertainDate(batch)) {
+        uncertainDates.add(batch.entry().date());
       }
     }
-    var planner = new BatchPlanner(input, List.of(site), skipped);
-    for (Map.Entry<LocalDate, Set<String>> entry : sourcesByDate.entrySet()) {
-      LocalDate arrivalDate = entry.getKey();
-      for (Partition partition : partitions) {
-        LocalDate date = partition.date();
-        if (date == null
-            || !date.isBefore(arrivalDate)
-            || partition.size() - partition.countBaskets(skipped)
-                < SourceResolver.MIN_DISTINCT_BASKETS) {
-          continue;
-        }
+    BitSet omitted = (BitSet) skipped.clone();
+    for (Partition partition : partitions) {
+      LocalDate date = partition.date();
+      if (date == null || !hasEnoughReceipts(partition, omitted)) {
+        continue;
+      }
+      Set<LocalDate> laterDates = new TreeSet<>(arrivalDates.tailSet(date, false));
+      if (laterDates.addAll(
+          uncertainDates.tailSet(date, false).stream().limit(MAX_UNCERTAIN_DATES).toList())) {
+        omitted.or(findReplacedReceipts(client, site, List.of(partition), omitted));
+      }
+      if (!hasEnoughReceipts(partition, omitted)) {
+        continue;
+      }
+      var planner = new BatchPlanner(input, List.of(site), omitted);
+      for (LocalDate arrivalDate : laterDates) {
         for (BatchPlanner.Batch request :
             planner.planBatches(partition.withTarget(site, arrivalDate))) {
           int equalCount = countEqualReceipts(client, partition, request);
           if (equalCount >= SourceResolver.MIN_DISTINCT_BASKETS) {
+            ReceiptOwners owners = ReceiptOwners.findOwners(client, input, request, unmatched);
             return Optional.of(
-                formatRefusal(new Target(site, arrivalDate), entry.getValue(), equalCount));
+                formatRefusal(
+                    new Target(site, arrivalDate),
+                    owners.formatNames(),
+                    owners.formatExpiryCommand(),
+                    equalCount));
           }
         }
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean hasEnoughReceipts(Partition partition, BitSet omitted) {
+    return partition.size() - partition.countBaskets(omitted)
+        >= SourceResolver.MIN_DISTINCT_BASKETS;
+  }
+
+  /** Of the other clients, only Python states a date that it has read, in the batch id. */
+  private static boolean hasUncertainDate(StoredBatch batch) {
+    return batch.hasSource()
+        ? batch.earlierRelease() && batch.entry().basketCount() == 0
+        : !(batch.entry().batchId() + ".").contains("." + batch.entry().date() + ".");
   }
 
   /** Counts the distinct baskets of the equal receipts, or returns 0 if most ids are reused. */
@@ -193,7 +226,7 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
     ReceiptMatches result =
         client.findReceipts(
             request.site(), request.date(), input.encodeBody(request.baskets(), List.of()));
-    if (!new StoredReceipts.Reply(partition, request, result, Set.of()).hasMostlyEqualReceipts()) {
+    if (!new StoredReceipts.Reply(partition, request, result, null).hasMostlyEqualReceipts()) {
       return 0;
     }
     return (int)
@@ -248,21 +281,22 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
     return groups;
   }
 
-  private String formatRefusal(Target target, Set<String> sources, int distinctCount) {
+  private String formatRefusal(
+      Target target, String names, String expiryCommand, int distinctCount) {
     return """
-    the input repeats at least %1$d baskets of the source %2$s (site %3$s, %4$s).
+    the input repeats at least %1$d baskets of the %2$s (site %3$s, %4$s).
       To keep that source, load only the new files or lines
-      If you still have all files of that source, run this and load them again: bordermine expire --source %5$s [--date DATE]
+      If you still have all files of that source, run this and load them again: %5$s
       To count this input in addition, pass %6$s\
     """
         .formatted(
             distinctCount,
-            String.join(" or ", sources),
+            names,
             target.site(),
             target.date(),
-            sources.size() == 1 ? sources.iterator().next() : "SOURCE",
+            expiryCommand,
             input.hasIds() && !settings.replaceDates()
                 ? "--additional"
-                : "--source with a new name, for one file or directory");
+                : "--source with a new name, for one file or directory and without --batch-id");
   }
 }

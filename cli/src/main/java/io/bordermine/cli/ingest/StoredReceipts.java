@@ -1,5 +1,7 @@
 package io.bordermine.cli.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.client.ReceiptMatches;
 import io.bordermine.client.ReceiptMatches.Kind;
 import io.bordermine.core.BordermineException;
@@ -16,9 +18,9 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the sites have the receipts of a command. A receipt without a date, or one that is spread,
@@ -38,16 +40,26 @@ final class StoredReceipts {
   /**
    * A site's reply to the lookup of {@code request}, which is a part of {@code partition}.
    *
-   * @param misdatedSources if the receipts are stored under another date, the sources that an
-   *     earlier release has there
+   * @param misdatedOwners null unless the receipts are stored under another date
    */
   record Reply(
       Partition partition,
       BatchPlanner.Batch request,
       ReceiptMatches result,
-      Set<String> misdatedSources) {
-    Reply withMisdatedSources(Set<String> sources) {
-      return new Reply(partition, request, result, sources);
+      @Nullable ReceiptOwners misdatedOwners) {
+    Reply withMisdatedOwners(ReceiptOwners owners) {
+      return new Reply(partition, request, result, owners);
+    }
+
+    /** Returns the input's index of each basket whose id the site has with other items. */
+    BitSet findChangedBaskets() {
+      BitSet baskets = new BitSet();
+      result.matches().stream()
+          .filter(match -> match.kind() == Kind.CHANGED)
+          .flatMap(match -> match.indexes().stream())
+          .filter(index -> index < request.baskets().size())
+          .forEach(index -> baskets.set(request.baskets().getInt(index)));
+      return baskets;
     }
 
     /** Ids that are reused on each date mostly have other items, unlike those of a repeat. */
@@ -96,21 +108,23 @@ final class StoredReceipts {
     Int2ObjectMap<Location> basketLocations = new Int2ObjectOpenHashMap<>();
     Map<String, Location> emptyLocations = new HashMap<>();
     for (Reply reply : repliesByPartition.getOrDefault(partition, List.of())) {
-      if (!reply.misdatedSources.isEmpty()) {
+      ReceiptOwners owners = reply.misdatedOwners;
+      if (owners != null) {
         throw Validation.createError(
             """
-            site %s has receipts of %s under %s; an earlier release may have loaded them %5$s, as the source %s.
+            site %s has receipts of %s under %s; an earlier release may have loaded them %5$s, as the %s.
               If they are other receipts, pass --additional
-              If you still have all files of that source, run this and load them again: bordermine expire --source SOURCE --date %3$s\
+              If you still have all files of that source, run this and load them again: %6$s\
             """
                 .formatted(
                     reply.request.site(),
                     partition.date(),
                     reply.request.date(),
-                    String.join(" or ", reply.misdatedSources),
+                    owners.formatNames(),
                     input.hasConvertedHour24()
                         ? "without their dates, or with 24:00 as the start of the day"
-                        : "without their dates"));
+                        : "without their dates",
+                    owners.formatExpiryCommand()));
       }
       int basketCount = reply.request.baskets().size();
       for (ReceiptMatches.Match match : reply.result.matches()) {
@@ -139,9 +153,17 @@ final class StoredReceipts {
     if (basketLocations.isEmpty() && emptyLocations.isEmpty()) {
       return new BatchPlanner(input, sites, skipped).planBatches(partition);
     }
-    Stream.concat(basketLocations.values().stream(), emptyLocations.values().stream())
-        .distinct()
-        .forEach(location -> checkLocation(partition, location));
+    List<Location> locations =
+        Stream.concat(basketLocations.values().stream(), emptyLocations.values().stream())
+            .distinct()
+            .toList();
+    LocalDate today = requireNonNull(repliesByPartition.get(partition)).getFirst().result.today();
+    String dateAdvice = formatDateAdvice(locations, today);
+    locations.forEach(location -> checkLocation(partition, location, dateAdvice));
+    if (partition.site() != null && partition.date() != null) {
+      // In one batch, a conflict also rejects the new ids, which may belong to another date.
+      return new BatchPlanner(input, sites, skipped).planBatches(partition);
+    }
 
     Map<Target, BatchPlanner.Batch> located = new LinkedHashMap<>();
     BitSet excluded = (BitSet) skipped.clone();
@@ -192,23 +214,42 @@ final class StoredReceipts {
             .formatted(site, date));
   }
 
-  private static void checkLocation(Partition partition, Location location) {
+  /**
+   * After undated loads past midnight, the date of the sales has the receipts of the day before.
+   */
+  private static String formatDateAdvice(List<Location> locations, LocalDate today) {
+    return """
+    If the input has other receipts that use those ids again, pass --date, without --replace or --replace-dates:
+        after loads with dates, the date of its receipts
+        after loads without dates, which got their day of arrival, %s\
+    """
+        .formatted(
+            locations.stream().anyMatch(Location::today)
+                ? "a date that has none of those ids"
+                : "--date " + today);
+  }
+
+  private static void checkLocation(Partition partition, Location location, String dateAdvice) {
     if (location.kind == Kind.UNNORMALIZED) {
       throw createSpellingError(location.site, location.date);
     }
     if (location.kind == Kind.AMBIGUOUS) {
       throw Validation.createError(
-          "the input has no date, and site %s has some of its basket ids on several dates, also with other items; pass --date with the date of its receipts"
-              .formatted(location.site));
+          """
+          the input has no date, and site %s has some of its basket ids on several dates, also with other items.
+            %s
+            To correct loaded receipts, pass --date with their stored date, which for a load without dates is its day of arrival\
+          """
+              .formatted(location.site, dateAdvice));
     }
     if (location.kind == Kind.CHANGED && partition.date() == null && !location.today) {
       throw Validation.createError(
           """
           the input has no date, and site %s has some of its basket ids on %s with other items.
-            If the input has other receipts that use those ids again, pass --date with their date
-            To correct the receipts of %2$s, load only those with --date %2$s --replace\
+            %s
+            To correct the receipts that are stored under %2$s, load only those with --date %2$s --replace\
           """
-              .formatted(location.site, location.date));
+              .formatted(location.site, location.date, dateAdvice));
     }
   }
 }

@@ -165,7 +165,8 @@ final class DateReceipts {
   private BordermineException createConflictError(EncodedBatch request, Long2IntMap changed)
       throws IOException {
     String remedy =
-        "to correct those, pass replace=true (ingest --replace) with all items of each receipt";
+        "to correct those, pass replace=true (ingest --replace) with all items of each receipt."
+            + " That removes the stored ones, so give other receipts that reuse their ids another date";
     for (long sequence :
         changed
             .keySet()

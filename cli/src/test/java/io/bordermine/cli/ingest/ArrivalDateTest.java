@@ -1,0 +1,215 @@
+package io.bordermine.cli.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Loads receipts beside batches whose date may be the day of their arrival. */
+@Timeout(120)
+final class ArrivalDateTest {
+  @TempDir Path directory;
+  private InProcessSites sites;
+  private LocalDate today;
+
+  @BeforeEach
+  void startSites() throws Exception {
+    sites = new InProcessSites(directory, "a");
+    writeClusterFile(sites.getUrl());
+    today = sites.getClient().findReceipts("a", null, RequestBody.ofText(new byte[0])).today();
+  }
+
+  @AfterEach
+  void stopSites() {
+    sites.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30, 40})
+  void correctionDoesNotOverwriteThePreviousDay(int receiptCount) throws IOException {
+    insertEarlierBatch("first", -1, createReceipts(1, 32));
+    insertEarlierBatch("second", 0, createReceipts(2, receiptCount));
+    List<Receipt> corrected = new ArrayList<>(createReceipts(2, receiptCount));
+    corrected.set(0, new Receipt("0", List.of("corrected")));
+    assertRefused("source second", corrected.reversed(), formatDateOption(-1), "--replace");
+  }
+
+  @Test
+  void refusalOfReusedIdsNamesTheDayOfArrival() throws IOException {
+    for (int day = 1; day <= 2; day++) {
+      insertEarlierBatch("day" + day, -day, createReceipts(day, 30));
+      assertRefused("--date " + today, createReceipts(3, 32));
+    }
+    runIngest("day.csv", createReceipts(3, 32), formatDateOption(0), "--replace");
+    assertEquals(92, sites.readBaskets().size());
+    String message = assertRefused("without --replace", createReceipts(4, 32));
+    assertFalse(message.contains("--date " + today), message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void conflictWithThePreviousNightInsertsNothing(int receiptCount) throws IOException {
+    insertEarlierBatch("first", -1, createReceipts(1, receiptCount));
+    assertRefused("another date", createReceipts(2, receiptCount + 2), formatDateOption(-1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void datedReloadOfACorrectedUndatedLoadIsRefused(boolean datedCorrection) throws IOException {
+    runIngest("wrong.csv", createReceipts(1, 30));
+    List<Receipt> corrected = createReceipts(2, 30);
+    String dateOption = datedCorrection ? formatDateOption(0) : "--date-column=none";
+    runIngest("corrected.csv", corrected, "--replace", dateOption);
+    assertRefused("--source corrected.csv", corrected, formatDateOption(-1));
+    assertRefused("--source corrected.csv", corrected, formatDateOption(-1), "--replace-dates");
+  }
+
+  @Test
+  void datedReloadOfACorrectedLoadOfAnEarlierReleaseIsRefused() throws IOException {
+    insertEarlierBatch("wrong", -1, createReceipts(1, 30));
+    runIngest("corrected.csv", createReceipts(2, 30), formatDateOption(-1), "--replace");
+    assertRefused("--source corrected.csv", createReceipts(2, 30), formatDateOption(-2));
+  }
+
+  @Test
+  void datedReloadOfAnUndatedBatchOfAnotherClientIsRefused() throws IOException {
+    List<Receipt> receipts = createReceipts(1, 30);
+    insertBatch("frame", 0, receipts);
+    assertRefused("expire --site a frame", receipts.reversed(), formatDateOption(-1));
+    assertRefused("expire --site a frame", receipts, formatDateOption(-1), "--replace-dates");
+    runIngest("day.csv", receipts, formatDateOption(-1), "--additional");
+    runIngest("copy.csv", receipts, formatDateOption(-1));
+    runIngest("copy.csv", receipts, formatDateOption(-1), "--replace-dates");
+    assertEquals(60, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ingest.unrelated.80000000-0000000000000001", "ingest.unrelated.0000000100000000"})
+  void refusalDoesNotAdviseExpiringAnUnrelatedSource(String unrelatedId) throws IOException {
+    List<Receipt> receipts = createReceipts(1, 30);
+    insertBatch(unrelatedId, 0, createReceipts(2, 60).subList(30, 60));
+    insertBatch("frame", 0, receipts);
+    String message = assertRefused("expire --site a frame", receipts, formatDateOption(-1));
+    assertFalse(message.contains("unrelated"), message);
+    message = assertRefused("batch frame", receipts.reversed(), formatDateOption(-1));
+    assertFalse(message.contains("--source unrelated"), message);
+  }
+
+  @Test
+  void replacementWithABatchIdIsComparedWithOtherDates() throws IOException {
+    List<Receipt> receipts = createReceipts(1, 30);
+    runIngest("undated.csv", receipts);
+    assertRefused(
+        "source undated.csv", receipts, formatDateOption(-1), "--replace-dates", "--batch-id=fix");
+  }
+
+  @Test
+  void repeatedReplacementWithABatchIdIsADuplicate() throws IOException {
+    List<Receipt> receipts = createReceipts(1, 30);
+    runIngest("day.csv", receipts, formatDateOption(-1), "--replace-dates", "--batch-id=fix");
+    insertBatch("ingest.copy.80000000-0000000000000001", 0, receipts);
+    runIngest("day.csv", receipts, formatDateOption(-1), "--replace-dates", "--batch-id=fix");
+    assertEquals(60, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionOfEveryReceiptIsNotLookedUpOnEveryLaterDate(boolean earlierRelease)
+      throws IOException {
+    for (int day = 1; day <= 40; day++) {
+      if (earlierRelease) {
+        insertEarlierBatch("day" + day, -day, createReceipts(day, 30));
+      } else {
+        insertBatch("till" + day, -day, createReceipts(day, 30));
+      }
+    }
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      writeClusterFile(proxy.getUrl());
+      runIngest("day.csv", createReceipts(50, 30), formatDateOption(-40), "--replace");
+      assertTrue(proxy.getMethods().size() < 20, proxy.getMethods().toString());
+    }
+    assertEquals(1200, sites.readBaskets().size());
+  }
+
+  /** The ids restart on each day, and no two baskets are equal. */
+  private static List<Receipt> createReceipts(int day, int receiptCount) {
+    return IntStream.range(0, receiptCount)
+        .mapToObj(id -> new Receipt("" + id, List.of("item" + (1000 * day + id))))
+        .toList();
+  }
+
+  /** Uses a batch id of release 0.3.0. */
+  private void insertEarlierBatch(String source, int dayOffset, List<Receipt> receipts) {
+    insertBatch("ingest.%s.%08x00000000".formatted(source, dayOffset), dayOffset, receipts);
+  }
+
+  private void insertBatch(String batchId, int dayOffset, List<Receipt> receipts) {
+    sites
+        .getClient()
+        .insertBatch("a", batchId, today.plusDays(dayOffset), RequestBody.ofReceipts(receipts));
+  }
+
+  private String formatDateOption(int dayOffset) {
+    return "--date=" + today.plusDays(dayOffset);
+  }
+
+  private void runIngest(String fileName, List<Receipt> receipts, String... options)
+      throws IOException {
+    Path file = directory.resolve(fileName);
+    Files.writeString(
+        file,
+        receipts.stream()
+            .map(receipt -> receipt.id() + "," + String.join("", receipt.items()) + "\n")
+            .collect(Collectors.joining("", "receipt,item\n", "")));
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(
+        List.of(file.toString(), "--site=a", "--cluster=" + directory.resolve("cluster.json")));
+    CommandLine.populateCommand(new IngestCommand(), arguments.toArray(String[]::new)).run();
+  }
+
+  /** Also asserts that the window is unchanged. Returns the message. */
+  private String assertRefused(String expected, List<Receipt> receipts, String... options)
+      throws IOException {
+    List<String> expectedBaskets = sites.readBaskets();
+    String message =
+        assertThrows(BordermineException.class, () -> runIngest("day.csv", receipts, options))
+            .toString();
+    assertTrue(expectedBaskets.equals(sites.readBaskets()), "the window has changed: " + message);
+    assertTrue(message.contains(expected), message);
+    return message;
+  }
+
+  private void writeClusterFile(URI url) throws IOException {
+    Map<String, Object> cluster =
+        Map.of(
+            "queryUrls", List.of(url),
+            "processes", List.of(Map.of("id", "host", "url", url)),
+            "sites", List.of(Map.of("id", "a", "primary", "host", "replica", "host")));
+    Files.writeString(
+        directory.resolve("cluster.json"), JsonMapper.shared().writeValueAsString(cluster));
+  }
+}

@@ -1,0 +1,119 @@
+"""Inserts beside batches whose date may be the day of their arrival."""
+
+import datetime
+from collections.abc import Mapping
+from typing import Any
+
+import pandas as pd
+import pytest
+
+from bordermine import Client, InvalidInputError, WriteReply
+from bordermine.writes import Insert, encode_batches
+
+SALES_DATE, ARRIVAL_DATE = "2025-03-01", "2025-03-02"
+
+
+def create_receipts(day: int) -> dict[str, list[str]]:
+    """The ids restart on each day, and no two baskets are equal."""
+    return {str(index): [f"item-{day}-{index}"] for index in range(20)}
+
+
+def insert_frame(
+    client: Client,
+    batch_id: str,
+    receipts: Mapping[str, list[str]],
+    date: str | None = None,
+    **options: Any,
+) -> list[WriteReply]:
+    """A receipt without items becomes a returned row."""
+    rows = [
+        (receipt_id, item, 1 if items else -1)
+        for receipt_id, items in receipts.items()
+        for item in items or ["returned"]
+    ]
+    frame = pd.DataFrame(rows, columns=["receipt", "item", "quantity"])
+    return client.insert_receipts(
+        frame.assign(date=date) if date else frame,
+        batch_id=batch_id,
+        site="site-000",
+        basket_column="receipt",
+        item_column="item",
+        **options,
+    )
+
+
+def insert_batch(
+    client: Client, batch_id: str, receipts: Mapping[str, list[str]], date: str
+) -> None:
+    """Store a batch without a lookup, as 0.3.0 did with a frame that arrived on ``date``."""
+    (body,) = encode_batches(receipts.items())
+    client._send_insert("site-000", Insert(batch_id, {"date": date}, body))
+
+
+def count_baskets(client: Client) -> int:
+    return client.run_query(min_count=1, allow_lag="none").basket_count
+
+
+@pytest.mark.parametrize(
+    "stored_id",
+    [None, "ingest.night.80000000-0000000000000001", "ingest.night.0000000100000000"],
+)
+def test_dated_reload_of_undated_receipts_is_refused(client: Client, stored_id: str | None) -> None:
+    receipts = create_receipts(1)
+    if stored_id:
+        insert_batch(client, stored_id, receipts, ARRIVAL_DATE)
+    else:
+        insert_frame(client, "undated-night", receipts)
+    reordered = dict(reversed(receipts.items()))
+    for options in ({}, {"replace": True}, {"replace_dates": True}):
+        with pytest.raises(InvalidInputError, match=stored_id or "undated-night"):
+            insert_frame(client, "dated-reload", reordered, SALES_DATE, **options)
+    assert count_baskets(client) == 20
+    insert_frame(client, f"additional-{stored_id}", receipts, SALES_DATE, additional=True)
+    insert_frame(client, f"repeated-{stored_id}", receipts, SALES_DATE)
+    insert_frame(client, f"replaced-{stored_id}", receipts, SALES_DATE, replace_dates=True)
+    assert count_baskets(client) == 40
+
+
+def test_dated_receipts_may_equal_those_of_a_later_dated_load(client: Client) -> None:
+    receipts = create_receipts(1)
+    insert_frame(client, "later-dated", receipts, ARRIVAL_DATE)
+    insert_batch(client, "ingest.dated.00000000-0000000000000001", receipts, "2025-03-03")
+    insert_frame(client, "earlier-dated", receipts, SALES_DATE)
+    assert count_baskets(client) == 60
+
+
+def test_dated_receipts_may_reuse_the_ids_of_an_undated_load(client: Client) -> None:
+    standing_orders = dict(list(create_receipts(0).items())[:9])
+    insert_frame(client, "reused-undated", create_receipts(2) | standing_orders)
+    insert_frame(client, "reused-dated", create_receipts(1) | standing_orders, SALES_DATE)
+    assert count_baskets(client) == 40
+
+
+def test_repeat_of_an_expired_dated_insert_is_a_duplicate(client: Client) -> None:
+    receipts = create_receipts(1)
+    (reply,) = insert_frame(client, "expired-dated", receipts, SALES_DATE)
+    client.expire_batch("site-000", reply.batch_id)
+    insert_frame(client, "after-expiry", receipts)
+    assert insert_frame(client, "expired-dated", receipts, SALES_DATE)[0].duplicate
+
+
+@pytest.mark.parametrize("first_items", [["4011"], []])
+def test_undated_insert_of_an_earlier_release_can_be_repeated(
+    client: Client, first_items: list[str]
+) -> None:
+    batch_id = f"first-night-{len(first_items)}"
+    receipts = create_receipts(1) | {"7": first_items}
+    insert_batch(client, batch_id, receipts, SALES_DATE)
+    insert_batch(client, f"after-{batch_id}", create_receipts(2) | {"7": ["4011"]}, ARRIVAL_DATE)
+    assert [reply.duplicate for reply in insert_frame(client, batch_id, receipts)] == [True]
+    assert count_baskets(client) == 39 + len(first_items)
+
+
+def test_refusal_of_reused_ids_names_the_day_of_arrival(client: Client) -> None:
+    insert_batch(client, "previous-night", create_receipts(1), ARRIVAL_DATE)
+    with pytest.raises(InvalidInputError, match=r"day of arrival, \d{4}-\d\d-\d\d$") as refusal:
+        insert_frame(client, "next-night", create_receipts(2))
+    advised_date = datetime.date.fromisoformat(refusal.value.message[-10:])
+    insert_frame(client, "next-night", create_receipts(2), str(advised_date), replace=True)
+    assert count_baskets(client) == 40

@@ -1,0 +1,18 @@
+# W92: a dated reload counted twice if either load used Python
+
+**Found by** the independent test of the clients.
+
+**How it showed.** 300 receipts were loaded without a date and then with yesterday's. Unless both loads used `ingest`, 600 counted. Beside an unrelated undated source, `ingest` refused, but advised expiring that source.
+
+**Cause.** The fix of [W84](bug-w84-reordered-part.md) was only in `ingest`, and saw only its batches. A lookup names no batch, so the refusal named every undated source of the date.
+
+**Fix.** Both clients take another client's batch for possibly undated unless its id has its date, and ask the next 7 such dates. Python has the check in `arrivals.py`, also for `replace_dates`.
+Receipts that their own date has, and a repeated batch id, are not refused. `ReceiptOwners` finds the batch by the lookup of overlaps; if that cannot tell, the refusal lists the candidates and names none in its command.
+
+**Not chosen.** A flag in Python's batch ids: callers expire and repeat a batch by its id, and 0.3.0 stored no flag. Asking all later dates: a backfill beside tills would take one lookup for each pair of dates.
+
+**Limit.** Another client's undated load is not found behind 7 other such dates, or while it runs concurrently.
+
+**Cost.** Python lists the batches of later dates once for each site and call. Before such dates, each date of the input takes up to 8 more lookups.
+
+**Tests.** `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `refusalDoesNotAdviseExpiringAnUnrelatedSource`, and Python's `test_dated_reload_of_undated_receipts_is_refused`.
