@@ -13,6 +13,7 @@ import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.SiteSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,9 @@ public record CoordinatorServices(
         new MiningEngine(
             runtime,
             settings,
+            SiteSettings.encodeWindow(
+                Objects.requireNonNullElse(context.cluster().settings().windowDays(), 0),
+                context.cluster().settings().getZoneId()),
             store,
             replicator,
             context.createClockJumpDetector(runtime),

@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.WindowSettings;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,9 @@ public interface CommittedLog {
   default Heartbeat.Builder describeClock(Heartbeat.Builder heartbeat) {
     return heartbeat;
   }
+
+  /** Supplies the leading coordinator's window settings. Call it on the site's event loop. */
+  default void observeCoordinatorWindow(WindowSettings window) {}
 
   /**
    * Adopts the coordinators' assignment unless its epoch is lower. Call it on the site's event

@@ -2,6 +2,7 @@ package io.bordermine.site;
 
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.LogSettings;
 import java.time.Instant;
@@ -50,6 +51,19 @@ public record SiteSettings(
   public SiteSettings withSharedMemory(@Nullable Disk memory) {
     return new SiteSettings(
         node, initialAssignment, initialSpares, windowDays, timeZone, log, memory);
+  }
+
+  /** Returns the form in which processes compare their windows. UTC has one spelling in it. */
+  public static WindowSettings encodeWindow(int windowDays, ZoneId timeZone) {
+    ZoneId zone = timeZone.normalized();
+    return WindowSettings.newBuilder()
+        .setWindowDays(windowDays)
+        .setTimeZone(zone.equals(ZoneOffset.UTC) ? "UTC" : zone.getId())
+        .build();
+  }
+
+  public WindowSettings encodeWindow() {
+    return encodeWindow(windowDays, timeZone);
   }
 
   /** Returns the site's nodes in this process's configuration, with this one. */

@@ -34,6 +34,7 @@ import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private static final long PASS_INTERVAL_NANOS_PER_SITE = 3_000;
 
   private final EngineContext context;
+  private final WindowSettings windowSettings;
   private final ChildRegistry children;
   private final ClusterStateStore store;
   private final SiteDirectory directory;
@@ -81,11 +83,13 @@ final class LeaderSession implements ChildRegistry.Listener {
   LeaderSession(
       NodeRuntime runtime,
       EngineSettings settings,
+      WindowSettings windowSettings,
       EngineMetrics metrics,
       ChildRegistry children,
       EpochVerifier epochs,
       ClusterStateStore store,
       LogReplicator replicator) {
+    this.windowSettings = windowSettings;
     this.children = children;
     this.store = store;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
@@ -342,7 +346,10 @@ final class LeaderSession implements ChildRegistry.Listener {
       announcedPlans = plans;
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       children.broadcastPlans(
-          plans.toBuilder().setTimeMillis(context.loop().currentTimeMillis()).build());
+          plans.toBuilder()
+              .setTimeMillis(context.loop().currentTimeMillis())
+              .setWindowSettings(windowSettings)
+              .build());
     }
   }
 

@@ -28,6 +28,7 @@ import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.wire.ClockReport;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class MiningEngine implements QueryEngine {
   private final NodeRuntime runtime;
   private final EngineSettings settings;
+  private final WindowSettings windowSettings;
   private final ClusterStateStore store;
   private final LogReplicator replicator;
   private final StandbyTiers standby;
@@ -62,12 +64,14 @@ public final class MiningEngine implements QueryEngine {
   public MiningEngine(
       NodeRuntime runtime,
       EngineSettings settings,
+      WindowSettings windowSettings,
       ClusterStateStore store,
       LogReplicator replicator,
       ClockJumpDetector clock,
       MeterRegistry registry) {
     this.runtime = runtime;
     this.settings = settings;
+    this.windowSettings = windowSettings;
     this.store = store;
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
@@ -106,7 +110,14 @@ public final class MiningEngine implements QueryEngine {
               children.exchangeCommitReports(MiningEngine.this::exchangeReports);
               session =
                   new LeaderSession(
-                      runtime, settings, metrics, children, epochs, store, replicator);
+                      runtime,
+                      settings,
+                      windowSettings,
+                      metrics,
+                      children,
+                      epochs,
+                      store,
+                      replicator);
               session.start(standby, state);
             } else {
               session.updateMembership(state);

@@ -275,6 +275,7 @@ public final class BorderService {
         case ASSIGNMENT -> log.assign(message.getAssignment());
         case ACTIVE_PLANS -> {
           leaderLink = link;
+          log.observeCoordinatorWindow(message.getActivePlans().getWindowSettings());
           log.observeCoordinatorJump(message.getActivePlans());
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
           runner.registry.acceptActivePlans(message.getActivePlans());

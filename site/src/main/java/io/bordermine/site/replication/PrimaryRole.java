@@ -154,6 +154,7 @@ final class PrimaryRole implements Cancellable {
       }
       peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
+      copy.clocks().recordWindow(ClockReadings.Source.REPLICA, reply.getWindowSettings());
       if (reply.hasTrustedTimeMillis()) {
         copy.clocks()
             .recordTime(ClockReadings.Source.TRUSTED_BY_REPLICA, reply.getTrustedTimeMillis());

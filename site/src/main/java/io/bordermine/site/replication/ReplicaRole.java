@@ -198,6 +198,7 @@ final class ReplicaRole implements Cancellable {
           .setExchange(exchange)
           .setProcessId(processIds.getOwnId())
           .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
+          .setWindowSettings(copy.settings().encodeWindow())
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }

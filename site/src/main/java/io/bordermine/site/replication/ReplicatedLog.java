@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.ScheduledExpiry;
@@ -262,6 +263,11 @@ public final class ReplicatedLog implements CommittedLog {
   @Override
   public void observeCoordinatorTime(long timeMillis) {
     copy.clocks().recordTime(ClockReadings.Source.COORDINATOR, timeMillis);
+  }
+
+  @Override
+  public void observeCoordinatorWindow(WindowSettings window) {
+    copy.clocks().recordWindow(ClockReadings.Source.COORDINATOR, window);
   }
 
   @Override

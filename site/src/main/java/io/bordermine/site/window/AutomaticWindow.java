@@ -30,6 +30,7 @@ public final class AutomaticWindow {
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final ClockMonitor clock;
+  private final SettingsAgreement agreement;
   private Cancellable timer = () -> {};
   private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;
@@ -45,6 +46,7 @@ public final class AutomaticWindow {
     this.log = log;
     loop = runtime.loop();
     clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks());
+    agreement = new SettingsAgreement(settings, log.getClocks());
   }
 
   public void start() {
@@ -58,7 +60,7 @@ public final class AutomaticWindow {
     timer.cancel();
   }
 
-  /** Returns whether a clock problem has stopped expiry. Any thread may call it. */
+  /** Returns whether the clocks or unequal settings have stopped expiry. Any thread may call it. */
   public boolean isSuspended() {
     return suspended;
   }
@@ -78,23 +80,21 @@ public final class AutomaticWindow {
   /** Returns the epoch day of a new batch, which is today's if {@code date} is null. */
   public int resolveDate(@Nullable LocalDate date) {
     ClockMonitor.Estimate now = clock.estimateCurrentTime();
-    long today = settings.toDate(now.maxMillis()).toEpochDay();
     if (date == null) {
-      if (settings.toDate(now.minMillis()).toEpochDay() != today) {
+      LocalDate today = agreement.resolveDate(now.maxMillis());
+      LocalDate earliestDate = agreement.resolveDate(now.minMillis());
+      if (!earliestDate.equals(today)) {
         throw new BordermineException(
             ErrorCode.UNAVAILABLE,
             ("the clocks of the copies of site %s show %s and %s, and no coordinator's is known;"
                     + " correct the wrong clock, or pass date")
-                .formatted(
-                    settings.getSite(),
-                    settings.toDate(now.minMillis()),
-                    LocalDate.ofEpochDay(today)));
+                .formatted(settings.getSite(), earliestDate, today));
       }
-      return Math.toIntExact(today);
+      return Math.toIntExact(today.toEpochDay());
     }
     long firstDay = getFirstDay();
     // A client in a time zone further east is up to one day ahead.
-    long lastDay = today + 1;
+    long lastDay = agreement.computeLatestDay(now.maxMillis()) + 1;
     if (settings.windowDays() > 0
         && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
       requireLoadedClock();
@@ -111,9 +111,9 @@ public final class AutomaticWindow {
     return Math.toIntExact(date.toEpochDay());
   }
 
-  /** Returns the first day that is inside the window by any of the clocks. */
+  /** Returns the first day that is inside the window by any of the clocks and settings. */
   private long getFirstDay() {
-    return settings.toDate(clock.getEarliestMillis()).toEpochDay() - settings.windowDays();
+    return agreement.computeFirstDay(clock.getEarliestMillis());
   }
 
   private void requireLoadedClock() {
@@ -140,19 +140,30 @@ public final class AutomaticWindow {
     timer = loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
     if (settings.windowDays() == 0) {
       clock.followCoordinator();
+      reportProblem(agreement.findProblem());
     } else if (clockLoaded && (readingsExchanged || !clock.needsPeerReading())) {
       expireDueBatches();
     }
     readingsExchanged |= clockLoaded;
   }
 
+  private void reportProblem(String problem) {
+    boolean wasSuspended = suspended;
+    suspended = log.isPrimary() && !problem.isEmpty();
+    if (suspended || wasSuspended) {
+      log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
+    }
+  }
+
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
     String problem = clock.findProblem();
-    boolean isPrimary = log.isPrimary();
-    suspended = isPrimary && !problem.isEmpty();
-    log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
-    if (!isPrimary || suspended || !clock.hasCoordinatorTime() || !pendingExpiries.isDone()) {
+    reportProblem(problem.isEmpty() ? agreement.findProblem() : problem);
+    if (!log.isPrimary()
+        || suspended
+        || !agreement.hasReplicaSettings()
+        || !clock.hasCoordinatorTime()
+        || !pendingExpiries.isDone()) {
       return;
     }
     long firstDay = getFirstDay();
