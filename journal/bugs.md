@@ -56,6 +56,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt` |
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
 | L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival` |
+| L54 | [One primary's old `cluster.json` expired batches](bug-l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -165,6 +166,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S24 | [An analyst's answer inherited the rows of a withheld one](bug-s24-inherited-rows.md) | Fixed | `DisclosureTest.rowsOfALowerThresholdDoNotReachAnalystsThroughALaterAnswer` |
 | S25 | [An administrator's result id opened a refused scope](bug-s25-retained-result-scope.md) | Fixed | `DisclosureTest.resultIdOfAnAdministratorOpensOnlyAPermittedScope` |
 | S26 | [A restored or empty list undid revocations at clients](bug-s26-client-revocation-list.md) | Fixed; a restore needs a manual step | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
+| S27 | [An old bundle lowers `minDisclosedCount`](bug-l54-outdated-settings.md) | Open | Expected to fail: `OutdatedBundleTest.lowerMinDisclosedCountOfOneCoordinatorPermitsNoLowerThreshold` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
