@@ -9,9 +9,9 @@ The earlier correction covered only the primary's heartbeat.
 
 **Fix.** A process that its peer has reported as superseded withdraws no other, unless it has a commit that the other lacks. That holds for either copy.
 
-**That was not enough.** Its independent test still showed the bug in 5 of 7 runs with 16 sites, because the primary's report can be in the same aggregator, or lost.
-Of two processes with the same peer and commits, one now withdraws the other for good only if its heartbeats go on for 2 s. Until then the other is withdrawn only while that one is connected.
+**Still open.** Its independent test showed the bug in 5 of 7 runs with 16 sites. By reading, the primary's report can be in the same aggregator, or lost.
 
-**Cost.** [W32](bug-w32-replaced-machine.md) also covers a new copy that is heard for under 4 s, without a new commit, while its peer is unheard.
+**Undone attempt** (fbdb9782). Of two processes with the same peer and commits, one withdrew the other for good only if its heartbeats went on for 2 s, since a backlog arrives at once. The script passed 6 of 6 runs.
+But the next independent test let the leader hear a new machine for only 0.3 s, and the former one then gave an exact answer with 10 of 20 baskets. The leader receives the same heartbeats in both cases, so it keeps the refusal.
 
-**Tests.** `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit` and `replicaServesUnlessAnotherProcessKeepsReplicating`.
+**Tests.** `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`. `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` is expected to fail.

@@ -53,7 +53,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L50, O100 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | Fixed | `ClockJumpReportTest` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
-| L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt` |
+| L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
 | L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival` |
 | L54 | [One primary's old `cluster.json` expired batches](bug-l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
@@ -125,7 +125,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
 | W87 | [Plain ids counted again beside ids with marks](bug-w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
 | W97 | [Concurrent loads of two spellings of an id count twice](bug-w87-plain-ids-beside-marked-ids.md) | Open | Expected to fail: `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
-| W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy` |
+| W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
@@ -210,7 +210,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](bug-c42-aggregator-epoch-defeats-restore.md) | Partly fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`; expected to fail: `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
 | C43 | [A truncated `revoked.pem` stopped the node's next start](bug-c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
 | C44 | [A coordinator never rejoined after a pause of a minute](bug-c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
-| C45 | [A copy's own delayed heartbeat withdrew it](bug-c45-delayed-heartbeat-of-a-former-process.md) | Fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit` |
+| C45 | [A copy's own delayed heartbeat withdrew it](bug-c45-delayed-heartbeat-of-a-former-process.md) | Partly fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`; expected to fail: `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` |
 | C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult` |
 | C47 | [A default query waits if most of its sites are slow](bug-c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |

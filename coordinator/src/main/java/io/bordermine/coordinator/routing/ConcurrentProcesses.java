@@ -30,9 +30,6 @@ final class ConcurrentProcesses {
   /** Processes that had a conflict, until it has ended and they have every reported commit. */
   private final Set<Key> conflictedProcesses = Collections.newSetFromMap(new RecentMap<>(CAPACITY));
 
-  /** When each replicating process first had the same peer as another process without one. */
-  private final Map<List<Key>, Long> firstConflictNanos = new RecentMap<>(CAPACITY);
-
   private final CommittedReports committedReports;
   private final SupersededProcesses supersededProcesses;
   private final LongSupplier clock;
@@ -67,8 +64,7 @@ final class ConcurrentProcesses {
         CopyStatus candidate = report.status();
         if (candidate.getHealth() == CopyHealth.PEER_UNREACHABLE
             && excludesProcess(status, candidate)
-            && !mayBeDelayed(status, candidate)
-            && !mayBeBacklog(copy, candidate)) {
+            && !mayBeDelayed(status, candidate)) {
           orphanedProcesses.add(new Key(candidate));
         }
       }
@@ -80,22 +76,6 @@ final class ConcurrentProcesses {
     return mayPredatePairing(status, other)
         || (supersededProcesses.isReportedByPeer(status)
             && other.getLoggedSequence() >= status.getCommitted().getSequence());
-  }
-
-  /**
-   * Only their common peer knows the later of two processes, and it may be unheard. But delayed
-   * heartbeats arrive at once, while those of a running process go on.
-   */
-  private boolean mayBeBacklog(SiteCopy copy, CopyStatus other) {
-    CopyStatus status = copy.status();
-    if (status.getPeerProcessId() != other.getPeerProcessId()
-        || other.getLoggedSequence() < status.getCommitted().getSequence()) {
-      return false;
-    }
-    long firstNanos =
-        firstConflictNanos.computeIfAbsent(
-            List.of(new Key(status), new Key(other)), _ -> copy.heardNanos());
-    return copy.heardNanos() - firstNanos < Uplink.HEARTBEAT_INTERVAL.toNanos();
   }
 
   /** Returns whether {@code status} may be a delayed heartbeat from before it met {@code peer}. */

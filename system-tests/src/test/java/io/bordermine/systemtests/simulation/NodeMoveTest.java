@@ -443,6 +443,35 @@ class NodeMoveTest {
     assertEquals(Map.of("tea", 2L), test.client.queryCounts("0.1"));
   }
 
+  @Test
+  void emptyPrimaryDoesNotVouchForAReplacedCopyThatKnowsOfTheSpare() throws IOException {
+    var test = new Fixture(FLAT, false);
+    restoreMachineFromBeforeTheSpare(test, "coordinator-0");
+    test.getMachine(PRIMARY).getDisk().wipe();
+    test.cluster.startIfStopped(test.getMachine(PRIMARY));
+    test.runForSeconds(30);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  @Test
+  void oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf() throws IOException {
+    var test = new Fixture(FLAT, false);
+    test.simulation.getNetwork().isolateHost(REPLICA);
+    restoreMachineFromBeforeTheSpare(test, PRIMARY);
+    boolean acceptsWrites = test.site.nodes().getFirst().getIngestion().getLog().isReplicating();
+    expectFailure("L55", () -> assertFalse(acceptsWrites));
+  }
+
+  @Test
+  void oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf() throws IOException {
+    var test = new Fixture(FLAT, false);
+    test.simulation.getNetwork().isolateHost(REPLICA);
+    restoreMachineFromBeforeTheSpare(test, "coordinator-0");
+    expectFailure(
+        "W107",
+        () -> assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1")));
+  }
+
   /** Afterwards only {@code host} runs, and the replica, which has missed its replacement. */
   private static void restoreMachineFromBeforeTheSpare(Fixture test, String host)
       throws IOException {

@@ -25,7 +25,10 @@ public final class EpochVerifier {
   private final Function<String, Collection<SiteCopy>> copiesBySite;
   private Map<String, Inquiry> inquiries = new HashMap<>();
 
-  /** Sites of two nodes, which need an inquiry only if their first report knows of a spare. */
+  /**
+   * Sites of two nodes, which need an inquiry only if a node knows of a spare before any copy
+   * serves.
+   */
   private Map<String, Membership.Member> unreportedPairs = new HashMap<>();
 
   private Set<String> knownSites = Set.of();
@@ -85,11 +88,13 @@ public final class EpochVerifier {
   }
 
   private @Nullable Inquiry findInquiry(String site) {
-    if (unreportedPairs.containsKey(site) && !copiesBySite.apply(site).isEmpty()) {
-      Membership.Member member = unreportedPairs.remove(site);
-      if (countPossibleNodes(member) > 2) {
-        inquiries.put(site, new Inquiry(random.nextLong() | 1, member));
-      }
+    Membership.Member pair = unreportedPairs.get(site);
+    if (pair != null && countPossibleNodes(pair) > 2) {
+      unreportedPairs.remove(site);
+      inquiries.put(site, new Inquiry(random.nextLong() | 1, pair));
+    } else if (pair != null
+        && copiesBySite.apply(site).stream().anyMatch(copy -> copy.status().hasCommitted())) {
+      unreportedPairs.remove(site);
     }
     return inquiries.get(site);
   }
@@ -121,14 +126,14 @@ public final class EpochVerifier {
     if (reports.stream().anyMatch(report -> report.getEpoch() > member.epoch())) {
       return false;
     }
+    int nodeCount = countPossibleNodes(member);
+    boolean lacksSpare = nodeCount > member.nodes().size();
     List<CopyStatus> denials =
         reports.stream()
             .filter(report -> report.getInquiryId() == inquiry.id)
-            .filter(report -> member.nodes().contains(report.getNode()))
+            .filter(report -> lacksSpare || member.nodes().contains(report.getNode()))
             .toList();
-    int nodeCount = member.nodes().size();
-    return denials.size() == nodeCount
-        || denials.stream().filter(CopyStatus::getEpochConfirmed).count()
-            == countPossibleNodes(member) - 1;
+    return denials.size() >= nodeCount
+        || denials.stream().filter(CopyStatus::getEpochConfirmed).count() >= nodeCount - 1;
   }
 }
