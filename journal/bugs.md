@@ -57,6 +57,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
 | L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival` |
 | L54 | [One primary's old `cluster.json` expired batches](bug-l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
+| L58 | [A correction that added ids was taken for a repeat](bug-l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
@@ -288,6 +289,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O96 | [A retired site that keeps running acknowledges writes](bug-o96-retired-site-accepts-writes.md) | No bug; now documented | None |
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
+| O107 | [`getBatch` with an empty id returned another batch](bug-o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |

@@ -438,6 +438,8 @@ public final class BordermineClient implements AutoCloseable {
   }
 
   private static String getBatchPath(String site, String batchId) {
+    // That path would be the listing of all batches.
+    Validation.checkArgument(!batchId.isEmpty(), "batchId is empty");
     return getSitePath(site) + "/batches/" + encodeComponent(batchId);
   }
 }

@@ -64,6 +64,13 @@ final class BordermineClientTest {
   }
 
   @Test
+  void rejectsAnEmptyBatchId() throws IOException {
+    try (BordermineClient client = createClient(startServer(createReply(200, "")))) {
+      assertInvalid("batchId", () -> client.getBatch("s", ""));
+    }
+  }
+
+  @Test
   void rejectsAnUnpairedSurrogateInAUrl() throws IOException {
     try (BordermineClient client = createClient(startServer(createReply(200, WRITTEN)))) {
       for (String id : List.of("a\ud800", "a\udc00b")) {

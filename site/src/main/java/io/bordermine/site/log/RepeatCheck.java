@@ -11,7 +11,15 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
   public boolean isRepeatedBy(BatchSummary request, InsertOptions options) {
     return request.hasSameContent(insert.summary())
         && hasSameEmptyReceipts(request, options.mode())
+        && !addsIdsToReplace(request, options.mode())
         && hasEffectOf(options);
+  }
+
+  /** A batch without ids has replaced no receipt. */
+  private boolean addsIdsToReplace(BatchSummary request, InsertOptions.Mode mode) {
+    return mode == InsertOptions.Mode.REPLACE_RECEIPTS
+        && request.receipts().hasIds()
+        && !insert.summary().receipts().hasIds();
   }
 
   private boolean hasSameEmptyReceipts(BatchSummary request, InsertOptions.Mode mode) {

@@ -208,6 +208,15 @@ class ReceiptIdentityTest {
   }
 
   @Test
+  void correctionThatAddsIdsIsNoRepeat() {
+    String correction = "{'id':1,'items':['rye']}";
+    site.waitFor(submitLines("day", Mode.ADD, 0, RECEIPT));
+    site.waitFor(submitLines("fix", Mode.ADD, 0, "['rye']"));
+    assertConflict(submitLines("fix", Mode.REPLACE_RECEIPTS, 0, correction));
+    assertTrue(site.waitFor(submitLines("fix", Mode.ADD, 0, correction)).duplicate());
+  }
+
+  @Test
   void requestWhoseModeHasNotTakenEffectIsNoRepeat() {
     site.waitFor(submitLines("first", Mode.REPLACE_DATES, 0, RECEIPT));
     site.waitFor(submitLines("added", Mode.ADD, 0, OTHER_RECEIPT));
