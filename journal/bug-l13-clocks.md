@@ -25,13 +25,8 @@ the same days and no shared memory.
 ## What remains
 
 If all machines reboot and every clock returns up to 31 days ahead, each disk and memory equals that after a real shutdown, which must
-resume expiry without an operator. Any machine that has seen the earlier time and stays up can tell, and is asked: [the other copy](bug-l27-reboot-during-clock-jump.md),
-[the leader](bug-l38-jump-known-to-the-leader.md) and [every other node](bug-l50-jump-known-to-another-node.md). If each such node is stopped or cut off for the 30 s that the site waits, the site gets the same messages as
-after a shutdown from which that node never returns. A jump that another site has stored on its disk is no evidence either: that site's wrong clock before a real shutdown leaves the same bytes.
-
-`AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` and `ClockJumpReportTest.jumpThatOnlyAnUnreachableNodeCouldReportExpiresNothing` are expected to fail.
-
-If both copies restart with a clock that is ahead, their batches are now dated late instead of by
+resume expiry without an operator. One machine that stays up can tell, and is used if it has [a copy](bug-l27-reboot-during-clock-jump.md) or
+[the leader](bug-l38-jump-known-to-the-leader.md). Any other, such as a follower, a spare or another site, could tell too, and is not asked: [an attempt](bug-l50-jump-known-to-another-node.md) was undone. If both copies restart with a clock that is ahead, their batches are now dated late instead of by
 the coordinator. That takes two wrong clocks and deletes nothing.
 
 ## Cost

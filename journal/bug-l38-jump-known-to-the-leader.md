@@ -7,7 +7,7 @@
 **Cause.** The leader's monotonic clock showed the jump, but it sent only its wall clock.
 
 **Fix.** It also sends its reading from before its last forward jump of over a day. If that is not older than the site's trusted reading, the gap counts as a jump, and expiry is suspended. Sending the time
-without the jump was rejected: a clock that was corrected once would suspend expiry after later shutdowns too. A failover forgot the jump, until [every node kept it](bug-l50-jump-known-to-another-node.md).
+without the jump was rejected: a clock that was corrected once would suspend expiry after later shutdowns too. A failover forgets the jump, which remains part of L13.
 
 **Cost.** A leader that boots with the time of its shutdown, and is corrected while it leads, looks the same. Sites that start after that correction need `clock/confirm`.
 

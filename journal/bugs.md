@@ -50,7 +50,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L45 | [A new file joined an unrelated source](bug-l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
 | L46 | [Appended baskets were skipped if they equalled another source](bug-l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
 | L47 | [`ingest` trusted the listing of a replaced primary](bug-l47-replaced-primary-lists.md) | Fixed | `OutdatedListingTest.commandsIgnoreTheListingOfAReplacedPrimary` |
-| L50, O100 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | Fixed | `ClockJumpReportTest` |
+| L50, O100, O97 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpReportTest`; expected to fail: `ClockJumpReportTest.oneRunningNodePreventsExpiry`, `ClockJumpReportTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
@@ -58,6 +58,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival` |
 | L54 | [One primary's old `cluster.json` expired batches](bug-l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
 | L58 | [A correction that added ids was taken for a repeat](bug-l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
+| L56 | [A reported clock jump still expired batches](bug-l56-reported-jump-expires-batches.md) | Fixed | `ClockJumpReportTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](bug-w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](bug-w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](bug-w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |

@@ -1,7 +1,6 @@
 package io.bordermine.node;
 
 import io.bordermine.coordinator.aggregation.Aggregator;
-import io.bordermine.runtime.NodeRuntime;
 import java.io.IOException;
 
 /** Starts an aggregator, which stores nothing and so has nothing to catch up on. */
@@ -9,9 +8,7 @@ public final class AggregatorServices {
   private AggregatorServices() {}
 
   public static void start(NodeContext context) throws IOException {
-    NodeRuntime runtime = context.platform().createRuntime("aggregator");
-    new Aggregator(
-            runtime, context.getCoordinatorParents(), context.createClockJumpDetector(runtime))
+    new Aggregator(context.platform().createRuntime("aggregator"), context.getCoordinatorParents())
         .start();
   }
 }

@@ -50,7 +50,6 @@ public record CoordinatorServices(
                 context.cluster().settings().getZoneId()),
             store,
             replicator,
-            context.createClockJumpDetector(runtime),
             context.metrics());
     engine.start();
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();

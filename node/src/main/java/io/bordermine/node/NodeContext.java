@@ -2,10 +2,8 @@ package io.bordermine.node;
 
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.Role;
-import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.runtime.Address;
-import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 
@@ -24,9 +22,5 @@ public record NodeContext(
     return cluster.listProcesses(role).stream()
         .map(peer -> new Address(peer.getHost(), peer.nodePort(), Uplink.SERVICE))
         .toList();
-  }
-
-  ClockJumpDetector createClockJumpDetector(NodeRuntime runtime) {
-    return new ClockJumpDetector(runtime.loop(), platform.openSharedMemory(processId).orElse(null));
   }
 }

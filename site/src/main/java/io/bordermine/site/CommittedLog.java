@@ -2,9 +2,7 @@ package io.bordermine.site;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
-import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
-import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.WindowSettings;
 import java.io.IOException;
@@ -89,13 +87,8 @@ public interface CommittedLog {
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
 
-  /** Records what {@code plans} show of that clock's jumps. */
-  default void observeCoordinatorJump(ActivePlans plans) {}
-
-  /** Adds to {@code heartbeat} what the parents do not know of those jumps. */
-  default Heartbeat.Builder describeClock(Heartbeat.Builder heartbeat) {
-    return heartbeat;
-  }
+  /** Reports the reading of that clock before its last forward jump, or 0. */
+  default void observeCoordinatorJump(long timeBeforeJumpMillis) {}
 
   /** Supplies the leading coordinator's window settings. Call it on the site's event loop. */
   default void observeCoordinatorWindow(WindowSettings window) {}

@@ -4,7 +4,6 @@ import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.protocol.ChainMessages;
-import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -36,7 +35,6 @@ public final class Aggregator {
   private static final int MAX_LEADER_SILENCE_SECONDS = 8;
 
   private final NodeRuntime runtime;
-  private final ClockJumpDetector clock;
   private final ChildRegistry children;
   private final Uplink uplink;
   private final Map<Long, Relay> relays = new RecentMap<>(MAX_RELAY_COUNT);
@@ -55,10 +53,9 @@ public final class Aggregator {
     long nextRequestNanos = Long.MIN_VALUE;
   }
 
-  public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators, ClockJumpDetector clock) {
+  public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators) {
     this.runtime = runtime;
-    this.clock = clock;
-    this.children = new ChildRegistry(runtime, clock, _ -> Optional.empty(), _ -> Optional.empty());
+    this.children = new ChildRegistry(runtime, _ -> Optional.empty(), _ -> Optional.empty());
     this.uplink = new Uplink(runtime, coordinators, new ParentListener());
   }
 
@@ -103,7 +100,7 @@ public final class Aggregator {
         }
         case ACTIVE_PLANS -> {
           leader = link;
-          children.broadcastPlans(message.getActivePlans());
+          children.broadcast(message);
         }
         case CANCELLED_REQUEST_ID ->
             findRelay(message.getCancelledRequestId()).ifPresent(Relay::cancel);
@@ -132,8 +129,7 @@ public final class Aggregator {
     @Override
     public Heartbeat createHeartbeat() {
       long oldestNanos = runtime.loop().nanoTime() - MAX_RELAYED_SILENCE.toNanos();
-      return clock
-          .describeClock(Heartbeat.newBuilder())
+      return Heartbeat.newBuilder()
           .addAllLastCommits(children.listLastCommits())
           .addAllCopies(
               children

@@ -31,6 +31,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -60,6 +61,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final WindowSettings windowSettings;
   private final ChildRegistry children;
   private final ClusterStateStore store;
+  private final ClockJumpDetector clock;
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
   private final Prober prober;
@@ -92,6 +94,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     this.windowSettings = windowSettings;
     this.children = children;
     this.store = store;
+    clock = new ClockJumpDetector(runtime.loop());
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
@@ -345,10 +348,10 @@ final class LeaderSession implements ChildRegistry.Listener {
     if (!plans.equals(announcedPlans) || context.nanoTime() >= nextAnnouncementNanos) {
       announcedPlans = plans;
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
-      children.broadcastPlans(
-          plans.toBuilder()
-              .setTimeMillis(context.loop().currentTimeMillis())
-              .setWindowSettings(windowSettings)
+      children.broadcast(
+          DownstreamMessage.newBuilder()
+              .setActivePlans(
+                  clock.describeClock(plans.toBuilder().setWindowSettings(windowSettings)))
               .build());
     }
   }

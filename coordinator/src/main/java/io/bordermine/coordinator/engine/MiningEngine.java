@@ -24,17 +24,12 @@ import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
-import io.bordermine.protocol.ClockJumpDetector;
-import io.bordermine.protocol.wire.ClockReport;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,8 +51,6 @@ public final class MiningEngine implements QueryEngine {
   private final EngineMetrics metrics;
   private final ChildRegistry children;
   private final EpochVerifier epochs;
-  private final ClockJumpDetector clock;
-  private List<ClockReport> lastClockReports = List.of();
   private long term;
   private volatile @Nullable LeaderSession session;
 
@@ -67,7 +60,6 @@ public final class MiningEngine implements QueryEngine {
       WindowSettings windowSettings,
       ClusterStateStore store,
       LogReplicator replicator,
-      ClockJumpDetector clock,
       MeterRegistry registry) {
     this.runtime = runtime;
     this.settings = settings;
@@ -76,9 +68,7 @@ public final class MiningEngine implements QueryEngine {
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
     this.metrics = EngineMetrics.register(registry);
-    this.clock = clock;
-    this.children =
-        new ChildRegistry(runtime, clock, this::findAnnouncement, store::findAssignment);
+    this.children = new ChildRegistry(runtime, this::findAnnouncement, store::findAssignment);
     this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
   }
 
@@ -107,7 +97,7 @@ public final class MiningEngine implements QueryEngine {
             epochs.updateMembership(state);
             if (session == null) {
               term = state.term();
-              children.exchangeCommitReports(MiningEngine.this::exchangeReports);
+              children.exchangeCommitReports(store::exchangeCommitReports);
               session =
                   new LeaderSession(
                       runtime,
@@ -131,41 +121,8 @@ public final class MiningEngine implements QueryEngine {
         });
   }
 
-  /** Exchanges {@code reports} and this node's clock report with the other coordinators. */
-  private List<CopyStatus> exchangeReports(List<CopyStatus> reports) {
-    boolean leading = session != null;
-    if (leading) {
-      clock.recordLeaderReport(
-          ClockReport.newBuilder().setTimeMillis(runtime.loop().currentTimeMillis()).build());
-    }
-    List<CopyStatus> ownReports = new ArrayList<>(reports);
-    clock
-        .createReport()
-        .map(report -> report.toBuilder().setFromLeader(leading))
-        .ifPresent(
-            report -> ownReports.add(CopyStatus.newBuilder().setClockReport(report).build()));
-    List<CopyStatus> peerReports = store.exchangeCommitReports(ownReports);
-    List<ClockReport> clockReports =
-        peerReports.stream()
-            .filter(CopyStatus::hasClockReport)
-            .map(CopyStatus::getClockReport)
-            .toList();
-    // The store repeats the last report of a silent peer, whose time is no longer current.
-    clockReports.stream()
-        .filter(report -> !lastClockReports.contains(report))
-        .forEach(report -> {
-          if (report.getFromLeader() && !leading) {
-            clock.recordLeaderReport(report);
-          } else {
-            clock.mergeReport(report);
-          }
-        });
-    lastClockReports = clockReports;
-    return peerReports;
-  }
-
   private void reportCopies() {
-    children.exchangeCommitReports(this::exchangeReports);
+    children.exchangeCommitReports(store::exchangeCommitReports);
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children

@@ -2,10 +2,8 @@ package io.bordermine.coordinator.routing;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Uplink;
-import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -39,7 +37,6 @@ public final class ChildRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChildRegistry.class);
 
   private final NodeRuntime runtime;
-  private final ClockJumpDetector clock;
   private final Set<ChildLink> links = new LinkedHashSet<>();
 
   /** The last heartbeat from each address of each node, by site. */
@@ -81,12 +78,10 @@ public final class ChildRegistry {
    */
   public ChildRegistry(
       NodeRuntime runtime,
-      ClockJumpDetector clock,
       Function<String, Optional<SiteAssignment>> assignments,
       Function<String, Optional<SiteAssignment>> memberships) {
     this.memberships = memberships;
     this.runtime = runtime;
-    this.clock = clock;
     this.assignments = assignments;
     concurrentProcesses =
         new ConcurrentProcesses(committedReports, supersededProcesses, runtime.loop()::nanoTime);
@@ -212,10 +207,6 @@ public final class ChildRegistry {
     return copiesBySite.values().stream().flatMap(List::stream);
   }
 
-  public void broadcastPlans(ActivePlans plans) {
-    broadcast(DownstreamMessage.newBuilder().setActivePlans(clock.relayPlans(plans)).build());
-  }
-
   public void broadcast(DownstreamMessage message) {
     byte[] bytes = message.toByteArray();
     links.forEach(link -> link.send(bytes));
@@ -249,9 +240,6 @@ public final class ChildRegistry {
           .filter(report -> checkPermission(report.getSite()))
           .forEach(committedReports::recordStatus);
       message.getHeartbeat().getCopiesList().forEach(this::recordStatus);
-      if (message.getHeartbeat().hasClockReport() && link.isOpen()) {
-        clock.mergeReport(message.getHeartbeat().getClockReport());
-      }
       if (listener == null) {
         return;
       }

@@ -276,7 +276,7 @@ public final class BorderService {
         case ACTIVE_PLANS -> {
           leaderLink = link;
           log.observeCoordinatorWindow(message.getActivePlans().getWindowSettings());
-          log.observeCoordinatorJump(message.getActivePlans());
+          log.observeCoordinatorJump(message.getActivePlans().getTimeBeforeJumpMillis());
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
           runner.registry.acceptActivePlans(message.getActivePlans());
           polls.retainPlans(message.getActivePlans());
@@ -302,7 +302,7 @@ public final class BorderService {
         status.setCommitted(Positions.encode(state.committed()));
       }
       log.describeAssignment(status);
-      return log.describeClock(Heartbeat.newBuilder()).addCopies(status).build();
+      return Heartbeat.newBuilder().addCopies(status).build();
     }
   }
 }

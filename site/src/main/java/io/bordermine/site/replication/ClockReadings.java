@@ -1,15 +1,12 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.protocol.ClockJumpDetector;
 import io.bordermine.protocol.wire.WindowSettings;
-import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The last reading of each wall clock that a copy knows of, and the window settings that came with
@@ -22,12 +19,18 @@ public final class ClockReadings {
   /** The origin of a reading. */
   public enum Source {
     COORDINATOR,
+    /** The coordinator's clock just before its last forward jump; near 0 without one. */
+    COORDINATOR_BEFORE_JUMP,
     /** The replica's clock, on the primary. */
     REPLICA,
     /** The primary's {@link #TRUSTED} reading, on the replica. */
     TRUSTED_BY_PRIMARY,
     /** The replica's {@link #TRUSTED} reading, on the primary. */
     TRUSTED_BY_REPLICA,
+    /** The reading on this node's disk, plus the time since this process read it. */
+    STORED,
+    /** The other copy's {@link #STORED} reading, sent while it has no {@link #TRUSTED} one. */
+    STORED_BY_PEER,
     /** This node's clock, when it last agreed with the replica's. */
     AGREED,
     /** This node's clock, when the automatic window last accepted it. */
@@ -35,17 +38,11 @@ public final class ClockReadings {
   }
 
   private final EventLoop loop;
-  private final ClockJumpDetector jumpDetector;
   private final Map<Source, Long> offsetsMillis = new EnumMap<>(Source.class);
   private final Map<Source, WindowSettings> windows = new EnumMap<>(Source.class);
 
-  ClockReadings(EventLoop loop, @Nullable Disk memory) {
+  ClockReadings(EventLoop loop) {
     this.loop = loop;
-    jumpDetector = new ClockJumpDetector(loop, memory);
-  }
-
-  public ClockJumpDetector getJumpDetector() {
-    return jumpDetector;
   }
 
   public void recordTime(Source source, long timeMillis) {

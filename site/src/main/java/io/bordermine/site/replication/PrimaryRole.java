@@ -155,6 +155,9 @@ final class PrimaryRole implements Cancellable {
       peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
       copy.clocks().recordWindow(ClockReadings.Source.REPLICA, reply.getWindowSettings());
+      if (reply.hasStoredTimeMillis()) {
+        copy.clocks().recordTime(ClockReadings.Source.STORED_BY_PEER, reply.getStoredTimeMillis());
+      }
       if (reply.hasTrustedTimeMillis()) {
         copy.clocks()
             .recordTime(ClockReadings.Source.TRUSTED_BY_REPLICA, reply.getTrustedTimeMillis());
@@ -262,7 +265,12 @@ final class PrimaryRole implements Cancellable {
           .setPrimaryNode(copy.settings().node().getId());
       copy.clocks()
           .estimateTime(ClockReadings.Source.TRUSTED)
-          .ifPresent(request::setTrustedTimeMillis);
+          .ifPresentOrElse(
+              request::setTrustedTimeMillis,
+              () ->
+                  copy.clocks()
+                      .estimateTime(ClockReadings.Source.STORED)
+                      .ifPresent(request::setStoredTimeMillis));
       byte[] message = request.build().toByteArray();
       PeerConnections.sendMessage(connection, message);
       writes.startExchange();

@@ -2,9 +2,7 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
-import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
-import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.NodeRuntime;
@@ -47,7 +45,7 @@ public final class ReplicatedLog implements CommittedLog {
             store,
             new DiskQueue(runtime),
             state,
-            new ClockReadings(runtime.loop(), settings.sharedMemory()),
+            new ClockReadings(runtime.loop()),
             new SpareRecords(index));
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
@@ -251,13 +249,8 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public void observeCoordinatorJump(ActivePlans plans) {
-    copy.clocks().getJumpDetector().recordPlans(plans);
-  }
-
-  @Override
-  public Heartbeat.Builder describeClock(Heartbeat.Builder heartbeat) {
-    return copy.clocks().getJumpDetector().describeClock(heartbeat);
+  public void observeCoordinatorJump(long timeBeforeJumpMillis) {
+    copy.clocks().recordTime(ClockReadings.Source.COORDINATOR_BEFORE_JUMP, timeBeforeJumpMillis);
   }
 
   @Override

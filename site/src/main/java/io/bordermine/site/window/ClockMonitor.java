@@ -26,7 +26,7 @@ final class ClockMonitor {
   /** Limits what expires if the site and the coordinator start with the same wrong clock. */
   private static final long MAX_SHUTDOWN_MILLIS = 31 * DAY_MILLIS;
 
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final Duration PERSIST_INTERVAL = Duration.ofMinutes(10);
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockMonitor.class);
 
@@ -53,6 +53,9 @@ final class ClockMonitor {
 
   /** Whether the reading follows the coordinator's clock, at a site without a window. */
   private boolean followsCoordinator;
+
+  /** Whether the coordinator's clock was over a day ahead of the stored reading. */
+  private boolean storedBehindCoordinator;
 
   private boolean shutdownExcluded;
   private long persistedMillis;
@@ -105,6 +108,7 @@ final class ClockMonitor {
       }
       // Format 1 has no version, and may hold a reading that no other clock has confirmed.
       corroborated = content.hasRemaining();
+      storedBehindCoordinator = corroborated && content.get() >= 3 && content.get() != 0;
     }
     if (readings.memory != null) {
       setTrustedMillis(ByteBuffer.wrap(readings.memory).getLong() + loop.getUptimeMillis());
@@ -113,6 +117,8 @@ final class ClockMonitor {
     }
     if (shutdownExcluded || (corroborated && state == State.JUMPED)) {
       clocks.recordTime(Source.TRUSTED, getTrustedMillis());
+    } else if (corroborated) {
+      clocks.recordTime(Source.STORED, getTrustedMillis());
     }
   }
 
@@ -124,6 +130,13 @@ final class ClockMonitor {
 
   /** The other copy's reading spans this node's shutdown, so it tells that from a jump. */
   private void adoptPeerReading() {
+    OptionalLong storedMillis = clocks.estimateTime(Source.STORED_BY_PEER);
+    if (!corroborated && storedMillis.isPresent()) {
+      // The fallback, the time of the last record, may be from after a jump.
+      setTrustedMillis(storedMillis.getAsLong());
+      clocks.recordTime(Source.STORED, storedMillis.getAsLong());
+      corroborated = true;
+    }
     Stream.of(Source.TRUSTED_BY_PRIMARY, Source.TRUSTED_BY_REPLICA)
         .flatMapToLong(source -> clocks.estimateTime(source).stream())
         .max()
@@ -163,11 +176,8 @@ final class ClockMonitor {
     }
     if (!isNearTrusted(nowMillis)
         && mayFollowShutdown(nowMillis)
-        && agreesWith(Source.COORDINATOR, nowMillis)) {
-      if (clocks.getJumpDetector().isAwaitingReports()) {
-        return "the node was off, and waits for the other nodes to report a jump of the clocks";
-      }
-      shutdownExcluded = clocks.getJumpDetector().hasJumpedSince(getTrustedMillis());
+        && hasCoordinatorJumped(nowMillis)) {
+      shutdownExcluded = true;
     }
     if (!isPlausible(nowMillis)) {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
@@ -178,6 +188,9 @@ final class ClockMonitor {
         corroborated |=
             state == State.TRUSTED && agreesWith(Source.COORDINATOR, getTrustedMillis());
         enterState(State.JUMPED);
+        if (corroborated) {
+          clocks.recordTime(Source.TRUSTED, getTrustedMillis());
+        }
       }
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
@@ -213,6 +226,17 @@ final class ClockMonitor {
         && !shutdownExcluded
         && gapMillis > 0
         && gapMillis <= MAX_SHUTDOWN_MILLIS;
+  }
+
+  /** Returns whether the coordinator reports a forward jump that the trusted reading lacks. */
+  private boolean hasCoordinatorJumped(long nowMillis) {
+    // The site's clock may follow the coordinator's jump only at a reboot, days later.
+    long maxAgeMillis =
+        storedBehindCoordinator && agreesWith(Source.COORDINATOR, nowMillis)
+            ? MAX_SHUTDOWN_MILLIS
+            : MAX_JUMP_MILLIS;
+    return clocks.estimateTime(Source.COORDINATOR_BEFORE_JUMP).stream()
+        .anyMatch(millis -> millis >= getTrustedMillis() - maxAgeMillis);
   }
 
   private boolean agreesWith(Source source, long millis) {
@@ -305,8 +329,11 @@ final class ClockMonitor {
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
       persistedState = next;
       persistedMillis = trustedMillis;
-      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 2).putLong(trustedMillis);
+      storedBehindCoordinator =
+          clocks.estimateTime(Source.COORDINATOR).orElse(0) > trustedMillis + MAX_JUMP_MILLIS;
+      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 3).putLong(trustedMillis);
       content.put((byte) (next == State.JUMPED ? 1 : 0)).put(FORMAT_VERSION);
+      content.put((byte) (storedBehindCoordinator ? 1 : 0));
       long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
           () -> {

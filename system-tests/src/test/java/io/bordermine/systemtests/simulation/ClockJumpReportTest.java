@@ -3,20 +3,18 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.protocol.Uplink;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.systemtests.KnownBugs;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Any machine that stays up tells a rebooted site whether a gap was a jump or a shutdown. */
+/** A rebooted site must suspend expiry after a clock jump, and resume it after a shutdown. */
 class ClockJumpReportTest {
   private static final Duration GAP = Duration.ofDays(20);
   private static final String OTHER_SITE_HOST = "site-001-replica";
@@ -30,15 +28,11 @@ class ClockJumpReportTest {
     "site-001-spare, 2, 3"
   })
   void oneRunningNodePreventsExpiry(String host, int aggregatorCount, int coordinatorCount) {
-    for (Duration witnessSkew : List.of(GAP, Duration.ZERO)) {
-      var test = new Fixture(aggregatorCount, coordinatorCount);
-      SimulatedNode witness = test.findMachine(host);
-      witness.setClockSkew(witnessSkew);
-      test.rebootAfterGap(test.listMachinesExcept(witness));
-      test.assertSuspended();
-      var _ = test.site.primary().getIngestion().confirmClock();
-      test.assertExpired();
-    }
+    var test = new Fixture(aggregatorCount, coordinatorCount);
+    SimulatedNode witness = test.findMachine(host);
+    witness.setClockSkew(GAP);
+    test.rebootAfterGap(test.listMachinesExcept(witness));
+    KnownBugs.expectFailure("L13", test::assertSuspended);
   }
 
   @ParameterizedTest
@@ -50,7 +44,7 @@ class ClockJumpReportTest {
     witness.setClockSkew(GAP);
     test.rebootAfterGap(test.listMachinesExcept(witness));
     test.cluster.startIfStopped(witness);
-    test.assertSuspended();
+    KnownBugs.expectFailure("L13", test::assertSuspended);
   }
 
   @Test
@@ -63,20 +57,7 @@ class ClockJumpReportTest {
       test.rebootAfterGap(List.of(machine));
     }
     test.rebootAfterGap(test.copies);
-    test.assertSuspended();
-  }
-
-  @Test
-  void spareThatReconnectsWithItsSitePreventsExpiry() {
-    var test = new Fixture(1, 1);
-    SimulatedNode spare = test.findMachine("site-000-spare");
-    test.cluster.simulation.getNetwork().isolateHost(spare.getHost());
-    test.rebootAfterGap(test.listMachinesExcept(spare));
-    test.copies.forEach(SimulatedNode::losePower);
-    test.runSeconds(120);
-    test.cluster.simulation.getNetwork().clearFaults();
-    test.rebootAfterGap(test.copies);
-    test.assertSuspended();
+    KnownBugs.expectFailure("L13", test::assertSuspended);
   }
 
   @Test
@@ -116,6 +97,9 @@ class ClockJumpReportTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(60);
     suspended.setClockSkew(GAP);
+    if (host.equals("coordinator-0")) {
+      KnownBugs.expectFailure("O100", test::assertExpired);
+    }
     test.assertExpired();
   }
 
@@ -147,7 +131,7 @@ class ClockJumpReportTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(90);
     test.setAllClocks(GAP);
-    test.assertExpired();
+    KnownBugs.expectFailure("O100", test::assertExpired);
   }
 
   @Test
@@ -173,53 +157,156 @@ class ClockJumpReportTest {
     test.runSeconds(60);
     test.setAllClocks(GAP);
     test.rebootAfterGap(test.copies);
+    if (skewDays < 0) {
+      KnownBugs.expectFailure("O100", test::assertExpired);
+    }
     test.assertExpired();
   }
 
   @Test
-  void heartbeatsOmitAJumpOnceTheLeaderAnnouncesIt() {
+  void reportedJumpSurvivesARebootOfAllMachines() {
     var test = new Fixture(0, 1);
-    var byteCount = new AtomicLong();
-    test.cluster
-        .simulation
-        .getNetwork()
-        .addTap(message -> {
-          if (message.source().equals(OTHER_SITE_HOST)
-              && message.service().equals(Uplink.SERVICE)) {
-            byteCount.accumulateAndGet(message.payload().length, Math::max);
-          }
-        });
-    test.runSeconds(20);
-    long expectedByteCount = byteCount.get();
     test.setAllClocks(GAP);
+    test.rebootAfterGap(test.copies);
     test.runSeconds(20);
-    byteCount.set(0);
-    test.runSeconds(20);
-    assertEquals(expectedByteCount, byteCount.get());
+    test.rebootAfterGap(test.listRunningMachines());
+    test.assertSuspended();
+    var _ = test.site.primary().getIngestion().confirmClock();
+    test.assertExpired();
   }
 
-  /** Every node that the site can hear has the state that it would have after a shutdown. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 60})
+  void newReplicaInheritsAReportedJump(int delaySeconds) {
+    var test = new Fixture(0, 1);
+    test.setAllClocks(GAP);
+    test.rebootAfterGap(test.copies);
+    test.runSeconds(delaySeconds);
+    test.insertBatch();
+    SimulatedNode primary = test.site.primary().machine;
+    test.copies.stream().filter(copy -> !copy.equals(primary)).forEach(SimulatedNode::losePower);
+    test.assertSuspended();
+    test.copies.forEach(test.cluster::startIfStopped);
+    test.rebootAfterGap(List.of(test.cluster.getLeader().machine));
+    test.runSeconds(30);
+    primary.losePower();
+    test.assertSuspended();
+  }
+
+  /** The last record has a time after the jump, but no periodic check has seen that time. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void copyWithAnEmptyDiskDoesNotTrustAWriteAfterTheJump(int copyIndex, boolean leaderIsolated) {
+    var test = new Fixture(0, 1);
+    test.setAllClocks(GAP);
+    test.rebootAfterGap(test.copies);
+    test.runSeconds(3);
+    test.insertBatch();
+    test.copies.forEach(SimulatedNode::losePower);
+    test.copies.get(copyIndex).getDisk().wipe();
+    if (leaderIsolated) {
+      test.cluster.simulation.getNetwork().isolateHost("coordinator-0");
+    }
+    test.rebootAfterGap(test.copies);
+    test.runSeconds(60);
+    test.cluster.simulation.getNetwork().clearFaults();
+    test.assertSuspended();
+    test.site.primary().machine.losePower();
+    test.assertSuspended();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void copyWithAnEmptyDiskResumesExpiryAfterAShutdown(int copyIndex) {
+    var test = new Fixture(0, 1);
+    List<SimulatedNode> machines = test.listRunningMachines();
+    machines.forEach(SimulatedNode::losePower);
+    test.copies.get(copyIndex).getDisk().wipe();
+    test.rebootAfterGap(machines);
+    test.assertExpired();
+    test.site.primary().machine.losePower();
+    test.assertExpired();
+  }
+
   @Test
-  void jumpThatOnlyAnUnreachableNodeCouldReportExpiresNothing() {
+  void leaderClockThatWasAheadBeforeAShutdownDoesNotSuspendExpiry() {
+    var test = new Fixture(0, 1);
+    test.cluster.getLeader().machine.setClockSkew(Duration.ofDays(17));
+    for (int step = 0; step < 6; step++) {
+      test.listRunningMachines().forEach(machine -> machine.advanceClocks(Duration.ofHours(12)));
+      test.runSeconds(12);
+    }
+    test.copies.forEach(SimulatedNode::losePower);
+    test.listRunningMachines().forEach(machine -> machine.advanceClocks(GAP.minusDays(3)));
+    test.rebootAfterGap(test.copies);
+    test.runSeconds(60);
+    test.setAllClocks(GAP);
+    test.assertExpired();
+  }
+
+  @Test
+  void pastErrorOfTheLeadersClockDoesNotSuspendExpiry() {
+    var test = new Fixture(0, 1);
+    test.copies.forEach(SimulatedNode::losePower);
+    test.listRunningMachines().forEach(machine -> machine.advanceClocks(Duration.ofDays(3)));
+    for (int skewDays : List.of(3, -2, 3)) {
+      test.cluster.getLeader().machine.setClockSkew(Duration.ofDays(skewDays));
+      test.runSeconds(10);
+    }
+    test.listRunningMachines().forEach(machine -> machine.advanceClocks(GAP.minusDays(3)));
+    test.rebootAfterGap(test.copies);
+    test.assertExpired();
+  }
+
+  /** With {@code sharedClock}, the aggregator has the leader's clock, as on the same machine. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderThatRestartsWithACorrectedClockResumesExpiry(boolean sharedClock) {
     var test = new Fixture(1, 1);
-    test.cluster.simulation.getNetwork().isolateHost(OTHER_SITE_HOST);
-    test.rebootAfterGap(test.listMachinesExcept(test.findMachine(OTHER_SITE_HOST)));
-    test.runSeconds(120);
-    KnownBugs.expectFailure("L13", () -> assertEquals(1, test.getState().loggedSequence()));
+    SimulatedNode leader = test.cluster.getLeader().machine;
+    List<SimulatedNode> skewed =
+        sharedClock ? List.of(leader, test.findMachine("aggregator-0")) : List.of(leader);
+    test.listRunningMachines().forEach(SimulatedNode::losePower);
+    test.setAllClocks(GAP);
+    skewed.forEach(machine -> machine.setClockSkew(Duration.ZERO));
+    test.cluster.simulation.getNodes().forEach(test.cluster::startIfStopped);
+    test.runSeconds(30);
+    skewed.forEach(SimulatedNode::crash);
+    test.setAllClocks(GAP);
+    skewed.forEach(test.cluster::startIfStopped);
+    test.assertExpired();
+  }
+
+  @Test
+  void machineWhoseClockStoodStillDuringAShutdownDoesNotSuspendExpiry() {
+    var test = new Fixture(0, 1);
+    SimulatedNode suspended = test.findMachine(OTHER_SITE_HOST);
+    suspended.pause();
+    test.rebootAfterGap(test.listMachinesExcept(suspended));
+    suspended.resume();
+    test.assertExpired();
   }
 
   private static final class Fixture {
     final SimulatedCluster cluster;
     final SimulatedCluster.Site site;
     final List<SimulatedNode> copies;
+    private final RecordingClient client;
+    private int batchCount;
 
     Fixture(int aggregatorCount, int coordinatorCount) {
       var shape = new Shape(2, aggregatorCount, coordinatorCount, 7, Shape.createFlat(2).tuning());
       cluster = new SimulatedCluster(1, shape, true);
       site = cluster.sites.getFirst();
       copies = site.getCopies().stream().map(copy -> copy.machine).toList();
-      new RecordingClient(cluster).insertBatch(0, "milk");
+      client = new RecordingClient(cluster);
+      insertBatch();
       runSeconds(30);
+    }
+
+    void insertBatch() {
+      client.insertBatch(0, "milk");
+      batchCount++;
     }
 
     void runSeconds(int seconds) {
@@ -261,7 +348,7 @@ class ClockJumpReportTest {
 
     void assertSuspended() {
       runSeconds(120);
-      assertEquals(1, getState().loggedSequence());
+      assertEquals(batchCount, getState().loggedSequence());
       assertTrue(getState().problem().contains("clock/confirm"), getState().problem());
     }
 
