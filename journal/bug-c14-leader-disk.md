@@ -54,3 +54,18 @@ because its position is then no longer reported. `CopyFailoverTest.fullCopiesAns
 
 **Failed attempt.** The leader requested a test write with the assignment, and refused the command after 5 s without a success. Two cases of `MembershipSimulationTest` failed; one requires that a replacement
 starts while the leader's messages reach neither copy. The case with a running primary failed too, because that primary's disk stays full, so its writes need the replacement.
+
+## Open: `replace-node` of a spare, with both copies full
+
+Found by the independent test of the previous fix; 0.3.0 has it too. `replace-node SITE SPARE --with NEW` succeeds, and exact answers then wait for space. Removing the
+spare without `--with` did not stop them.
+
+**Cause.** That replacement starts an epoch that is not frozen. Neither copy can store it, and `Site.mayLackFrozenEpoch` does not apply.
+
+**Why it stays open.** It was found too late for a fix and its independent test, so none was tried. No small change is clearly safe:
+
+- The new epoch accepts writes, so the argument for answers from the previous epoch does not hold. An error there would be a wrong answer instead of a delay.
+- The command cannot be refused reliably, because no test write runs while both copies are healthy.
+- Keeping the epoch changes how a moved spare, which may bring its disk, is told from its former host.
+
+**Test.** `CopyFailoverTest.fullCopiesAnswerAfterALostSpareIsReplaced` is expected to fail. It also checks that writes and answers resume once there is space.

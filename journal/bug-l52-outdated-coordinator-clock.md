@@ -8,9 +8,13 @@ so a window would have expired it early.
 **Cause.** The primary still had the coordinator's wrong reading, so the median of the three clocks was wrong. The trusted reading decides when all three differ, but only if a
 coordinator has corroborated it.
 
-**Fix.** If no two clocks agree and nothing is corroborated, the coordinator's reading is ignored. The time at which the copies last agreed then decides. Without one, an
-undated batch gets 503.
+**Fix.** If no two clocks agree and nothing is corroborated, an undated batch gets 503. The latest of the three clocks bounds an explicit date, so a correct one is accepted.
 
-**Cost.** That refusal says that no coordinator's clock is known, although a contradicting reading is.
+**Failed attempt.** The first fix ignored the coordinator's reading in that case, so the time at which the copies last agreed decided. Its independent test started both copies
+8 days behind, and moved the replica 8 days ahead, beside a correct coordinator. An undated batch was dated 8 days early, and expired after the correction, in 3 of 3 runs.
+Before that fix, the median dated it correctly. Each rule is wrong in one of the two cases, so neither is used.
 
-**Test.** The seed, in `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`.
+**Cost.** Undated batches are refused until two clocks agree or `clock/confirm` is sent, also where the copies' last agreement was right. Meanwhile a clock that is ahead
+admits future dates.
+
+**Tests.** The seed, in `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, and `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch`.

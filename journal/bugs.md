@@ -51,7 +51,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L46 | [Appended baskets were skipped if they equalled another source](bug-l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
 | L47 | [`ingest` trusted the listing of a replaced primary](bug-l47-replaced-primary-lists.md) | Fixed | `OutdatedListingTest.commandsIgnoreTheListingOfAReplacedPrimary` |
 | L50, O100, O97 | [Only the leader was asked about a clock jump](bug-l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpReportTest`; expected to fail: `ClockJumpReportTest.oneRunningNodePreventsExpiry`, `ClockJumpReportTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
-| L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch` |
+| L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
@@ -185,7 +185,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C11 | [Growth without a shown bound](bug-c11-growth.md) | Open in one part; the others not reproduced | `LateSitesTest`; expected to fail: `LogBaseTest.correctedBatchKeepsNoLaterRecords` |
 | C12 | [A burst of handshakes never ended, and large results filled the reserve](bug-c12-handshakes-and-reserve.md) | Fixed; timeouts at scale not examined | `MutualTlsTest.refusesHandshakesBeyondTheQueueAndCompletesTheOthers` |
 | C13 | [Lowering the threshold step by step ended a site](bug-c13-lowered-thresholds.md) | Fixed | `TierMemoryTest.loweredThresholdsStayWithinTheCapacityOfASite` |
-| C14 | [A leader with a full or stalled disk stayed](bug-c14-leader-disk.md) | Partly fixed | `LeaderDiskTest`, `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers`; expected to fail: `CopyFailoverTest.fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement` |
+| C14 | [A leader with a full or stalled disk stayed](bug-c14-leader-disk.md) | Partly fixed | `LeaderDiskTest`, `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers`; expected to fail: `CopyFailoverTest.fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement`, `CopyFailoverTest.fullCopiesAnswerAfterALostSpareIsReplaced` |
 | C15 | [A former host hid a death, and a lost spare stopped a site](bug-c15-former-host-and-lost-spare.md) | Fixed | `NodeMoveTest` |
 | C16 | [Three console tabs hang while a site is down](bug-c16-console-connections.md) | Fixed | `absent-sites.test.js` |
 | C17 | [A query of some sites looped after a bulk load](bug-c17-fork-after-bulk-load.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAfterABulkLoadThatItsParentLacks` |
@@ -213,7 +213,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C43 | [A truncated `revoked.pem` stopped the node's next start](bug-c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
 | C44 | [A coordinator never rejoined after a pause of a minute](bug-c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
 | C45 | [A copy's own delayed heartbeat withdrew it](bug-c45-delayed-heartbeat-of-a-former-process.md) | Partly fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`; expected to fail: `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` |
-| C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult` |
+| C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Partly fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`; expected to fail: `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
 | C47 | [A default query waits if most of its sites are slow](bug-c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |

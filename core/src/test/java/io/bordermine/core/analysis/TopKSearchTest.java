@@ -4,10 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountMemoryException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class TopKSearchTest {
@@ -37,6 +41,27 @@ class TopKSearchTest {
     var error = assertThrows(BordermineException.class, () -> findMinCount(5, refusal));
     assertEquals(ErrorCode.OVERLOADED, error.getCode());
     assertTrue(error.toString().contains("retry later, or lower topK"));
+  }
+
+  /** Expected to fail: a slow site's expiry is counted between two attempts. */
+  @Test
+  void refusalAtAnEarlierCutDoesNotEndTheSearch() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    Function<Threshold, TopKSearch.Attempt> miner =
+        threshold -> {
+          if (attemptCount.incrementAndGet() == 2) {
+            throw new BordermineException(
+                ErrorCode.RESULT_TOO_LARGE, "too large before the expiry");
+          }
+          return new TopKSearch.Attempt(threshold.getMinCount(15_000), 1);
+        };
+    BordermineException error =
+        assertThrows(
+            BordermineException.class,
+            () -> TopKSearch.findMinCount(5, 0.1, 1, miner),
+            "C46 no longer shows: update the README's known issues");
+    assertEquals(ErrorCode.RESULT_TOO_LARGE, error.getCode());
+    abort("known bug C46: the search is refused although only one itemset is frequent");
   }
 
   @Test

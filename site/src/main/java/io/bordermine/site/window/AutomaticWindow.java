@@ -86,7 +86,7 @@ public final class AutomaticWindow {
       if (!earliestDate.equals(today)) {
         throw new BordermineException(
             ErrorCode.UNAVAILABLE,
-            ("the clocks of the copies of site %s show %s and %s, and no coordinator's is known;"
+            ("the clocks known to site %s show dates from %s to %s, and no two of them agree;"
                     + " correct the wrong clock, or pass date")
                 .formatted(settings.getSite(), earliestDate, today));
       }

@@ -254,7 +254,7 @@ final class ClockMonitor {
     return Math.min(earliest, clocks.estimateTime(Source.COORDINATOR).orElse(earliest));
   }
 
-  /** The current time. The two values differ if nothing tells which of two clocks is right. */
+  /** The current time. The two values differ if nothing tells which clock is right. */
   record Estimate(long minMillis, long maxMillis) {}
 
   Estimate estimateCurrentTime() {
@@ -263,7 +263,12 @@ final class ClockMonitor {
     OptionalLong coordinator = clocks.estimateTime(Source.COORDINATOR);
     OptionalLong agreed = clocks.estimateTime(Source.AGREED);
     long millis;
-    if (coordinator.isPresent() && canSelectAmongThreeClocks(own, replica)) {
+    if (coordinator.isPresent()) {
+      if (!canSelectAmongThreeClocks(own, replica)) {
+        return new Estimate(
+            Math.min(coordinator.getAsLong(), Math.min(own, replica)),
+            Math.max(coordinator.getAsLong(), Math.max(own, replica)));
+      }
       millis = selectAmongThreeClocks(own, replica, coordinator.getAsLong());
     } else if (clocks.agreesWithReplica()) {
       millis = own;

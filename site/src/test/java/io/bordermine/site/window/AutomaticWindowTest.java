@@ -395,6 +395,28 @@ class AutomaticWindowTest {
     assertDatedToday("undated");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-8, 8", "-8, -16", "8, -8", "8, 16"})
+  void threeDifferentClocksWithoutACorroboratedReadingDateNoBatch(
+      int primarySkewDays, int replicaSkewDays) {
+    for (Node node : List.of(site.primary, site.replica)) {
+      node.machine.crash();
+      node.machine.setClockSkew(Duration.ofDays(primarySkewDays));
+      node.disk.wipe();
+      node.start();
+    }
+    setClocks(24 * primarySkewDays, 0);
+    site.replica.machine.setClockSkew(Duration.ofDays(replicaSkewDays));
+    setClocks(24 * primarySkewDays, 0);
+    EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch("undated"));
+    site.assertRefused(
+        ErrorCode.UNAVAILABLE, site.primary.getService().insertBatch("undated", null, batch));
+    site.waitFor(insertBatch("dated", 0));
+    site.replica.machine.setClockSkew(Duration.ZERO);
+    site.runSeconds(12);
+    assertDatedToday("undated");
+  }
+
   /** Expected to fail: every disk and memory equals that after a shutdown of 20 days. */
   @Test
   void jumpDuringARebootOfEveryMachineExpiresNothing() {

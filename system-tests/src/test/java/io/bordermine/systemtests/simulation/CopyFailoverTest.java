@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
@@ -184,6 +185,36 @@ class CopyFailoverTest extends SpareSiteTest {
     simulation.waitUntil(query::hasEnded, TIMEOUT.multipliedBy(2));
 
     second.machine.getDisk().setFull(false);
+    runSeconds(30);
+    assertSecondBatchCounts();
+    expectFailure(
+        "C14", () -> assertEquals(Map.of("tea", 1L), assertDoesNotThrow(query::getCounts)));
+  }
+
+  @Test
+  void fullCopiesAnswerAfterALostSpareIsReplaced() {
+    spare.machine.crash();
+    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
+    runSeconds(30);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    NodeEndpoint replacement =
+        site.getAssignment().getPrimary().toBuilder()
+            .setId("new-spare")
+            .setHost("new-spare")
+            .build();
+    simulation.waitFor(
+        cluster
+            .getLeader()
+            .getMembership()
+            .replaceNode(site.id(), spare.machine.getHost(), replacement),
+        TIMEOUT);
+    runSeconds(30);
+    AnswerStream query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(), Threshold.parseSupport("0.1"), AllowLag.NONE, TIMEOUT);
+    simulation.waitUntil(query::hasEnded, TIMEOUT.multipliedBy(2));
+
+    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(false));
     runSeconds(30);
     assertSecondBatchCounts();
     expectFailure(
