@@ -17,3 +17,4 @@ Three steps of the changelog state which date to pass. Known and new ids stay in
 **Cost.** None.
 
 **Tests.** `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival`, `conflictWithThePreviousNightInsertsNothing`, and Python's `test_refusal_of_reused_ids_names_the_day_of_arrival`.
+Expected to fail: `ArrivalDateTest.replacementWithNewSalesKeepsThePreviousNight`.

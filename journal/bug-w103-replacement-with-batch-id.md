@@ -11,3 +11,4 @@
 **Cost.** One request for the batch id, and the lookups of any replacement.
 
 **Tests.** `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`. Against regressions: `repeatedReplacementWithABatchIdIsADuplicate`.
+Expected to fail: `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized`. A condition for that write has not been tried.

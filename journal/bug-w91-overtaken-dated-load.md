@@ -12,6 +12,10 @@ A replacement without ids or a date column is compared with all dates, so each b
 After a 412, `ConditionalWriter` lists again, compares only the added batches, and repeats the write. If they may hold the same receipts, the command plans again, which gives the usual refusal.
 A replacement repeats only its last part, and expires its staged parts if it is refused.
 
+**A gap in that fix.** The test of the fix let a client of 0.3.0 send the undated copy, and 1,200 baskets counted for 600. The ids of earlier releases have no flag, and matched no pattern.
+Now all of them match. Comparing only runs of baskets would miss a reordered copy, so their receipts under a later date always cause a new plan, which looks up the ids.
+That costs a backfill one plan for each such concurrent load, up to the limit of 100.
+
 | Not chosen | Reason |
 |---|---|
 | The condition of W20 for dated receipts | Every till would outdate the plan of every other |
@@ -24,4 +28,4 @@ A replacement repeats only its last part, and expires its staged parts if it is 
 **What remains.** A command that loses the race may be refused after some of its batches. For a spread load, those at other sites count twice until its source is expired.
 Two concurrent dated loads whose ids differ only in invisible characters both succeed (W97).
 
-**Tests.** `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt` and `loadFinishesBesideOtherBaskets`, and `SiteRoutesTest.conditionCountsOnlyTheBatchesThatMatchAPattern`.
+**Tests.** `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`, `loadIsRefusedIfAnEarlierReleaseOvertakesIt` and `loadFinishesBesideOtherBaskets`, and `SiteRoutesTest.conditionCountsOnlyTheBatchesThatMatchAPattern`.

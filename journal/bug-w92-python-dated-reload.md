@@ -16,3 +16,4 @@ Receipts that their own date has, and a repeated batch id, are not refused. `Rec
 **Cost.** Python lists the batches of later dates once for each site and call. Before such dates, each date of the input takes up to 8 more lookups.
 
 **Tests.** `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `refusalDoesNotAdviseExpiringAnUnrelatedSource`, and Python's `test_dated_reload_of_undated_receipts_is_refused`.
+Expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates` and `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized`.

@@ -183,8 +183,7 @@ final class CommandIngester {
           (site, part) -> partsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(part));
     });
     Map<String, ReplacementLookup> lookups =
-        requests.collectReplies(partsBySite.keySet(), COMPARISON_TIMEOUT, this::lookUpReplacement);
-    lookups.values().forEach(this::checkReplacement);
+        compareReplacement(partsBySite.keySet(), this::lookUpReplacement);
     requests.runRequests(
         partsBySite.keySet(),
         site -> {
@@ -200,6 +199,63 @@ final class CommandIngester {
               createReplacement(site, batchId, parts, lookup.listing);
           return List.of(siteClient -> uploader.countInsert(request.apply(siteClient)));
         });
+  }
+
+  /**
+   * Checks a replacement against all sites that reply within {@link #COMPARISON_TIMEOUT}, and
+   * returns the lookups of those among {@code targetSites}.
+   */
+  private Map<String, ReplacementLookup> compareReplacement(
+      Set<String> targetSites,
+      BiFunction<BordermineClient, String, ReplacementLookup> lookUpTarget) {
+    if (inputs.isEmpty()) {
+      return Map.of();
+    }
+    Map<String, LocalDate> dateFilter =
+        inputs.stream().anyMatch(FileIngester::comparesAllDates)
+            ? Map.of()
+            : createDateFilter(
+                inputs.stream().flatMap(input -> input.getPartitions().stream()).toList());
+    Map<String, Object> copyFilter = new HashMap<>(dateFilter);
+    copyFilter.put("current", false);
+    Map<String, List<StoredBatch>> listings = new ConcurrentHashMap<>();
+    Map<String, ReplacementLookup> replies = new ConcurrentHashMap<>();
+    Map<String, List<StoredBatch>> currentListings =
+        requests.collectReplies(
+            Stream.concat(sites.stream(), targetSites.stream()).distinct().toList(),
+            COMPARISON_TIMEOUT,
+            (siteClient, site) -> {
+              if (targetSites.contains(site)) {
+                ReplacementLookup lookup = lookUpTarget.apply(siteClient, site);
+                replies.put(site, lookup);
+                return lookup.listing;
+              }
+              // A site with one running copy serves only this listing.
+              listings.put(site, StoredBatch.listBatches(siteClient, site, copyFilter));
+              return StoredBatch.listBatches(siteClient, site, dateFilter);
+            });
+    listings.putAll(currentListings);
+    Map<String, ReplacementLookup> lookups = new TreeMap<>(replies);
+    lookups.values().forEach(this::checkReplacement);
+    List<StoredBatch> stored =
+        selectCountedBatches(listings.values().stream().flatMap(List::stream).toList());
+    Set<Target> replacedTargets = findReplacedTargets();
+    inputs.forEach(input -> input.checkOtherSites(stored, replacedTargets));
+    return lookups;
+  }
+
+  private static List<StoredBatch> selectCountedBatches(List<StoredBatch> listing) {
+    return listing.stream()
+        .filter(StoredBatch::hasSource)
+        .filter(batch -> !batch.entry().staged() && batch.entry().basketCount() > 0)
+        .toList();
+  }
+
+  private Set<Target> findReplacedTargets() {
+    return inputs.stream()
+        .flatMap(input -> input.getPartitions().stream())
+        .map(Partition::getTarget)
+        .collect(Collectors.toSet());
   }
 
   /** Returns an idempotent replacement that is also compared with batches after {@code listing}. */
@@ -244,9 +300,7 @@ final class CommandIngester {
             .map(partition -> requireNonNull(partition.date()))
             .collect(Collectors.toSet());
     List<StoredBatch> retained =
-        listing.stream()
-            .filter(StoredBatch::hasSource)
-            .filter(batch -> !batch.entry().staged() && batch.entry().basketCount() > 0)
+        selectCountedBatches(listing).stream()
             .filter(batch -> !dates.contains(batch.entry().date()))
             .toList();
     List<StoredBatch> compared =
@@ -272,12 +326,20 @@ final class CommandIngester {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      checkReplacement(lookUpReplacement(client, site));
+      ReplacementLookup lookup = lookUpReplacement(client, site);
+      checkReplacement(lookup);
+      compareReplacement(Set.of(site), (_, _) -> lookup);
     }
   }
 
-  /** Refuses a replacement whose baskets would also stay under another date. */
+  /** Refuses a replacement whose baskets would also stay under another date or in a spread load. */
   private void checkReplacement(ReplacementLookup lookup) {
+    List<StoredBatch> spreadBatches =
+        selectCountedBatches(lookup.listing).stream().filter(StoredBatch::spread).toList();
+    if (!spreadBatches.isEmpty()) {
+      Set<Target> replacedTargets = findReplacedTargets();
+      inputs.forEach(input -> input.checkSpreadBatches(spreadBatches, replacedTargets));
+    }
     inputs.forEach(input -> input.checkReplacement(lookup.retainedBatches));
     throwFirstRefusal(lookup.refusals);
   }
@@ -321,13 +383,15 @@ final class CommandIngester {
         };
     Map<String, List<StoredBatch>> listings =
         collectReplies(listedSites, requiredSites, deadlineNanos, listSite);
-    listedSites.stream()
-        .filter(site -> !listings.containsKey(site) && !copyListings.containsKey(site))
-        .forEach(lateSites::add);
+    listedSites.stream().filter(site -> !listings.containsKey(site)).forEach(lateSites::add);
     // Without ids, and after --spread, the other sites reveal an earlier run with other options.
     if (hasIds && listings.values().stream().flatMap(List::stream).anyMatch(StoredBatch::spread)) {
-      List<String> otherSites = sites.stream().filter(site -> !targetSites.contains(site)).toList();
+      List<String> otherSites =
+          sites.stream()
+              .filter(site -> !targetSites.contains(site) && !lateSites.contains(site))
+              .toList();
       listings.putAll(requests.collectReplies(otherSites, COMPARISON_TIMEOUT, listSite));
+      otherSites.stream().filter(site -> !listings.containsKey(site)).forEach(lateSites::add);
     }
     Map<String, List<StoredBatch>> comparedListings = new TreeMap<>(copyListings);
     comparedListings.putAll(listings);

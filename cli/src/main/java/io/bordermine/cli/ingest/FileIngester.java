@@ -60,6 +60,7 @@ final class FileIngester {
   private final Path file;
   private final SpooledInput input;
   private final List<String> sites;
+  private final Set<String> clusterSites;
   private final List<Partition> partitions;
   private final Map<String, List<Partition>> partitionsBySite = new HashMap<>();
 
@@ -103,6 +104,7 @@ final class FileIngester {
     this.settings = settings;
     this.file = file;
     this.input = input;
+    this.clusterSites = clusterSites;
     uploader = new BatchUploader(settings);
     source = settings.source != null ? settings.source : deriveSource(file, input);
     sites = client.getSites();
@@ -385,6 +387,26 @@ final class FileIngester {
     }
   }
 
+  /** See {@link SourceResolver#checkSpreadBatches}. */
+  void checkSpreadBatches(List<StoredBatch> batches, Set<Target> replacedTargets) {
+    nameFileInErrors(
+        file,
+        () -> {
+          createResolver().checkSpreadBatches(batches, replacedTargets, clusterSites);
+          return batches;
+        });
+  }
+
+  /** See {@link SourceResolver#checkOtherSites}. */
+  void checkOtherSites(List<StoredBatch> stored, Set<Target> replacedTargets) {
+    nameFileInErrors(
+        file,
+        () -> {
+          createResolver().checkOtherSites(selectBatches(stored), replacedTargets);
+          return stored;
+        });
+  }
+
   /** See {@link OverlapCheck#findRefusal}. */
   Optional<String> findOverlapRefusal(
       BordermineClient siteClient, String site, List<StoredBatch> unmatched, BitSet skipped) {
@@ -659,7 +681,10 @@ final class FileIngester {
     BitSet skipped = new BitSet();
     skipped.set(0, input.getBasketCount());
     skipped.clear(Math.max(0, indexes.getMin() - margin), indexes.getMax() + 1 + margin);
+    // Only a plan looks up receipts on an earlier release's day of arrival.
     if (added.stream().anyMatch(StoredBatch::spread)
+        || listMisdatableBatches(added).stream()
+            .anyMatch(other -> other.entry().date().isAfter(requireNonNull(batch.date())))
         || findOverlapRefusal(siteClient, batch.site(), added, skipped).isPresent()) {
       throw new BordermineException(
           ErrorCode.PRECONDITION_FAILED, "another load may have inserted the same receipts");

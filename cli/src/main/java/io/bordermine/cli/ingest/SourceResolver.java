@@ -271,7 +271,7 @@ final class SourceResolver {
         batches.stream().filter(batch -> batch.spread() != settings.spread()).toList();
     if (!rerouted.isEmpty()
         && (source.equals(ownSource) || contentMatcher.equalsPartition(rerouted, wholeInput))) {
-      throw createConflictError("the use of --spread differs from that for", source);
+      throw createConflictError("the use of --spread differs from that for", source, false);
     }
     var matcher = new BatchMatcher(input, SpooledInput.RECEIPT_HASH);
     if (source.equals(ownSource)) {
@@ -906,6 +906,64 @@ final class SourceResolver {
   }
 
   /**
+   * Refuses to replace spread {@code batches} unless all {@code clusterSites} replace their date.
+   * The other sites have the rest of that load, so the refusal needs no reply from them.
+   */
+  void checkSpreadBatches(
+      List<StoredBatch> batches, Set<Target> replacedTargets, Set<String> clusterSites) {
+    for (StoredBatch batch : batches) {
+      Partition partition = findPartition(batch);
+      if (partition != null
+          && partition.size() > 0
+          && (settings.source() == null || batch.source().equals(ownSource))
+          && !clusterSites.stream()
+              .allMatch(site -> replacedTargets.contains(new Target(site, partition.date())))) {
+        throw createSpreadError(batch);
+      }
+    }
+  }
+
+  /** Refuses a replacement whose baskets would also stay at a site to which it sends nothing. */
+  void checkOtherSites(List<StoredBatch> stored, Set<Target> replacedTargets) {
+    Set<@Nullable String> sites = new HashSet<>();
+    Set<@Nullable LocalDate> dates = new HashSet<>();
+    for (Partition partition : partitions.values()) {
+      sites.add(partition.site());
+      if (partition.size() > 0) {
+        dates.add(partition.date());
+      }
+    }
+    // Without --spread, equal receipts at two sites are different receipts.
+    List<StoredBatch> compared =
+        stored.stream()
+            .filter(batch -> batch.spread() || !(input.hasIds() && batch.hasIds()))
+            .filter(batch -> settings.source() == null || batch.source().equals(ownSource))
+            .toList();
+    for (List<StoredBatch> batches : groupBatches(compared, StoredBatch::source)) {
+      String source = batches.getFirst().source();
+      List<StoredBatch> retained =
+          batches.stream()
+              .filter(batch -> !sites.contains(batch.site()))
+              .filter(batch ->
+                  !replacedTargets.contains(new Target(batch.site(), batch.entry().date())))
+              .toList();
+      if (retained.isEmpty()) {
+        continue;
+      }
+      for (StoredBatch batch : retained) {
+        if (batch.spread() && source.equals(ownSource) && dates.contains(batch.entry().date())) {
+          throw createSpreadError(batch);
+        }
+      }
+      if (retained.size() < batches.size() && contentMatcher.equalsPartition(batches, wholeInput)) {
+        throw createConflictError(
+            "other sites would keep baskets of the input under", source, false);
+      }
+      checkReplacement(retained);
+    }
+  }
+
+  /**
    * Unless both have ids, nothing tells new baskets from an edited copy of a batch of their site
    * and date. An input without a date may repeat a batch of any date.
    *
@@ -988,14 +1046,32 @@ final class SourceResolver {
             .formatted(relation, source));
   }
 
-  private static BordermineException createConflictError(String relation, String source) {
+  private static BordermineException createSpreadError(StoredBatch batch) {
+    return createConflictError(
+        "other sites would keep the baskets of %s that --spread has loaded as"
+            .formatted(batch.entry().date()),
+        batch.source(),
+        false);
+  }
+
+  private BordermineException createConflictError(String relation, String source) {
+    // --replace-dates excludes --spread.
+    return createConflictError(relation, source, !settings.spread());
+  }
+
+  private static BordermineException createConflictError(
+      String relation, String source, boolean advisesReplacement) {
     return Validation.createError(
         """
         %1$s the source %2$s.
-          To replace that source, first run: bordermine expire --source %2$s [--date DATE]
-          To make this input the whole content of its sites and dates, pass --replace-dates
+          To replace that source, first run: bordermine expire --source %2$s [--date DATE]%3$s
           To count this input in addition, pass --source with a new name, for one file or directory\
         """
-            .formatted(relation, source));
+            .formatted(
+                relation,
+                source,
+                advisesReplacement
+                    ? "\n  To make this input the whole content of its sites and dates, pass --replace-dates"
+                    : ""));
   }
 }

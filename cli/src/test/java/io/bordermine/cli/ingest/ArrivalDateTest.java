@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
@@ -153,6 +154,30 @@ final class ArrivalDateTest {
       assertTrue(proxy.getMethods().size() < 20, proxy.getMethods().toString());
     }
     assertEquals(1200, sites.readBaskets().size());
+  }
+
+  /** Expected to fail: a correction of every receipt gives the same requests. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--replace", "--replace-dates"})
+  void replacementWithNewSalesKeepsThePreviousNight(String option) throws IOException {
+    insertEarlierBatch("first", -1, createReceipts(1, 30));
+    runIngest("day.csv", createReceipts(2, 30), formatDateOption(-1), option);
+    assertEquals(30, sites.readBaskets().size());
+    assertFalse(sites.readBaskets().contains("item1000"));
+    abort("known bug L49: the 30 receipts of the previous night are removed");
+  }
+
+  /** Expected to fail: only {@link OverlapCheck#MAX_UNCERTAIN_DATES} later dates are asked. */
+  @Test
+  void undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates() throws IOException {
+    for (int day = 0; day <= OverlapCheck.MAX_UNCERTAIN_DATES; day++) {
+      insertBatch("till" + day, -day, createReceipts(day, 30));
+    }
+    int storedCount = sites.readBaskets().size();
+    runIngest(
+        "day.csv", createReceipts(0, 30), formatDateOption(-OverlapCheck.MAX_UNCERTAIN_DATES - 1));
+    assertEquals(storedCount + 30, sites.readBaskets().size());
+    abort("known bug W92: 30 receipts count twice");
   }
 
   /** The ids restart on each day, and no two baskets are equal. */

@@ -1,10 +1,14 @@
 package io.bordermine.cli.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.BatchEntry;
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import java.io.IOException;
 import java.net.URI;
@@ -15,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -77,6 +83,7 @@ final class OutdatedListingTest {
     "receipts.csv --site=a --date=2024-03-01, baskets.dat --site=a",
     "receipts.csv --site=a --date=2024-03-01, receipts.csv --spread --date=2024-03-01",
     "days.csv --site=a, receipts.csv --site=a",
+    "days.csv --site=a --replace-dates, days.csv --spread",
     "days.csv --site=a --replace-dates, receipts.csv --site=a",
     "receipts.csv --site=a --date=2024-03-01 --replace-dates, receipts.csv --site=a",
     "baskets.dat --site=a --date=2024-03-01 --replace-dates, baskets.dat --site=a",
@@ -93,6 +100,140 @@ final class OutdatedListingTest {
     }
     assertEquals(200, sites.readBaskets().size());
     assertTrue(sites.getClient().listBatches("a", Map.of()).stream().noneMatch(BatchEntry::staged));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ingest.old.0000000100000000, --replace-dates, false",
+    "ingest.old.0000000100000000, --replace-dates, true",
+    "ingest.old.0000000100000000, --parallelism=1, false",
+    "ingest.old.0000000100000000, --parallelism=1, true",
+    "ingest.old.0000000100000000_0123456789abcdef, --parallelism=1, false",
+    "v1.old.1.site.x.x.0.0123456789abcdef, --parallelism=1, false"
+  })
+  void loadIsRefusedIfAnEarlierReleaseOvertakesIt(String batchId, String option, boolean reversed)
+      throws IOException {
+    writeBaskets("receipts.csv", 0);
+    try (var proxy =
+        new InterceptingProxy(sites.getUrl(), 1, () -> insertUndatedReceipts(batchId, reversed))) {
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      assertRefused("proxied", "ingest receipts.csv --site=a --date=2024-03-01 " + option);
+    }
+    assertEquals(200, sites.readBaskets().size());
+  }
+
+  /** Expected to fail: no condition covers other clients' batches, or a write with --batch-id. */
+  @ParameterizedTest
+  @CsvSource({
+    "W92, frame, --parallelism=1",
+    "W103, ingest.copy.80000000-0000000000000001, --replace-dates --batch-id=fix"
+  })
+  void everyConcurrentUndatedCopyIsRecognized(String bugId, String batchId, String options)
+      throws IOException {
+    writeBaskets("receipts.csv", 0);
+    try (var proxy =
+        new InterceptingProxy(sites.getUrl(), 1, () -> insertUndatedReceipts(batchId, false))) {
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      runCommand("proxied", "ingest receipts.csv --site=a --date=2024-03-01 " + options);
+    }
+    assertEquals(400, sites.readBaskets().size());
+    abort("known bug " + bugId + ": 200 receipts count twice");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "receipts.csv --spread, receipts.csv --site=a",
+    "receipts.csv --spread, receipts.csv --site=a --batch-id=fix",
+    "receipts.csv --spread, edited.csv --site=b",
+    "baskets.dat --spread, baskets.dat --site=a",
+    "baskets.dat --site=a, baskets.dat --site=b",
+    "baskets.dat --site=a, baskets.dat --site=b --batch-id=fix",
+    "receipts.csv --site=a, baskets.dat --site=b",
+    "stores.jsonl, stores.jsonl --site=a --site-column=none",
+    "single.csv --spread, single.csv --site=a",
+    "single.csv --spread, single.csv --site=b"
+  })
+  void replacementIsRefusedIfAnotherSiteKeepsItsBaskets(String load, String replacement)
+      throws IOException {
+    writeBaskets("receipts.csv", 0);
+    writeBaskets("edited.csv", 1);
+    writeStores();
+    Files.writeString(directory.resolve("single.csv"), "receipt,item\n1,milk\n");
+    runCommand("direct", "ingest --date=2024-03-01 " + load);
+    List<String> expectedBaskets = sites.readBaskets();
+    assertRefused("direct", "ingest --date=2024-03-01 --replace-dates " + replacement);
+    assertEquals(expectedBaskets, sites.readBaskets());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--spread, --site=a", "--site=a, --spread"})
+  void refusalOfOtherRoutingAdvisesNoReplacement(String firstOption, String secondOption)
+      throws IOException {
+    writeDays();
+    String load = "ingest days.csv --source=days ";
+    runCommand("direct", load + firstOption);
+    String message = assertRefused("direct", load + secondOption);
+    assertFalse(message.contains("--replace-dates"), message);
+    runCommand("direct", "expire --source=days");
+    runCommand("direct", load + secondOption);
+    assertEquals(200, sites.readBaskets().size());
+  }
+
+  @Test
+  void replacementAtEverySiteReplacesASpreadLoad() throws IOException {
+    writeStores();
+    runCommand("direct", "ingest stores.jsonl --date=2024-03-01 --spread");
+    runCommand("direct", "ingest stores.jsonl --date=2024-03-01 --replace-dates");
+    assertEquals(200, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sitesReplaceTheirDatesWithOneFileName(boolean otherSiteIsDown) throws IOException {
+    runCommand("direct", LOAD + " --site=b --replace-dates");
+    writeBaskets("baskets.dat", 1000);
+    writeBaskets("receipts.csv", 2000);
+    runCommand("direct", "ingest receipts.csv --date=2024-03-02 --spread");
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
+      proxy.setUnavailablePaths(path -> otherSiteIsDown && path.startsWith("/v1/sites/b/"));
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      runCommand("proxied", LOAD + " --site=a --replace-dates");
+      assertRefused("proxied", "ingest receipts.csv --date=2024-03-02 --site=a --replace-dates");
+    }
+    assertEquals(600, sites.readBaskets().size());
+  }
+
+  @Test
+  void siteWithoutItsReplicaStillRevealsAReplacementAtAnotherSite() {
+    runCommand("direct", LOAD + " --site=a");
+    sites.stopReplica("a");
+    assertRefused("direct", LOAD + " --site=b --replace-dates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"baskets.dat", "receipts.csv --additional"})
+  void onlyTheFirstPlanWaitsForASiteWithoutACurrentListing(String input) throws IOException {
+    writeBaskets("receipts.csv", 0);
+    writeBaskets("trial.csv", 1000);
+    writeBaskets("till.csv", 2000);
+    runCommand("direct", "ingest trial.csv --spread --date=2024-01-01");
+    var listingCount = new AtomicInteger();
+    Runnable otherLoad =
+        () -> {
+          runCommand("direct", "ingest till.csv --site=a --date=2024-02-01");
+          listingCount.set(0);
+        };
+    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, otherLoad)) {
+      proxy.setUnavailablePaths(path ->
+          path.startsWith("/v1/sites/b/")
+              && path.contains("current=true")
+              && listingCount.incrementAndGet() > 0);
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      runCommand("proxied", "ingest --site=a --date=2024-03-01 " + input);
+      assertEquals(2, Collections.frequency(proxy.getMethods(), "PUT"));
+    }
+    assertEquals(0, listingCount.get());
+    assertEquals(600, sites.readBaskets().size());
   }
 
   /** A repeated write means that the site has refused its condition. */
@@ -118,6 +259,24 @@ final class OutdatedListingTest {
     assertEquals(400, sites.readBaskets().size());
   }
 
+  /** Inserts the receipts 0 to 199 at site a. */
+  private void insertUndatedReceipts(String batchId, boolean reversed) {
+    List<Receipt> receipts =
+        IntStream.range(0, 200).mapToObj(id -> new Receipt("" + id, List.of("" + id))).toList();
+    RequestBody body = RequestBody.ofReceipts(reversed ? receipts.reversed() : receipts);
+    sites.getClient().insertBatch("a", batchId, null, body);
+  }
+
+  /** Writes 200 baskets without ids, whose sites alternate. */
+  private void writeStores() throws IOException {
+    Files.writeString(
+        directory.resolve("stores.jsonl"),
+        IntStream.range(0, 200)
+            .mapToObj(item ->
+                "{\"site\":\"%s\",\"items\":[\"%d\"]}\n".formatted(item % 2 == 0 ? "a" : "b", item))
+            .collect(Collectors.joining()));
+  }
+
   /** Writes the receipts 0 to 199. Each of the 50 dates has too few to be recognized by itself. */
   private void writeDays() throws IOException {
     Files.writeString(
@@ -138,11 +297,12 @@ final class OutdatedListingTest {
     CommandLine.populateCommand(command, words).run();
   }
 
-  private void assertRefused(String clusterName, String arguments) {
+  private String assertRefused(String clusterName, String arguments) {
     String message =
         assertThrows(BordermineException.class, () -> runCommand(clusterName, arguments))
             .toString();
     assertTrue(message.contains("bordermine expire --source"), message);
+    return message;
   }
 
   private void writeClusterFile(String name, URI primaryUrl, URI replicaUrl) {
