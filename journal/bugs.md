@@ -145,6 +145,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W93 | [A correction of every receipt hid an undated load](bug-w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
 | W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](bug-w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`; expected to fail: `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
 | W109 | [After `--spread`, the advised replacement counted baskets twice](bug-w109-replacement-after-spread.md) | Fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets` |
+| W110 | [A Parquet duration named `timestamp` became the date column](bug-w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |

@@ -287,6 +287,27 @@ def test_parquet_duration_is_no_date(
     assert fetch_counts(client) == {"egg": 1}
 
 
+def test_parquet_duration_is_refused_as_the_date_column(
+    client: Client, cluster_directory: Path, tmp_path: Path
+) -> None:
+    durations = pd.Series([1_500_000_000], dtype="timedelta64[ns]")
+    path = tmp_path / "durations.parquet"
+    pd.DataFrame({"Receipt": "1", "Item": "egg", "timestamp": durations}).to_parquet(path)
+    command = (ROOT / "bin/bordermine", "ingest", path, "--site=site-000")
+    cluster_option = f"--cluster={cluster_directory}"
+    result = subprocess.run(
+        [*command, cluster_option, "--time-zone=UTC"],
+        capture_output=True,
+        text=True,
+        timeout=120,
+        check=False,
+    )
+    assert result.returncode == 2
+    assert "the date column 'timestamp' has durations" in result.stderr
+    run_command(*command, cluster_option, "--date-column=none", "--date=2025-06-01")
+    assert fetch_counts(client) == {"egg": 1}
+
+
 @pytest.mark.parametrize("arrow_schema", [None, "", "not Base64", "/////wAAAAD///9/"])
 def test_parquet_integer_is_a_date_unless_the_schema_states_a_duration(
     cluster_directory: Path, tmp_path: Path, arrow_schema: str | None

@@ -106,6 +106,12 @@ final class ParquetTable implements Closeable {
             : ColumnProjection.columns(names);
     List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
     Set<String> durationColumns = findDurationColumns();
+    int dateColumn = table.getLayout().dateColumn();
+    if (dateColumn >= 0 && durationColumns.contains(table.getLayout().header().get(dateColumn))) {
+      throw new InputException(
+          "the date column '%s' has durations; pass --date-column with another name, or --date-column none"
+              .formatted(header.get(dateColumn)));
+    }
     long rowNumber = 1;
     try (RowReader rows = reader.buildRowReader().projection(projection).build()) {
       for (; rows.hasNext(); rowNumber++) {
