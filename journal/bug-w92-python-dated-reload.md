@@ -11,9 +11,15 @@ Receipts that their own date has, and a repeated batch id, are not refused. `Rec
 
 **Not chosen.** A flag in Python's batch ids: callers expire and repeat a batch by its id, and 0.3.0 stored no flag. Asking all later dates: a backfill beside tills would take one lookup for each pair of dates.
 
-**Limit.** Another client's undated load is not found behind 7 other such dates, or while it runs concurrently.
+**Limit.** Another client's undated load is not found behind 7 other such dates, or while it runs concurrently. Nor is it if the shared receipts are at most half of both the input's date and its batch ([O108](bug-o108-standing-orders-refused-backfill.md)).
+The independent test of this fix found two more cases in which 300 receipts count as 600. 0.3.0 has both, and no fix has been tried.
+
+- The undated load has its run date in its id, as with `batch_id=f"nightly.{today}"`. Both clients take `.DATE` for proof of a date column.
+- After an undated `ingest`, the reload has `--date` and `--batch-id`. [W103](bug-w103-replacement-with-batch-id.md) added that check only for `--replace-dates`.
 
 **Cost.** Python lists the batches of later dates once for each site and call. Before such dates, each date of the input takes up to 8 more lookups.
+The same test measured a backfill of 60 dates with 200 receipts each, before 8 days that each had 500 dated batches of 20 receipts from tills.
+On a shared machine it took 11.8 s in `ingest` and 12.0 s in Python, against 1.4 s in both at e77b1234: each input date asks the same 7 dates, in 420 sequential lookups. `.DATE` in the tills' batch ids avoids them.
 
 **Tests.** `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `refusalDoesNotAdviseExpiringAnUnrelatedSource`, and Python's `test_dated_reload_of_undated_receipts_is_refused`.
-Expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates` and `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized`.
+Expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `undatedBatchWithTheRunDateInItsIdIsCompared`, `datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized`, and Python's `test_undated_load_with_the_run_date_in_its_id_is_compared`.

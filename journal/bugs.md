@@ -141,7 +141,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Partly fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`; expected to fail: `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](bug-w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
-| W92 | [A dated reload counted twice if either load used Python](bug-w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
+| W92 | [A dated reload counted twice if either load used Python](bug-w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
 | W93 | [A correction of every receipt hid an undated load](bug-w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
 | W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](bug-w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`; expected to fail: `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
 | W109 | [After `--spread`, the advised replacement counted baskets twice](bug-w109-replacement-after-spread.md) | Fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets` |
@@ -294,6 +294,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
 | O107 | [`getBatch` with an empty id returned another batch](bug-o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
+| O108 | [Eight standing orders refused a dated backfill](bug-o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |

@@ -90,6 +90,63 @@ def test_dated_receipts_may_reuse_the_ids_of_an_undated_load(client: Client) -> 
     assert count_baskets(client) == 40
 
 
+def create_unique_receipts(prefix: str, count: int) -> dict[str, list[str]]:
+    """The ids start with ``prefix``, and at most 10 baskets are distinct."""
+    return {f"{prefix}-{index}": [f"item-{prefix}-{index % 10}"] for index in range(count)}
+
+
+@pytest.mark.parametrize(
+    "other_batch_size",
+    [
+        0,
+        1,
+        16,
+        pytest.param(
+            15,
+            marks=pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="known bug O108"),
+        ),
+    ],
+)
+def test_standing_orders_do_not_refuse_a_backfill(client: Client, other_batch_size: int) -> None:
+    orders = create_unique_receipts("order", 8)
+    stored = orders | create_unique_receipts("later", 30)
+    insert_batch(client, f"till-{other_batch_size}", stored, ARRIVAL_DATE)
+    if other := create_unique_receipts("other", other_batch_size):
+        insert_batch(client, f"other-till-{other_batch_size}", other, ARRIVAL_DATE)
+    backfill = orders | create_unique_receipts("earlier", 30)
+    insert_frame(client, f"backfill-{other_batch_size}", backfill, SALES_DATE)
+    assert count_baskets(client) == 76 + other_batch_size
+
+
+@pytest.mark.parametrize(
+    ("stored_id", "stored_only_count", "input_only_count"),
+    [
+        ("most-of-batch", 19, 100),
+        ("most-of-input", 100, 19),
+        ("ingest.part.80000000-0000000000000001", 100, 100),
+        ("ingest.part.0000000100000000", 100, 100),
+    ],
+)
+def test_partial_reload_of_undated_receipts_is_refused(
+    client: Client, stored_id: str, stored_only_count: int, input_only_count: int
+) -> None:
+    shared = create_unique_receipts("shared", 20)
+    stored = shared | create_unique_receipts("stored", stored_only_count)
+    insert_batch(client, stored_id, stored, ARRIVAL_DATE)
+    insert_batch(client, f"beside-{stored_id}", create_unique_receipts("other", 100), ARRIVAL_DATE)
+    receipts = shared | create_unique_receipts("input", input_only_count)
+    with pytest.raises(InvalidInputError, match="has 20 receipts"):
+        insert_frame(client, "partial-reload", receipts, SALES_DATE)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="known bug W92")
+def test_undated_load_with_the_run_date_in_its_id_is_compared(client: Client) -> None:
+    receipts = create_receipts(1)
+    insert_batch(client, f"nightly.{ARRIVAL_DATE}", receipts, ARRIVAL_DATE)
+    with pytest.raises(InvalidInputError, match="nightly"):
+        insert_frame(client, "after-run-date", receipts, SALES_DATE)
+
+
 def test_repeat_of_an_expired_dated_insert_is_a_duplicate(client: Client) -> None:
     receipts = create_receipts(1)
     (reply,) = insert_frame(client, "expired-dated", receipts, SALES_DATE)

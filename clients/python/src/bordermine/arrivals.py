@@ -16,6 +16,7 @@ _MAX_UNCERTAIN_DATES = 7
 _MAX_NAME_COUNT = 5
 _UNDATED_FLAG = 1 << 31
 _INGEST_ID = re.compile(r"(ingest|spread)\..+\.(?P<number>[0-9a-f]{8})-[0-9a-f]{16}(\.\d+)?")
+_EARLIER_INGEST_ID = re.compile(r"(ingest|spread|v1)\..+[._][0-9a-f]{16}(\.\d+)?")
 
 
 @convert_reply_errors()
@@ -40,6 +41,8 @@ def check_arrival_dates(
     )
     undated: set[datetime.date] = set()
     uncertain: set[datetime.date] = set()
+    earlier_release_dates: set[datetime.date] = set()
+    other_client_sizes: dict[datetime.date, list[int]] = defaultdict(list)
     batch_ids: dict[datetime.date, list[str]] = defaultdict(list)
     for batch in map(json.loads, listing.splitlines()):
         date = datetime.date.fromisoformat(batch["date"])
@@ -53,6 +56,10 @@ def check_arrival_dates(
                 undated.add(date)
         elif f".{date}." not in batch["batchId"] + ".":
             uncertain.add(date)
+            if _EARLIER_INGEST_ID.fullmatch(batch["batchId"]):
+                earlier_release_dates.add(date)
+            elif batch["requestCount"] >= _MIN_DISTINCT_BASKETS:
+                other_client_sizes[date].append(batch["requestCount"])
     for date, receipts in receipts_by_date.items():
         nearest = sorted(other for other in uncertain if other > date)[:_MAX_UNCERTAIN_DATES]
         later_dates = {other for other in undated.union(nearest) if other > date} & batch_ids.keys()
@@ -63,8 +70,17 @@ def check_arrival_dates(
         new_receipts = [receipt for receipt in receipts if receipt[0] not in stored_ids]
         if len(new_receipts) < _MIN_DISTINCT_BASKETS:
             continue
+        compared_count = sum(1 for _, items in new_receipts if items)
         for later_date in sorted(later_dates):
             equal_ids = _find_equal_ids(nodes, site, later_date, new_receipts)
+            # Standing orders recur in another client's dated batches, so a majority must match.
+            # A lookup names no batch, so the matches may all be in the smallest one.
+            if (
+                later_date not in undated
+                and later_date not in earlier_release_dates
+                and 2 * len(equal_ids) <= min([compared_count, *other_client_sizes[later_date]])
+            ):
+                continue
             baskets = {frozenset(items) for key, items in new_receipts if key in equal_ids}
             if len(baskets) >= _MIN_DISTINCT_BASKETS and not _has_batch(
                 nodes, site, batch_id if replace_dates else f"{batch_id}.{date}"

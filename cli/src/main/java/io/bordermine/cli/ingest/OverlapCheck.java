@@ -8,6 +8,7 @@ import io.bordermine.client.ReceiptMatches;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,6 +157,8 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
       BitSet skipped) {
     NavigableSet<LocalDate> arrivalDates = new TreeSet<>();
     NavigableSet<LocalDate> uncertainDates = new TreeSet<>();
+    Set<LocalDate> earlierReleaseDates = new HashSet<>();
+    Map<LocalDate, Integer> minBatchSizes = new HashMap<>();
     // Without --replace-dates, FileIngester.findReceipts covers the earlier releases.
     Set<StoredBatch> misdatable =
         settings.replaceDates()
@@ -172,6 +175,11 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         arrivalDates.add(batch.entry().date());
       } else if (hasUncertainDate(batch)) {
         uncertainDates.add(batch.entry().date());
+        if (batch.earlierRelease()) {
+          earlierReleaseDates.add(batch.entry().date());
+        } else if (batch.size() >= SourceResolver.MIN_DISTINCT_BASKETS) {
+          minBatchSizes.merge(batch.entry().date(), batch.size(), Math::min);
+        }
       }
     }
     BitSet omitted = (BitSet) skipped.clone();
@@ -189,11 +197,22 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         continue;
       }
       var planner = new BatchPlanner(input, List.of(site), omitted);
+      int comparedCount = partition.size() - partition.countBaskets(omitted);
       for (LocalDate arrivalDate : laterDates) {
+        // Standing orders recur in another client's dated batches, so a majority must match.
+        // A lookup names no batch, so the matches may all be in the smallest one.
+        int maxMatchCount =
+            arrivalDates.contains(arrivalDate) || earlierReleaseDates.contains(arrivalDate)
+                ? 0
+                : Math.min(comparedCount, minBatchSizes.getOrDefault(arrivalDate, comparedCount))
+                    / 2;
+        int matchCount = 0;
         for (BatchPlanner.Batch request :
             planner.planBatches(partition.withTarget(site, arrivalDate))) {
-          int equalCount = countEqualReceipts(client, partition, request);
-          if (equalCount >= SourceResolver.MIN_DISTINCT_BASKETS) {
+          long[] equalHashes = findEqualReceiptHashes(client, partition, request);
+          matchCount += equalHashes.length;
+          int equalCount = (int) LongStream.of(equalHashes).distinct().count();
+          if (equalCount >= SourceResolver.MIN_DISTINCT_BASKETS && matchCount > maxMatchCount) {
             ReceiptOwners owners = ReceiptOwners.findOwners(client, input, request, unmatched);
             return Optional.of(
                 formatRefusal(
@@ -220,23 +239,21 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
         : !(batch.entry().batchId() + ".").contains("." + batch.entry().date() + ".");
   }
 
-  /** Counts the distinct baskets of the equal receipts, or returns 0 if most ids are reused. */
-  private int countEqualReceipts(
+  /** Returns the content hashes of the equal receipts, or none if most ids are reused. */
+  private long[] findEqualReceiptHashes(
       BordermineClient client, Partition partition, BatchPlanner.Batch request) {
     ReceiptMatches result =
         client.findReceipts(
             request.site(), request.date(), input.encodeBody(request.baskets(), List.of()));
     if (!new StoredReceipts.Reply(partition, request, result, null).hasMostlyEqualReceipts()) {
-      return 0;
+      return new long[0];
     }
-    return (int)
-        result.matches().stream()
-            .filter(match -> match.kind() == ReceiptMatches.Kind.EQUAL)
-            .flatMap(match -> match.indexes().stream())
-            .mapToLong(
-                index -> input.getCell(SpooledInput.CONTENT_HASH, request.baskets().getInt(index)))
-            .distinct()
-            .count();
+    return result.matches().stream()
+        .filter(match -> match.kind() == ReceiptMatches.Kind.EQUAL)
+        .flatMap(match -> match.indexes().stream())
+        .mapToLong(
+            index -> input.getCell(SpooledInput.CONTENT_HASH, request.baskets().getInt(index)))
+        .toArray();
   }
 
   /** Standing orders recur on other dates, but an edited copy shares most baskets of one side. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tools.jackson.databind.json.JsonMapper;
@@ -156,6 +157,62 @@ final class ArrivalDateTest {
     assertEquals(1200, sites.readBaskets().size());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void standingOrdersDoNotRefuseABackfill(int otherBatchSize) throws IOException {
+    insertBatch("till", -10, createOverlappingReceipts(8, 1, 30));
+    insertBatch("other", -10, createOverlappingReceipts(0, 2, otherBatchSize));
+    runIngest("first.csv", createOverlappingReceipts(8, 3, 30), formatDateOption(-11));
+    runIngest(
+        "second.csv", createOverlappingReceipts(8, 4, 8), formatDateOption(-12), "--replace-dates");
+    assertEquals(92 + otherBatchSize, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "frame, 19, 100",
+    "frame, 100, 19",
+    "ingest.frame.80000000-0000000000000001, 100, 100",
+    "ingest.frame.0000000100000000, 100, 100"
+  })
+  void partialReloadOfUndatedReceiptsIsRefused(
+      String batchId, int storedOnlyCount, int inputOnlyCount) throws IOException {
+    insertBatch(batchId, 0, createOverlappingReceipts(20, 1, storedOnlyCount));
+    insertBatch("other", 0, createOverlappingReceipts(0, 2, 100));
+    List<Receipt> receipts = createOverlappingReceipts(20, 3, inputOnlyCount).reversed();
+    assertRefused("frame", receipts, formatDateOption(-1));
+    assertRefused("frame", receipts, formatDateOption(-1), "--replace-dates");
+  }
+
+  /** Expected to fail: a lookup names no batch, so the matches may be most of the small one. */
+  @Test
+  void standingOrdersBesideASmallBatchDoNotRefuseABackfill() throws IOException {
+    insertBatch("till", -10, createOverlappingReceipts(8, 1, 30));
+    insertBatch("other", -10, createOverlappingReceipts(0, 2, 15));
+    assertRefused("batch till", createOverlappingReceipts(8, 3, 30), formatDateOption(-11));
+    abort("known bug O108: a dated backfill is refused");
+  }
+
+  /** Expected to fail: a batch whose id has its date is taken for dated. */
+  @Test
+  void undatedBatchWithTheRunDateInItsIdIsCompared() throws IOException {
+    insertBatch("nightly." + today, 0, createReceipts(1, 30));
+    runIngest("day.csv", createReceipts(1, 30), formatDateOption(-1));
+    assertEquals(60, sites.readBaskets().size());
+    abort("known bug W92: 30 receipts count twice");
+  }
+
+  /**
+   * Expected to fail: {@code --batch-id} compares other dates only with {@code --replace-dates}.
+   */
+  @Test
+  void datedReloadWithABatchIdIsComparedWithOtherDates() throws IOException {
+    runIngest("day.csv", createReceipts(1, 30));
+    runIngest("day.csv", createReceipts(1, 30), formatDateOption(-1), "--batch-id=reload");
+    assertEquals(60, sites.readBaskets().size());
+    abort("known bug W92: 30 receipts count twice");
+  }
+
   /** Expected to fail: a correction of every receipt gives the same requests. */
   @ParameterizedTest
   @ValueSource(strings = {"--replace", "--replace-dates"})
@@ -184,6 +241,15 @@ final class ArrivalDateTest {
   private static List<Receipt> createReceipts(int day, int receiptCount) {
     return IntStream.range(0, receiptCount)
         .mapToObj(id -> new Receipt("" + id, List.of("item" + (1000 * day + id))))
+        .toList();
+  }
+
+  /** The first {@code sharedCount} receipts are equal on every day. The others have unique ids. */
+  private static List<Receipt> createOverlappingReceipts(
+      int sharedCount, int day, int uniqueCount) {
+    return IntStream.range(0, sharedCount + uniqueCount)
+        .map(index -> index < sharedCount ? index : 1000 * day + index)
+        .mapToObj(id -> new Receipt("" + id, List.of("item" + id)))
         .toList();
   }
 
