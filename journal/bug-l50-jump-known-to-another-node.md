@@ -63,3 +63,5 @@ Not tried: require reports from two machines with different ids. That would narr
 **Test.** `ClockJumpReportTest`. Expected to fail for L13: `oneRunningNodePreventsExpiry`, `nodeThatRestartsWithoutARebootPreventsExpiry` and `jumpOutlastsARollingRebootWhileTheSiteIsOff`.
 For O100: `jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection`, and one case each of `suspendedMachineDoesNotSuspendExpiry` and `correctedLeaderClockDoesNotSuspendExpiryAfterAShutdown`.
 O97's tests failed at 317bfb72's code and pass now: `pastErrorOfTheLeadersClockDoesNotSuspendExpiry`, `leaderThatRestartsWithACorrectedClockResumesExpiry` and `machineWhoseClockStoodStillDuringAShutdownDoesNotSuspendExpiry`.
+
+The undoing also deleted three tests of the removed mechanism: `spareThatReconnectsWithItsSitePreventsExpiry`, `jumpThatOnlyAnUnreachableNodeCouldReportExpiresNothing` and the test of its heartbeat size.

@@ -21,7 +21,7 @@ than 30 days, and `status` showed no problem.
 |---|---|---|
 | A shorter `windowDays`, or one that was removed | Expiry, and 422 for dates of the current window | Fixed. A date is too old only if it is so in all three windows. |
 | A longer `windowDays`, or none | Batches stayed in the answers without a report | `status` reports it |
-| `timeZone` | Expiry up to a day early; undated batches got another date | Fixed. Today is the date in two of the three zones, so the outdated host of both the leader and the primary still decides it; `status` reports that. |
+| `timeZone` | Expiry up to a day early; undated batches got another date | Fixed. Today is the date in two of the three zones. In the first version, its independent test outvoted a correct primary with one host that ran the leader and the replica. The leader now has no vote at a site that shares a host with a coordinator. |
 | `sites`, `SITE.retired` | Answers omitted a member | Fixed as [W104](bug-w104-old-configuration-omits-site.md) |
 | `minDisclosedCount` | That coordinator shows analysts counts down to the former value | Open as S27. No data is lost and no count is wrong. |
 | `maxResultItemsets` | Another limit for refusals | Harmless |
@@ -30,7 +30,7 @@ than 30 days, and `status` showed no problem.
 No fix of S27 was built. The sites could report their value, but the engine, the cached approximations and the stored results take it as constant for a process, and a coordinator serves
 saved results before it has heard any site.
 
-**Cost.** After a deliberate change, a site expires nothing until its two copies and the leader have restarted. One outdated leader suspends expiry at every site. While the primary knows only two zones
+**Cost.** After a deliberate change, a site expires nothing until its two copies and the leader have restarted. One outdated leader suspends expiry at every site. While the primary counts only two zones
 and they give different dates, undated batches and receipt lookups get 503. Each reply of a replica has 10 to 40 more bytes.
 
 **Tests.** `OutdatedSettingsTest`. Expected to fail: `OutdatedBundleTest.lowerMinDisclosedCountOfOneCoordinatorPermitsNoLowerThreshold`.

@@ -12,6 +12,13 @@ the lost mark's and are no more, so that one is certainly missing. That also cov
 
 **Failed attempt.** Refusing at any difference also stops a single coordinator that only has additional sites, against P95. Ten seeds of `ClusterSimulationTest` and `MembershipFaultsTest` failed.
 
+**Two gaps** from the independent test of this fix, which L14's fix had too:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a second restore of the same snapshot, answers were exact again | The mark of the loss notice described the outdated state, and replaced the sites' evidence | While the state is outdated, each mark describes the lost one (`secondRestoreOfTheSameDiskIsRefusedToo`) |
+| A site that 0.3.0 had added was omitted | An upgraded log had no mark until its next change | The first publication adds one (`ChangeWitnessesTest`). That answer can take 2 s longer. |
+
 **Still open.** If more sites were retired than added since the disk's age, the old members look like a superset. Answers then omit the added site, with only the warning, if the retired sites still run or
 `confirm-cut` accepts their absence. Listing the ids in the mark would decide it, but every heartbeat carries the mark.
 

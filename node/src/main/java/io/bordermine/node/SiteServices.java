@@ -4,6 +4,7 @@ import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Address;
 import io.bordermine.site.SiteSettings;
@@ -55,7 +56,18 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
         site.spares().stream().map(cluster::createEndpoint).toList(),
         Objects.requireNonNullElse(cluster.settings().windowDays(), 0),
         cluster.settings().getZoneId(),
-        log);
+        log,
+        null,
+        sharesCoordinatorHost(cluster, site));
+  }
+
+  private static boolean sharesCoordinatorHost(
+      ClusterConfiguration cluster, SiteConfiguration site) {
+    List<NodeEndpoint> nodes = cluster.createSiteNodes(site).listNodes();
+    return cluster.processes().stream()
+        .filter(process -> process.role() == Role.COORDINATOR)
+        .anyMatch(process ->
+            nodes.stream().anyMatch(node -> node.getHost().equalsIgnoreCase(process.getHost())));
   }
 
   private static SiteNode createNode(

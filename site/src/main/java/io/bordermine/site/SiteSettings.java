@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param windowDays the length of the automatic window; 0 if only clients expire batches
  * @param timeZone defines the days of the automatic window and of undated batches
  * @param sharedMemory files of this copy that outlive the process but not a reboot, if any can
+ * @param sharesCoordinatorHost whether a node of the site is on a coordinator's host
  */
 public record SiteSettings(
     NodeEndpoint node,
@@ -30,7 +31,8 @@ public record SiteSettings(
     int windowDays,
     ZoneId timeZone,
     LogSettings log,
-    @Nullable Disk sharedMemory) {
+    @Nullable Disk sharedMemory,
+    boolean sharesCoordinatorHost) {
 
   /** Creates the settings of a copy without shared memory. */
   public SiteSettings(
@@ -40,7 +42,7 @@ public record SiteSettings(
       int windowDays,
       ZoneId timeZone,
       LogSettings log) {
-    this(node, initialAssignment, initialSpares, windowDays, timeZone, log, null);
+    this(node, initialAssignment, initialSpares, windowDays, timeZone, log, null, false);
   }
 
   /** Creates the settings of a site in UTC that has no spare. */
@@ -50,7 +52,14 @@ public record SiteSettings(
 
   public SiteSettings withSharedMemory(@Nullable Disk memory) {
     return new SiteSettings(
-        node, initialAssignment, initialSpares, windowDays, timeZone, log, memory);
+        node,
+        initialAssignment,
+        initialSpares,
+        windowDays,
+        timeZone,
+        log,
+        memory,
+        sharesCoordinatorHost);
   }
 
   /** Returns the form in which processes compare their windows. UTC has one spelling in it. */

@@ -25,10 +25,12 @@ final class SettingsAgreement {
   private final String site;
   private final WindowSettings localWindow;
   private final ClockReadings clocks;
+  private final boolean sharesCoordinatorHost;
 
   SettingsAgreement(SiteSettings settings, ClockReadings clocks) {
     this.clocks = clocks;
     site = settings.getSite();
+    sharesCoordinatorHost = settings.sharesCoordinatorHost();
     localWindow = settings.encodeWindow();
   }
 
@@ -56,7 +58,13 @@ final class SettingsAgreement {
 
   /** Returns the date of {@code timeMillis} in most of the known zones, or throws if none has. */
   LocalDate resolveDate(long timeMillis) {
-    List<LocalDate> dates = streamWindows().map(window -> toDate(timeMillis, window)).toList();
+    WindowSettings replicaWindow = clocks.getWindows().get(Source.REPLICA);
+    // One host's bundle must not have two votes.
+    Stream<WindowSettings> votes =
+        sharesCoordinatorHost && replicaWindow != null
+            ? Stream.of(localWindow, replicaWindow)
+            : streamWindows();
+    List<LocalDate> dates = votes.map(window -> toDate(timeMillis, window)).toList();
     return dates.stream()
         .filter(date -> 2 * Collections.frequency(dates, date) > dates.size())
         .findFirst()

@@ -60,6 +60,23 @@ class LostChangesTest {
   }
 
   @Test
+  void secondRestoreOfTheSameDiskIsRefusedToo() {
+    var test = new Fixture(SINGLE);
+    SimulatedNode machine = test.coordinators.getFirst();
+    test.saveDocument("catalog", "first");
+    var oldDisk = machine.getDisk().takeSnapshot();
+    test.saveDocument("catalog", "second");
+    for (int restore = 0; restore < 2; restore++) {
+      machine.losePower();
+      machine.getDisk().restoreSnapshot(oldDisk);
+      test.cluster.startIfStopped(machine);
+      test.assertRefused();
+    }
+    test.saveDocument("catalog", "second");
+    test.assertAnswered();
+  }
+
+  @Test
   void currentConfigurationRepeatsALostAddition() {
     var test = new Fixture(SINGLE);
     revertDisksAfter(test.cluster, test.coordinators, test::addSite);

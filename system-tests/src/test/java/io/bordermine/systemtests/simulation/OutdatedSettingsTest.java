@@ -7,13 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.Role;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.net.URI;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -112,6 +119,28 @@ class OutdatedSettingsTest {
     var error = assertRefused(() -> client.insertBatch(0, "milk"));
     assertEquals(ErrorCode.UNAVAILABLE, error.getCode());
     assertTrue(error.toString().contains("timeZone"), error::toString);
+    insertBatch("tea", 0);
+  }
+
+  /** The spare may have become the replica, and its bundle would then have two votes. */
+  @Test
+  void leaderOnAHostOfTheSiteDecidesNoDate() {
+    restartWithSettings("coordinator replica", 90, WESTERN_ZONE);
+    ClusterConfiguration configuration = cluster.getConfiguration();
+    List<ProcessConfiguration> processes = new ArrayList<>(configuration.processes());
+    URI url = URI.create("https://" + cluster.getLeader().machine.getHost() + ":8");
+    processes.add(new ProcessConfiguration("spare", Role.SITE, url, 9, null, "spare", "spare.pid"));
+    List<String> ids = List.of(site.id() + "-primary", site.id() + "-replica", "spare");
+    SimulatedNode primary = site.primary().machine;
+    cluster.configurationsByHost.put(
+        primary.getHost(),
+        configuration.withTopology(
+            processes, List.of(SiteConfiguration.fromProcessIds(site.id(), ids, null))));
+    primary.crash();
+    cluster.startIfStopped(primary);
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    assertEquals(
+        ErrorCode.UNAVAILABLE, assertRefused(() -> client.insertBatch(0, "milk")).getCode());
     insertBatch("tea", 0);
   }
 

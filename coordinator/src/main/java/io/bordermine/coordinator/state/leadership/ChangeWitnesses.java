@@ -6,6 +6,7 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.coordinator.state.wire.StoredDocument;
 import io.bordermine.protocol.wire.ChangeMark;
@@ -94,9 +95,12 @@ final class ChangeWitnesses {
                 .isPresent());
   }
 
-  /** Adds a new mark to {@code change} if it is irreplaceable. It applies to {@code state}. */
-  void markChange(ClusterState state, StateChange.Builder change) {
-    if (!isIrreplaceable(change)) {
+  /**
+   * Adds a new mark to {@code change}, which applies to {@code state}, if it is irreplaceable. With
+   * {@code publication}, it also marks the changes of an earlier release.
+   */
+  void markChange(ClusterState state, StateChange.Builder change, boolean publication) {
+    if (!isIrreplaceable(change) && !(publication && hasUnmarkedChanges(state))) {
       return;
     }
     ClusterState next = state.applyChange(change.build());
@@ -111,13 +115,28 @@ final class ChangeWitnesses {
     ChangeMark lost = laterLoss.orElse(history.lostChange());
     ChangeMark mark =
         createMark(next, Math.max(history.getLastChange().getNumber(), lost.getNumber()) + 1);
-    change
-        .addChangeMarks(mark)
-        .setLostChange(lost)
-        .setOutdated(
-            hasNotice
-                && (history.outdated() || laterLoss.isPresent())
-                && contradictsLoss(next, lost));
+    boolean outdated =
+        hasNotice && (history.outdated() || laterLoss.isPresent()) && contradictsLoss(next, lost);
+    if (outdated) {
+      // The sites must keep describing the lost state, because this disk may be reverted again.
+      mark =
+          mark.toBuilder()
+              .setContentChecksum(lost.getContentChecksum())
+              .setMembersChecksum(lost.getMembersChecksum())
+              .setMemberCount(lost.getMemberCount())
+              .build();
+    }
+    change.addChangeMarks(mark).setLostChange(lost).setOutdated(outdated);
+  }
+
+  private boolean hasUnmarkedChanges(ClusterState state) {
+    return state.getChanges().getLastChange().getNumber() == 0
+        && !hasUnloggedLoss(state)
+        && (!state.getDocuments().byName().isEmpty() || hasIrreplaceableEvent(state.getEvents()));
+  }
+
+  private static boolean hasIrreplaceableEvent(List<MembershipEvent> events) {
+    return events.stream().anyMatch(event -> !RECOVERABLE_EVENT_TYPES.contains(event.getType()));
   }
 
   /** Sets {@code new_log} in the {@code change} that creates a log, or that puts it into use. */
@@ -174,8 +193,7 @@ final class ChangeWitnesses {
 
   private static boolean isIrreplaceable(StateChange.Builder change) {
     return change.getDocuments().getSavedCount() + change.getDocuments().getDeletedNamesCount() > 0
-        || change.getEventsList().stream()
-            .anyMatch(event -> !RECOVERABLE_EVENT_TYPES.contains(event.getType()));
+        || hasIrreplaceableEvent(change.getEventsList());
   }
 
   private static boolean affectsAnswers(String documentName) {

@@ -331,7 +331,7 @@ public final class LeaderTerm {
   private void appendChange(
       StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
     certainty.describeDoubt(log.getState(), builder);
-    witnesses.markChange(log.getState(), builder);
+    witnesses.markChange(log.getState(), builder, publication);
     witnesses.describeLogAge(log.getState(), builder, certainty);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();
