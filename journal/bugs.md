@@ -303,3 +303,4 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | T1 | [Seeds that failed](bug-t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](bug-t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](bug-t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
+| T7 | [A console test assumed which node is the spare](bug-t7-console-spare-role.md) | Fixed | `outages.test.js` |

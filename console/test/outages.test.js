@@ -51,15 +51,19 @@ async function interruptExport(injectFault) {
 }
 
 test("counts a site with an idle spare as healthy, and names an offline node", async (context) => {
-  await retryOperation(async () => {
+  // After an earlier pause of the site, the node that resumed last may have become the spare.
+  const spareId = await retryOperation(async () => {
     const status = JSON.stringify(await callLeader("GET", "/v1/status"));
-    assert.match(status, /"node":"north-spare[^}]*"serving":false[^}]*"problem":""/);
+    const nodeId = /"node":"(north-\w+)"[^}]*"serving":false[^}]*"problem":""/.exec(status)?.[1];
+    assert.equal(status.match(/"node":"north-[^}]*"serving":true/g)?.length, 2, status);
+    assert.ok(nodeId, status);
+    return nodeId;
   });
   await openConsole("threshold=10%");
   await waitForText("#health-summary", "2 healthy");
 
-  const resumeSpare = pauseProcesses(context, "north-spare");
-  await waitForText("#health-details", "north Answers queries. Offline: north-spare");
+  const resumeSpare = pauseProcesses(context, spareId);
+  await waitForText("#health-details", `north Answers queries. Offline: ${spareId}`);
   resumeSpare();
   await waitForText("#health-summary", "2 healthy");
 });
