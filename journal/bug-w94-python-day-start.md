@@ -12,7 +12,7 @@ receipts counted as 600. A test of the unfixed code also showed that `replace_da
 That changes the date of receipts that 0.3.0 stored. So with `day_start`, Python looks up receipts without a time under the previous date before it writes to their site,
 also with `replace_dates` or `additional`. It refuses in two cases:
 
-- Most of the ids found there have equal items. Receipts that are stored unchanged under their own date are left out, so a repeat passes.
+- Most of the ids found there have equal items, and those are most of the receipts of either date. Receipts that are stored unchanged under their own date are left out, so a repeat passes.
 - With `replace`, the previous date has every id, and their own date has none. A correction has other items, so the first rule misses it.
 
 | Not chosen | Why |
@@ -29,3 +29,19 @@ The changelog has the repair as an upgrade step.
 
 **Tests.** `test_day_start.py`, and the `--day-start` rows of `receipt-cases.txt`, which both readers run. On a cluster that the real 0.3.0 had loaded, plain reloads,
 `replace` and `replace_dates` were refused, and the next night and the repair were accepted.
+
+## Regression: one standing order refused a nightly load
+
+**Found by** the independent test of this fix. No release has it.
+
+**How it showed.** Each night's frame had 300 unique receipts and one standing order with a constant id. The second night was refused, with the advice to expire batches.
+
+**Cause.** The first rule ignored the ids without a match, so 1 of 301 sufficed.
+
+**Fix.** The equal receipts must also be more than half of the frame's receipts of that date, or of the baskets stored under the previous date.
+The frame's share alone would accept a whole day of which 0.3.0 had stored the first hours, and count those twice.
+
+**Cost.** One listing of batches if the equal receipts are at most half of the frame's. Receipts that are stored a day early are no longer recognized if they are at most half of both sides.
+Standing orders that are most of either date are still refused.
+
+**Tests.** `test_standing_order_is_accepted_on_consecutive_dates`. `test_part_of_the_receipts_stored_one_day_early_is_refused` guards the remaining refusal.

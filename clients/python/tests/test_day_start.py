@@ -61,6 +61,28 @@ def test_few_or_mixed_padded_dates_are_refused(times: list[str]) -> None:
         read_dates(frame)
 
 
+@pytest.mark.xfail(reason="known bug W111: the padding is converted as a time", strict=True)
+@pytest.mark.parametrize("day_start", [None, datetime.time(4)])
+def test_time_zone_refuses_padded_dates(day_start: datetime.time | None) -> None:
+    frame = create_frame("2026-03-10T00:00:00Z", "egg").assign(Time="20:00:00")
+    with pytest.raises(InvalidInputError, match="time_zone"):
+        read_dates(frame, time_zone="America/Chicago", day_start=day_start)
+
+
+def test_standing_order_is_accepted_on_consecutive_dates(client: Client) -> None:
+    for day in (13, 14):
+        frame = create_frame(f"2026-03-{day}", "egg")
+        ids = ["order", *(f"r{day}-{index}" for index in range(4))]
+        insert_frame(client, frame.assign(Bill=ids), **DAY_START)
+    assert count_baskets(client) == 10
+
+
+def test_part_of_the_receipts_stored_one_day_early_is_refused(client: Client) -> None:
+    insert_frame(client, create_frame("2026-03-13", "egg", 20))
+    with pytest.raises(InvalidInputError, match="of 2026-03-14 under 2026-03-13"):
+        insert_frame(client, create_frame("2026-03-14", "egg", 1), **DAY_START)
+
+
 def test_replace_dates_keeps_the_previous_date(client: Client) -> None:
     insert_frame(client, create_frame("2026-03-13", "egg"))
     insert_frame(client, create_frame("2026-03-14", "ham"), replace_dates=True, **DAY_START)

@@ -114,7 +114,12 @@ def check_previous_dates(
             kind for key, kind in previous_kinds.items() if own_kinds.get(key) != "equal"
         )
         # Ids that restart on each date mostly have other items, unlike those of a repeat.
-        is_repeat = counts.total() > 2 * counts["changed"]
+        equal_count = counts.total() - counts["changed"]
+        # Standing orders have equal ids and items, but are a minority on both dates.
+        is_repeat = equal_count > counts["changed"] and (
+            2 * equal_count > len(candidates)
+            or 2 * equal_count > _count_stored_baskets(nodes, site, previous_date)
+        )
         is_correction = replace and not own_kinds and len(previous_kinds) == len(receipts)
         if is_repeat or is_correction:
             raise create_input_error(
@@ -123,6 +128,19 @@ def check_previous_dates(
                 " so, and load their frames again under a new batch_id. If they are other"
                 " receipts, omit day_start, which does not change a date without a time"
             )
+
+
+def _count_stored_baskets(nodes: NodeGroup, site: str, date: datetime.date) -> int:
+    listing = nodes.fetch_bytes(
+        "GET",
+        f"/v1/sites/{site}/batches",
+        params={"fromDate": str(date), "toDate": str(date), "current": "true"},
+    )
+    return sum(
+        batch["basketCount"]
+        for batch in map(json.loads, listing.splitlines())
+        if not batch.get("outdated") and not batch.get("staged")
+    )
 
 
 def _find_match_kinds(

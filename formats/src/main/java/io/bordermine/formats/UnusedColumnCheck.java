@@ -279,6 +279,16 @@ final class UnusedColumnCheck {
       if (column.hasDates && !column.hasOnlyStatedDate) {
         throw createDateError(column);
       }
+      // isKey misses a reused id if the time also changes between the rows of a receipt.
+      if (column.hasDates) {
+        throw new InputException(
+            ("the column '%s' differs between rows that have the same basket id;"
+                    + " pass --basket-column '%1$s,%2$s' if all rows of a basket have one value."
+                    + " Otherwise pass --ignore-column '%1$s', and if ids are reused, also split the"
+                    + " file where they restart and pass --separate-tables."
+                    + " If the file has been loaded with other ids, expire its source first")
+                .formatted(column.name, layout.formatBasketColumns()));
+      }
       if (column.nestedTillName != null) {
         throw createNestedError(column, "field", column.nestedTillName);
       }

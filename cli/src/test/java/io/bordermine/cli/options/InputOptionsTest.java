@@ -310,9 +310,30 @@ final class InputOptionsTest {
   void unusedDateEqualsTheStatedDateInAnySpelling(
       String name, String firstCell, String secondCell, String otherDate) throws IOException {
     statedDate = LocalDate.of(2026, 3, 14);
-    String lines = "Bill,SKU,%s~1,egg,%s~1,ham,%s".formatted(name, firstCell, secondCell);
-    assertEquals("egg ham", readBaskets(null, writeFile("a.csv", lines)));
-    assertRefused("--date-column", writeFile("b.csv", lines + "~2,fig," + otherDate));
+    String lines =
+        "Bill,SKU,%s~1,egg,%s~1,ham,%2$s~2,nut,%3$s".formatted(name, firstCell, secondCell);
+    assertEquals("egg ham + nut", readBaskets(null, writeFile("a.csv", lines)));
+    assertRefused("--date-column", writeFile("b.csv", lines + "~3,fig," + otherDate));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "2,tea,2026-03-14 12:00:00~"})
+  void statedDateRefusesTimestampsThatDifferWithinABasketId(String otherRow) throws IOException {
+    statedDate = LocalDate.of(2026, 3, 14);
+    String header = "Bill,SKU,scanned~";
+    String earlyRows = "1,egg,2026-03-14 09:00:00~1,ham,2026-03-14 09:00:07~" + otherRow;
+    String lateRows = "1,fig,2026-03-14 18:00:00~1,nut,2026-03-14 18:00:07";
+    String lines = header + earlyRows + lateRows;
+    String expected = otherRow.isEmpty() ? BASKETS : "egg ham + tea + fig nut";
+    assertRefused("--separate-tables", writeFile("lines.csv", lines));
+    Path[] parts = {writeFile("a.csv", header + earlyRows), writeFile("b.csv", header + lateRows)};
+    assertEquals(expected, readBaskets("--ignore-column scanned --separate-tables", parts));
+
+    Path receipts = writeFile("receipts.csv", lines.replace(":07", ":00"));
+    assertRefused("--basket-column 'scanned,Bill'", receipts);
+    assertEquals(
+        otherRow.isEmpty() ? BASKETS : BASKETS + " + tea",
+        readBaskets("--basket-column scanned,Bill", receipts));
   }
 
   @ParameterizedTest
