@@ -20,7 +20,7 @@
 **Cost.** Two listings of every other site, and up to 5 s while one is down. An unrelated spread load of the same date must be expired first, unless the replacement has a new `--source`.
 
 **What remains.** Receipts with ids count at each `--site` that they are sent to, because the site is part of their identity. Without ids, another site's copy is missed while both of its copies are down,
-or if it is a part or edited (W7).
+if it is a part or edited (W7), or if the command has both a token and `--site`, which lists no other site.
 
 **Tests.** In `OutdatedListingTest`: `replacementIsRefusedIfAnotherSiteKeepsItsBaskets`, `refusalOfOtherRoutingAdvisesNoReplacement`, `sitesReplaceTheirDatesWithOneFileName`,
 `siteWithoutItsReplicaStillRevealsAReplacementAtAnotherSite` and `loadIsRefusedIfACopyOvertakesIt`. Against regressions: `replacementAtEverySiteReplacesASpreadLoad`.

@@ -204,6 +204,30 @@ final class OutdatedListingTest {
   }
 
   @Test
+  void knownBugUniformBasketsOfAnotherSiteAreNoCopy() throws IOException {
+    Files.writeString(directory.resolve("first.dat"), "1\n".repeat(120));
+    Files.writeString(directory.resolve("second.dat"), "1\n".repeat(150));
+    runCommand("direct", "ingest first.dat --date=2024-03-01 --site=a --replace-dates");
+    String load = "ingest second.dat --date=2024-03-02 --site=b --replace-dates";
+    assertRefused("direct", load);
+    runCommand("direct", load + " --source=other");
+    abort("known bug O109: a replacement of unrelated baskets is refused");
+  }
+
+  @Test
+  void knownBugSingleBasketsOfTwoSitesAreNoCopy() throws IOException {
+    Path file = directory.resolve("baskets.dat");
+    Files.writeString(file, "1\n");
+    runCommand("direct", LOAD + " --site=a --replace-dates");
+    Files.writeString(file, "2\n");
+    runCommand("direct", LOAD + " --site=b --replace-dates");
+    Files.writeString(file, "2\n1\n");
+    assertRefused("direct", LOAD + " --site=b --replace-dates");
+    runCommand("direct", LOAD + " --site=b --replace-dates --source=other");
+    abort("known bug O109: a replacement of unrelated baskets is refused");
+  }
+
+  @Test
   void siteWithoutItsReplicaStillRevealsAReplacementAtAnotherSite() {
     runCommand("direct", LOAD + " --site=a");
     sites.stopReplica("a");
