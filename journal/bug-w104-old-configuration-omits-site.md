@@ -7,7 +7,7 @@ A snapshot from between `retire-site` and `add-site` did the same even with the 
 
 **Cause.** A single coordinator left the members out of a mark's checksum, since it takes them from `cluster.json`. That assumed that the file is newer than the disk.
 
-**Partly fixed.** Every mark has a checksum and the count of the members. A single coordinator, and any log that has started empty since the mark, refuse queries while their members differ from
+**First fix.** Every mark got a checksum and the count of the members. A single coordinator, and any log that has started empty since the mark, refuse queries while their members differ from
 the lost mark's and are no more, so that one is certainly missing. That also covers a machine that is rebuilt from an old bundle.
 
 **Failed attempt.** Refusing at any difference also stops a single coordinator that only has additional sites, against P95. Ten seeds of `ClusterSimulationTest` and `MembershipFaultsTest` failed.
@@ -19,10 +19,17 @@ the lost mark's and are no more, so that one is certainly missing. That also cov
 | After a second restore of the same snapshot, answers were exact again | The mark of the loss notice described the outdated state, and replaced the sites' evidence | While the state is outdated, each mark describes the lost one (`secondRestoreOfTheSameDiskIsRefusedToo`) |
 | A site that 0.3.0 had added was omitted | An upgraded log had no mark until its next change | The first publication adds one (`ChangeWitnessesTest`). That answer can take 2 s longer. |
 
-**Still open.** If more sites were retired than added since the disk's age, the old members look like a superset. Answers then omit the added site, with only the warning, if the retired sites still run or
-`confirm-cut` accepts their absence. Listing the ids in the mark would decide it, but every heartbeat carries the mark.
+**Second fix.** If more sites were retired than added since the disk's age, the old members looked like a superset, and answers omitted the added site. A fingerprint of 32 bytes now replaces the checksum:
+8 values of the polynomial whose roots are the hashes of the ids. Dividing the leader's own polynomial by it decides inclusion for up to 7 additional sites, in a cluster of any size. With more, the leader refuses.
 
-**Cost.** A member that is removed from `cluster.json` without `retire-site` stops queries after an empty start, until `confirm-cut`. A heartbeat has 7 or 8 more bytes.
+| Rejected | Why |
+|---|---|
+| All ids in the mark | Every heartbeat carries the mark, so the traffic would be quadratic in the sites |
+| The last added ids | An empty start loses the order of the additions, and a bundle may list a site long before its addition |
+| Refusing when a site that is no member echoes the last mark | The added site may be off |
+
+**Cost.** A member that is removed from `cluster.json` without `retire-site` stops queries after an empty start, until `confirm-cut`. So do more than 7 additional sites after a proven loss, until they are retired or `confirm-cut` accepts them.
+A heartbeat has 36 or 37 more bytes.
 
 **Tests.** In `LostChangesTest`: `oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`. `currentConfigurationRepeatsALostAddition` and `emptyDiskAnswersWithASiteThatOnlyTheConfigurationHas` guard P95.
-Expected to fail: `oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions`.
+The second fix has `oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` and `MemberFingerprintsTest`.

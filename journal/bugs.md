@@ -139,7 +139,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Fixed | `test_day_start.py` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
-| W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Partly fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`; expected to fail: `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
+| W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](bug-w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
 | W92 | [A dated reload counted twice if either load used Python](bug-w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
 | W93 | [A correction of every receipt hid an undated load](bug-w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |

@@ -95,11 +95,12 @@ class LostChangesTest {
     test.assertAnswered();
   }
 
-  @Test
-  void oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions(boolean emptyDisk) {
     var test = new Fixture(Shape.createFlat(3));
-    test.cluster.configurationsByHost.put(
-        test.coordinators.getFirst().getHost(), test.cluster.getConfiguration());
+    SimulatedNode machine = test.coordinators.getFirst();
+    test.cluster.configurationsByHost.put(machine.getHost(), test.cluster.getConfiguration());
     revertDisksAfter(
         test.cluster,
         test.coordinators,
@@ -111,10 +112,15 @@ class LostChangesTest {
                 SimulatedCluster.TIMEOUT);
           }
         });
-    test.runSeconds(30);
-    var query = test.client.runQuery("0.1", QueryEngine.AllowLag.NONE);
-    assertTrue(test.hasWarning());
-    expectFailure("W104", () -> assertNotNull(query.error));
+    if (emptyDisk) {
+      machine.losePower();
+      machine.getDisk().wipe();
+      test.cluster.startIfStopped(machine);
+    }
+    test.assertRefused();
+    test.cluster.configurationsByHost.clear();
+    test.rebootAllMachines();
+    test.assertAnswered();
   }
 
   @Test

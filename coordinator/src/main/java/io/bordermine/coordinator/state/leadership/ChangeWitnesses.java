@@ -122,7 +122,8 @@ final class ChangeWitnesses {
       mark =
           mark.toBuilder()
               .setContentChecksum(lost.getContentChecksum())
-              .setMembersChecksum(lost.getMembersChecksum())
+              .clearMembersFingerprint()
+              .addAllMembersFingerprint(lost.getMembersFingerprintList())
               .setMemberCount(lost.getMemberCount())
               .build();
     }
@@ -169,10 +170,11 @@ final class ChangeWitnesses {
     boolean newLog =
         state.getChanges().newLog() && getLogCreationMillis(state) > lost.getTimeMillis();
     // A current configuration may also list sites that are retired or not yet added.
-    boolean mayHaveAllMembers =
-        (newLog || configurationHasMembers)
-            && state.getMembership().members().size() > lost.getMemberCount();
-    return (!mayHaveAllMembers && computeMembersChecksum(state) != lost.getMembersChecksum())
+    List<String> sites = state.getMembership().getSites();
+    int additionalCount = sites.size() - lost.getMemberCount();
+    return (additionalCount > 0 && !newLog && !configurationHasMembers)
+        || !MemberFingerprints.includesSites(
+            sites, lost.getMembersFingerprintList(), additionalCount)
         || (!newLog && computeContentChecksum(state) != lost.getContentChecksum());
   }
 
@@ -186,7 +188,8 @@ final class ChangeWitnesses {
         .setNumber(number)
         .setTimeMillis(Math.max(loop.currentTimeMillis(), getLogCreationMillis(state)))
         .setContentChecksum(computeContentChecksum(state))
-        .setMembersChecksum(computeMembersChecksum(state))
+        .addAllMembersFingerprint(
+            MemberFingerprints.computeFingerprint(state.getMembership().getSites()))
         .setMemberCount(state.getMembership().members().size())
         .build();
   }
@@ -199,12 +202,6 @@ final class ChangeWitnesses {
   private static boolean affectsAnswers(String documentName) {
     return documentName.equals(DocumentStore.CATALOG_NAME)
         || documentName.startsWith(DocumentStore.SITE_GROUP_PREFIX);
-  }
-
-  private static int computeMembersChecksum(ClusterState state) {
-    var checksum = new CRC32C();
-    checksum.update(String.join(" ", state.getMembership().getSites()).getBytes(UTF_8));
-    return (int) checksum.getValue();
   }
 
   private static int computeContentChecksum(ClusterState state) {
