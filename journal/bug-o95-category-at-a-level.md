@@ -6,8 +6,11 @@
 
 **Cause.** A level knew only the categories that wholly contain one of its values.
 
-**Fix.** It knows all categories of the catalog, and such a category matches no value. A saved result stores only the level's values, so a new filter on it still gets the 400.
+**Fix.** It knows all categories of the catalog, and such a category matches no value.
 
 **A fault of the first version**, from its independent test. A saved view with such a category was refused too. A level's saved result now uses the matches that are stored with its view.
 
-**Cost.** None. **Tests.** `ItemCatalogTest` and `ResultLabelsTest.savedViewOfALevelKeepsACategoryWithoutValues`.
+**A new filter on a saved result** still got the 400, because the result stored only the level's values. Its header now has the categories too, in the unreleased version 3. The current catalog's categories were
+rejected: one that is created after the save would be accepted, and silently match nothing. So a result that 0.3.0 saved knows only its values' categories, until the query is repeated and saved again.
+
+**Cost.** The names of the categories in each saved result of a level. **Tests.** `ItemCatalogTest`, `ResultLabelsTest.savedResultOfALevelKeepsACategoryWithoutValues` and `ResultLabelsTest.savedViewOfALevelKeepsACategoryWithoutValues`.

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ResultArchive {
   /**
    * Version 1 has no {@code sections}, and ends each section with an empty frame. The filter of
-   * version 2 has no {@code foldsCase}.
+   * version 2 has no {@code foldsCase}, and its header no {@code levelCategories}.
    */
   private static final int FORMAT_VERSION = 3;
 
@@ -44,6 +45,7 @@ public final class ResultArchive {
       ItemsetFilter filter,
       List<ItemCatalog.Item> catalog,
       boolean mapped,
+      @Nullable List<String> levelCategories,
       int topK,
       List<String> itemNames,
       boolean hasSubsets,
@@ -136,6 +138,7 @@ public final class ResultArchive {
             ? view.catalog().getItems()
             : List.of(),
         view.catalog().hasLevelValues(),
+        view.catalog().hasLevelValues() ? view.catalog().getCategories() : List.of(),
         view.topK(),
         List.of(result.rows().itemNames()),
         hasSubsets,
@@ -154,8 +157,12 @@ public final class ResultArchive {
 
   /** Without a level, only the filter uses the stored catalog, and its matches are far smaller. */
   private static ItemCatalog createCatalog(Header header, String[] itemNames) {
-    var catalog = new ItemCatalog(header.catalog(), header.mapped());
-    return header.mapped() || !header.filter().needsCatalog()
+    if (header.mapped()) {
+      return ItemCatalog.createLevelValues(
+          header.catalog(), Objects.requireNonNullElse(header.levelCategories(), List.of()));
+    }
+    var catalog = new ItemCatalog(header.catalog());
+    return !header.filter().needsCatalog()
         ? catalog
         : ItemCatalog.EMPTY.withFixedMatches(header.filter().computeMatches(itemNames, catalog));
   }

@@ -261,6 +261,25 @@ final class ResultLabelsTest {
   }
 
   @Test
+  void savedResultOfALevelKeepsACategoryWithoutValues() throws Exception {
+    String catalog =
+        """
+        {'items': [{'code': 'tea', 'category': 'Food', 'levels': {'brand': 'i000000'}},
+          {'code': 'gin', 'category': 'Alcohol', 'levels': {'brand': 'i000000'}}]}
+        """;
+    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", catalog).statusCode());
+    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5, 'scope': {'level': 'brand'}}");
+    String path = getPath(saveResult("brands", answer, "{}"));
+    String laterCatalog = catalog.replace("Alcohol", "Spirits");
+    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", laterCatalog).statusCode());
+    var response = api.sendGet(path + "?excludeCategory=Alcohol");
+    assertEquals(200, response.statusCode());
+    assertEquals(2, parseLines(response).size());
+    assertEquals(0, parseLines(api.sendGet(path + "?includeCategory=Alcohol")).size());
+    assertEquals(400, api.sendGet(path + "?excludeCategory=Spirits").statusCode());
+  }
+
+  @Test
   void savingAgainChangesOnlyTheView() throws Exception {
     JsonNode answer = sendPost("/v1/queries", "{'minCount': 5}");
     JsonNode saved = saveResult("week", answer, "null");

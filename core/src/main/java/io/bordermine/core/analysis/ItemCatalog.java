@@ -194,10 +194,20 @@ public final class ItemCatalog {
             (first, second) -> first.equals(second) ? first : new Item(value, value, null));
       }
     }
-    var valueCatalog = new ItemCatalog(List.copyOf(values.values()), true);
-    // A category exists even if it wholly contains no value.
-    valueCatalog.categories.addAll(categories);
-    return new Level(new ItemMapping(valuesByCode), valueCatalog);
+    return new Level(
+        new ItemMapping(valuesByCode),
+        createLevelValues(List.copyOf(values.values()), getCategories()));
+  }
+
+  /** Returns the catalog of a level. Its {@code categories} exist even if no value is in them. */
+  public static ItemCatalog createLevelValues(List<Item> values, List<String> categories) {
+    var catalog = new ItemCatalog(values, true);
+    catalog.categories.addAll(categories);
+    return catalog;
+  }
+
+  public List<String> getCategories() {
+    return categories.stream().sorted().toList();
   }
 
   /** Returns the display name of an item, which is its code if it has no name. */
