@@ -17,7 +17,7 @@ the lost mark's and are no more, so that one is certainly missing. That also cov
 | How it showed | Cause | Fix |
 |---|---|---|
 | After a second restore of the same snapshot, answers were exact again | The mark of the loss notice described the outdated state, and replaced the sites' evidence | While the state is outdated, each mark describes the lost one (`secondRestoreOfTheSameDiskIsRefusedToo`) |
-| A site that 0.3.0 had added was omitted | An upgraded log had no mark until its next change | The first publication adds one (`ChangeWitnessesTest`). That answer can take 2 s longer. |
+| A site that 0.3.0 had added was omitted | An upgraded log had no mark until its next change | The first publication adds one (`ChangeWitnessesTest`). Its first version caused [C51](bug-c51-upgraded-queries-hang.md). |
 
 **Second fix.** If more sites were retired than added since the disk's age, the old members looked like a superset, and answers omitted the added site. A fingerprint of 32 bytes now replaces the checksum:
 8 values of the polynomial whose roots are the hashes of the ids. Dividing the leader's own polynomial by it decides inclusion for up to 7 additional sites, in a cluster of any size. With more, the leader refuses.

@@ -368,10 +368,13 @@ public final class LeaderTerm {
       onStateChange.run();
     }
     Runnable confirmation = () -> results.forEach(result -> result.complete(null));
-    if (change.getChangeMarksCount() == 0) {
+    if (change.getChangeMarksCount() > 0) {
+      onChangeMarked.run();
+    }
+    // A publication only marks changes that an earlier release has already confirmed.
+    if (change.getChangeMarksCount() == 0 || publication) {
       confirmation.run();
     } else {
-      onChangeMarked.run();
       witnesses.waitForEcho(change.getChangeMarksList().getLast(), confirmation);
     }
   }

@@ -128,10 +128,9 @@ public final class LocalStateLog implements StateLog {
                 + change.getLeadershipIdsCount()
             == 0) {
       // A full disk must not fail a request that changes nothing.
-      return undecided
-          ? writeChange(StateChange.getDefaultInstance(), true)
-              .handle((_, _) -> true)
-              .thenAccept(_ -> {})
+      // The next publication repeats a mark or a log age that was not written.
+      return undecided || change.getChangeMarksCount() > 0 || change.hasNewLog()
+          ? writeChange(change, undecided).handle((_, _) -> true).thenAccept(_ -> {})
           : CompletableFuture.completedFuture(null);
     }
     return writeChange(change, irreplaceable);
