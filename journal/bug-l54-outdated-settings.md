@@ -23,14 +23,11 @@ than 30 days, and `status` showed no problem.
 | A longer `windowDays`, or none | Batches stayed in the answers without a report | `status` reports it |
 | `timeZone` | Expiry up to a day early; undated batches got another date | Fixed. Today is the date in two of the three zones. In the first version, its independent test outvoted a correct primary with one host that ran the leader and the replica. The leader now has no vote at a site that shares a host with a coordinator. |
 | `sites`, `SITE.retired` | Answers omitted a member | Fixed as [W104](bug-w104-old-configuration-omits-site.md) |
-| `minDisclosedCount` | That coordinator shows analysts counts down to the former value | Open as S27. No data is lost and no count is wrong. |
+| `minDisclosedCount` | That coordinator showed analysts counts down to the former value | Partly fixed as [S27](bug-s27-outdated-disclosure.md) |
 | `maxResultItemsets` | Another limit for refusals | Harmless |
 | `countAhead`, `usualSupport`, `alpha` | Other preparation and quotas, which only the leader chooses | Harmless |
-
-No fix of S27 was built. The sites could report their value, but the engine, the cached approximations and the stored results take it as constant for a process, and a coordinator serves
-saved results before it has heard any site.
 
 **Cost.** After a deliberate change, a site expires nothing until its two copies and the leader have restarted. One outdated leader suspends expiry at every site. While the primary counts only two zones
 and they give different dates, undated batches and receipt lookups get 503. Each reply of a replica has 10 to 40 more bytes.
 
-**Tests.** `OutdatedSettingsTest`. Expected to fail: `OutdatedBundleTest.lowerMinDisclosedCountOfOneCoordinatorPermitsNoLowerThreshold`.
+**Tests.** `OutdatedSettingsTest`.

@@ -1,6 +1,6 @@
 package io.bordermine.node;
 
-import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
@@ -20,7 +20,10 @@ import java.util.Objects;
 
 /** The running components of a coordinator. */
 public record CoordinatorServices(
-    CoordinatorStore store, MiningEngine engine, MembershipService membership) {
+    CoordinatorStore store,
+    MiningEngine engine,
+    MembershipService membership,
+    DisclosureAgreement disclosure) {
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     store.setFoundingSites(context.cluster().foundingSites());
@@ -29,14 +32,8 @@ public record CoordinatorServices(
       store.setMachineId(context.platform().getMachineId());
     }
     NodeRuntime runtime = context.platform().createRuntime("engine");
-    EngineSettings settings = context.tuning().engine();
-    if (context.cluster().caFile() != null) {
-      settings =
-          settings.withMinDisclosedCount(
-              Objects.requireNonNullElse(
-                  context.cluster().settings().minDisclosedCount(),
-                  QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT));
-    }
+    EngineSettings settings =
+        context.tuning().engine().withMinDisclosedCount(context.getMinDisclosedCount());
     var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());
     var replicator =
         new LogReplicator(
@@ -55,7 +52,7 @@ public record CoordinatorServices(
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
     var membership = new MembershipService(store, engine);
     membership.start();
-    return new CoordinatorServices(store, engine, membership);
+    return new CoordinatorServices(store, engine, membership, settings.disclosure());
   }
 
   /** Returns an empty string once the coordinator has caught up. */

@@ -78,7 +78,12 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
         createSettings(context.cluster(), context.processId(), site, context.tuning().log())
             .withSharedMemory(context.platform().openSiteMemory(site).orElse(null)),
         new BorderService.Settings(
-            site.id(), context.processId(), selectParents(context, site), borderBytes, shared),
+            site.id(),
+            context.processId(),
+            selectParents(context, site),
+            borderBytes,
+            shared,
+            context.getMinDisclosedCount()),
         context.metrics());
   }
 

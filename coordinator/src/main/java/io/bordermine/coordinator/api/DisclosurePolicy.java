@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
@@ -36,8 +37,11 @@ final class DisclosurePolicy {
 
   private static final Duration SLOW_SITE_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final String DISCLOSURE_ATTRIBUTE = "bordermine.disclosure";
+
   private final QueryEngine engine;
-  private final Disclosure restricted;
+  private final int configuredCount;
+  private final @Nullable DisclosureAgreement agreement;
   private volatile Map<String, SiteWindow> lastWindows = Map.of();
   private volatile @Nullable ChainSize lastChainSize;
 
@@ -55,22 +59,50 @@ final class DisclosurePolicy {
 
   private record ChainSize(long basketCount, long timeNanos) {}
 
-  DisclosurePolicy(QueryEngine engine, int minDisclosedCount) {
+  DisclosurePolicy(
+      QueryEngine engine, int minDisclosedCount, @Nullable DisclosureAgreement agreement) {
     this.engine = engine;
-    restricted = new Disclosure(minDisclosedCount);
+    this.agreement = agreement;
+    configuredCount = minDisclosedCount;
   }
 
   Disclosure getDisclosure(Context context) {
+    return hasRestrictedToken(context) ? getRestrictedDisclosure(context) : Disclosure.UNRESTRICTED;
+  }
+
+  private static boolean hasRestrictedToken(Context context) {
     return Requests.findToken(context)
-            .filter(token -> token.role() != Token.Role.ADMINISTRATOR)
-            .isPresent()
-        ? restricted
-        : Disclosure.UNRESTRICTED;
+        .filter(token -> token.role() != Token.Role.ADMINISTRATOR)
+        .isPresent();
+  }
+
+  /** Returns the same value throughout a request, so that its checks and its masks agree. */
+  private Disclosure getRestrictedDisclosure(Context context) {
+    Disclosure disclosure = context.attribute(DISCLOSURE_ATTRIBUTE);
+    if (disclosure == null) {
+      // A follower gets no reports, and has a retained result only if it has led.
+      String resultId = context.pathParamMap().get("resultId");
+      if (agreement != null
+          && hasRestrictedToken(context)
+          && (resultId == null || SavedResults.isSavedId(resultId))) {
+        ClientConnection connection = ClientConnection.of(context);
+        connection.awaitEngine(agreement.awaitFirstReports(), connection::checkConnected);
+      }
+      disclosure = new Disclosure(getMinDisclosedCount());
+      context.attribute(DISCLOSURE_ATTRIBUTE, disclosure);
+    }
+    return disclosure;
+  }
+
+  private int getMinDisclosedCount() {
+    return agreement == null ? configuredCount : agreement.getMinDisclosedCount();
   }
 
   /** Returns the mask for what any token may read later, such as a stored result. */
   Disclosure getStrictestDisclosure(Context context) {
-    return Requests.findToken(context).isPresent() ? restricted : Disclosure.UNRESTRICTED;
+    return Requests.findToken(context).isPresent()
+        ? getRestrictedDisclosure(context)
+        : Disclosure.UNRESTRICTED;
   }
 
   /**
@@ -136,6 +168,7 @@ final class DisclosurePolicy {
   final class Permit {
     private final Disclosure disclosure;
     private final Disclosure strictestDisclosure;
+    private final boolean restrictedToken;
     private final ClientConnection connection;
     private final @Nullable Threshold threshold;
     private final QueryEngine.Scope scope;
@@ -156,6 +189,7 @@ final class DisclosurePolicy {
         Runnable onIdle) {
       this.disclosure = disclosure;
       this.strictestDisclosure = getStrictestDisclosure(context);
+      this.restrictedToken = hasRestrictedToken(context);
       this.connection = ClientConnection.of(context);
       this.threshold = threshold;
       this.scope = scope;
@@ -180,6 +214,14 @@ final class DisclosurePolicy {
      * lacked their dates. It first repeats the check if a site has returned.
      */
     private List<String> listUncheckedSites(Cut counted, List<String> unreachableSites) {
+      // The sites that have counted may not have reported yet when the request began.
+      int currentCount = getMinDisclosedCount();
+      if (restrictedToken && currentCount > disclosure.minDisclosedCount()) {
+        throw new BordermineException(
+            ErrorCode.UNAVAILABLE,
+            "minDisclosedCount has risen from %d to %d; repeat the request"
+                .formatted(disclosure.minDisclosedCount(), currentCount));
+      }
       if (!Set.copyOf(unreachableSites).containsAll(outdatedSites)) {
         renew();
       }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The analysts' endpoints on one coordinator. */
 public final class QueryApi implements AutoCloseable {
@@ -35,6 +37,7 @@ public final class QueryApi implements AutoCloseable {
   private final ResultStore results;
   private final ResultWorkspace workspace;
   private final ResourceLimit requestMemory;
+  private @Nullable DisclosureAgreement agreement;
   private Supplier<List<String>> warningSource = List::of;
   private Function<String, Optional<String>> nodeProblemSource = _ -> Optional.empty();
   private final ScheduledExecutorService reclaimer =
@@ -110,8 +113,14 @@ public final class QueryApi implements AutoCloseable {
     nodeProblemSource = source;
   }
 
+  /** Replaces the limits' constant {@code minDisclosedCount}. Must precede the registration. */
+  public void setDisclosureAgreement(DisclosureAgreement newAgreement) {
+    agreement = newAgreement;
+    newAgreement.startReportTimeout();
+  }
+
   public void registerRoutes(Routes routes) {
-    var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount());
+    var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount(), agreement);
     var scopes =
         new ScopeResolver(
             documents, new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));

@@ -1,5 +1,6 @@
 package io.bordermine.node.process;
 
+import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
@@ -21,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -51,13 +51,10 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
             services.store().getDocuments(),
             router,
             dataDirectory,
-            QueryApi.Limits.createDefault()
-                .withMinDisclosedCount(
-                    Objects.requireNonNullElse(
-                        context.cluster().settings().minDisclosedCount(),
-                        QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT)),
+            QueryApi.Limits.createDefault(),
             context.metrics());
-    queries.setWarningSource(() -> listWarnings(context.cluster(), network));
+    queries.setDisclosureAgreement(services.disclosure());
+    queries.setWarningSource(() -> listWarnings(context.cluster(), network, services.disclosure()));
     queries.setNodeProblemSource(network.getClockHints()::findDescription);
     // Not at once, because a restarted coordinator first has to catch up.
     DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
@@ -75,8 +72,10 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
         services::getNotReadyReason);
   }
 
-  private static List<String> listWarnings(ClusterConfiguration cluster, TcpNetwork network) {
+  private static List<String> listWarnings(
+      ClusterConfiguration cluster, TcpNetwork network, DisclosureAgreement disclosure) {
     List<String> warnings = new ArrayList<>();
+    disclosure.findWarning().ifPresent(warnings::add);
     network.getProtocolMismatches().findDescription().ifPresent(warnings::add);
     for (ProcessConfiguration process : cluster.processes()) {
       network

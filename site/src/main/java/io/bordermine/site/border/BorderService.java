@@ -59,13 +59,24 @@ public final class BorderService {
    * @param memoryBudgetBytes the heap for this copy's counts of all plans. The counts of tracked
    *     itemsets and of candidates above the quota are kept even if they exceed it.
    * @param shared the same instance for all copies in the process
+   * @param minDisclosedCount only reported, since the leader applies the highest value
    */
   public record Settings(
       String site,
       String node,
       Uplink.Parents parents,
       long memoryBudgetBytes,
-      SharedResources shared) {}
+      SharedResources shared,
+      int minDisclosedCount) {
+    public Settings(
+        String site,
+        String node,
+        Uplink.Parents parents,
+        long memoryBudgetBytes,
+        SharedResources shared) {
+      this(site, node, parents, memoryBudgetBytes, shared, 1);
+    }
+  }
 
   public BorderService(
       NodeRuntime runtime, Settings settings, CommittedLog log, MeterRegistry meters) {
@@ -296,6 +307,7 @@ public final class BorderService {
               .setEpoch(state.epoch())
               .setProblem(state.problem())
               .setItemsetCapacity(runner.budget.getItemsetCapacity())
+              .setMinDisclosedCount(settings.minDisclosedCount())
               .setStateStartMillis(runner.startMillis)
               .setLoggedSequence(state.loggedSequence());
       if (state.committed() != null) {

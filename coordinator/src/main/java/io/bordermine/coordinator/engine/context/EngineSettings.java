@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.context;
 
+import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.core.Threshold;
 
 /**
@@ -11,8 +12,8 @@ import io.bordermine.core.Threshold;
  * @param maxReportedCandidates the most candidates that a site reports in one step
  * @param alpha the sum of the quotas as a fraction of the floor count, below 0.95
  * @param usualThreshold the threshold of most queries, which gets a small tier of its own
- * @param minDisclosedCount no approximate answer that an analyst may read depends on a lower count;
- *     1 in a cluster without tokens
+ * @param disclosure no approximate answer that an analyst may read depends on a lower count than
+ *     its value, which is 1 in a cluster without tokens
  */
 public record EngineSettings(
     boolean countAhead,
@@ -22,7 +23,7 @@ public record EngineSettings(
     double alpha,
     Threshold usualThreshold,
     EngineTuning tuning,
-    int minDisclosedCount) {
+    DisclosureAgreement disclosure) {
   public static final int DEFAULT_MAX_RESULT_ITEMSETS = 5_000_000;
   public static final double DEFAULT_ALPHA = 0.75;
   public static final String DEFAULT_USUAL_SUPPORT = "0.05%";
@@ -41,7 +42,7 @@ public record EngineSettings(
         alpha,
         Threshold.parseSupport(DEFAULT_USUAL_SUPPORT),
         EngineTuning.DEFAULT,
-        1);
+        new DisclosureAgreement(1));
   }
 
   /** Derives the plan limit from the result limit. */
@@ -63,7 +64,7 @@ public record EngineSettings(
         alpha,
         threshold,
         tuning,
-        minDisclosedCount);
+        disclosure);
   }
 
   public EngineSettings withTuning(EngineTuning newTuning) {
@@ -75,7 +76,7 @@ public record EngineSettings(
         alpha,
         usualThreshold,
         newTuning,
-        minDisclosedCount);
+        disclosure);
   }
 
   public EngineSettings withMinDisclosedCount(int count) {
@@ -87,6 +88,11 @@ public record EngineSettings(
         alpha,
         usualThreshold,
         tuning,
-        count);
+        new DisclosureAgreement(count));
+  }
+
+  /** Returns the current value, which changes with the sites' reports. */
+  public int minDisclosedCount() {
+    return disclosure.getMinDisclosedCount();
   }
 }
