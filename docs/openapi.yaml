@@ -482,6 +482,7 @@ paths:
         - {name: date, in: query, schema: {type: string, format: date}}
         - {name: replace, in: query, schema: {type: boolean, default: false}}
         - {name: additional, in: query, schema: {type: boolean, default: false}}
+        - {name: checkIdSpellings, in: query, schema: {type: boolean, default: false}}
         - {name: replaceDates, in: query, schema: {type: boolean, default: false}}
         - {name: stage, in: query, schema: {type: boolean, default: false}}
         - {name: parts, in: query, schema: {type: integer, minimum: 0, default: 0}}

@@ -1,4 +1,4 @@
-# W87, W97: plain ids counted again beside ids with marks
+# W87: plain ids counted again beside ids with marks
 
 **Found by** the developer of the fixes that followed [O75](bug-o75-refusals-without-upgrade-step.md).
 
@@ -20,8 +20,6 @@ The median of 20 Python inserts of 58 receipts rose from 24 to 33 ms on an almos
 They get 503 while a batch of that date is corrupt, and Python's dated receipts need a site of this release. Other `ingest` commands make one more listing for each site.
 `ingest --additional` declares other receipts, and is not checked. Python's `additional` does not: other receipts need their till in `basket_column`.
 
-**Open: W97.** The lookup and the insert are two requests, so two concurrent loads of different spellings both pass. Only the comparison in the insert closes that;
-a conditional insert would also fail after each unrelated write of a till. Neither has been built.
+The lookup and the insert are two requests, so two concurrent loads both passed. The fix of that, [W97](bug-w97-concurrent-id-spellings.md), added the comparison in the insert after all.
 
 **Tests.** `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` and `undatedSingleBatchIsComparedWithTheMarkedIdsOfItsArrivalDate`.
-Expected to fail: `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce`.

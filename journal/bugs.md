@@ -126,7 +126,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W74 | [Unix times and serials in unused columns were ignored](bug-w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
 | W75 | [Receipts at 24:00 counted twice after the upgrade](bug-w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
 | W87 | [Plain ids counted again beside ids with marks](bug-w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
-| W97 | [Concurrent loads of two spellings of an id count twice](bug-w87-plain-ids-beside-marked-ids.md) | Open | Expected to fail: `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
+| W97 | [Concurrent loads of two spellings of an id counted twice](bug-w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
 | W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |

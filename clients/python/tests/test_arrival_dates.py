@@ -147,6 +147,23 @@ def test_undated_load_with_the_run_date_in_its_id_is_compared(client: Client) ->
         insert_frame(client, "after-run-date", receipts, SALES_DATE)
 
 
+@pytest.mark.parametrize("date", [None, SALES_DATE])
+def test_concurrent_inserts_of_two_spellings_of_an_id_count_once(
+    client: Client, monkeypatch: pytest.MonkeyPatch, date: str | None
+) -> None:
+    send_insert = client._send_insert
+
+    def send_after_other_insert(site: str, insert: Insert) -> WriteReply:
+        (body,) = encode_batches([("\u202d1\u202c", ["egg"])])
+        send_insert(site, Insert(f"marked-{date}", {"date": insert.parameters["date"]}, body))
+        return send_insert(site, insert)
+
+    monkeypatch.setattr(client, "_send_insert", send_after_other_insert)
+    with pytest.raises(InvalidInputError, match="invisible characters"):
+        insert_frame(client, f"plain-{date}", {"1": ["egg"]}, date)
+    assert count_baskets(client) == 1
+
+
 def test_repeat_of_an_expired_dated_insert_is_a_duplicate(client: Client) -> None:
     receipts = create_receipts(1)
     (reply,) = insert_frame(client, "expired-dated", receipts, SALES_DATE)

@@ -233,7 +233,14 @@ class Client(DocumentClient):
         if replace_dates:
             plans = plan_date_replacements(bodies, batch_id)
             return self._send_inserts({site: iter_checked(site, plans[site]) for site in plans})
-        plan = partial(plan_inserts, batch_id=batch_id, replace=replace, additional=additional)
+        plan = partial(
+            plan_inserts,
+            batch_id=batch_id,
+            replace=replace,
+            additional=additional,
+            # Another client may insert another spelling of an id after the lookup.
+            checkIdSpellings=True,
+        )
         dates_by_site: dict[str, list[datetime.date | None]] = {}
         for site, date in groups:
             dates_by_site.setdefault(site, []).append(date)

@@ -89,6 +89,10 @@ final class BatchUploader {
     if (additional) {
       options.add(InsertOption.ADDITIONAL);
     }
+    // Another load may have inserted another spelling since the lookup.
+    if (input.hasIds() && !settings.additional()) {
+      options.add(InsertOption.CHECK_ID_SPELLINGS);
+    }
     RequestBody body = input.encodeBody(batch.baskets(), batch.emptyIds());
     return client.insertBatchIf(
         condition, batch.site(), batchId, batch.date(), body, options.toArray(InsertOption[]::new));

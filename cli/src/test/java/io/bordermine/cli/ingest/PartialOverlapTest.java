@@ -280,20 +280,34 @@ final class PartialOverlapTest {
     abort("known bug O87: site b has inserted its basket");
   }
 
-  /** Expected to fail: the lookup of another spelling and the insert are two requests. */
-  @Test
-  void concurrentLoadsOfTwoSpellingsOfAnIdCountOnce() throws IOException {
-    writeFile("x.csv", formatReceipts(IntStream.of(1)));
-    var marked = RequestBody.ofReceipts(List.of(new Receipt("\u202D1\u202C", List.of("1"))));
+  @ParameterizedTest
+  @CsvSource({
+    "1, <1>, --parallelism=1",
+    "1, <1>, --replace",
+    "1, <1>, --batch-id=single",
+    "<1>, 1, --item-formatting=KEEP",
+    "<1>, <<1>>, --item-formatting=KEEP"
+  })
+  void concurrentLoadsOfTwoSpellingsOfAnIdCountOnce(String id, String otherId, String option)
+      throws IOException {
+    writeFile("x.csv", "receipt,item\n2,2\n" + insertDirectionMarks(id) + ",1\n");
+    var other =
+        RequestBody.ofReceipts(List.of(new Receipt(insertDirectionMarks(otherId), List.of("1"))));
     LocalDate date = LocalDate.of(2024, 3, 1);
+    String load = "x.csv --site=a --date=" + date + " " + option;
     try (var proxy =
         new InterceptingProxy(
-            sites.getUrl(), 1, () -> sites.getClient().insertBatch("a", "frame", date, marked))) {
+            sites.getUrl(), 1, () -> sites.getClient().insertBatch("a", "frame", date, other))) {
       writeClusterFile(proxy.getUrl());
-      runIngest("x.csv --site=a --date=" + date);
+      assertRefused("invisible characters", load);
+      assertEquals(List.of("1"), sites.readBaskets());
+      runIngest(load + " --additional");
     }
-    assertEquals(2, sites.readBaskets().size());
-    abort("known bug W97: the receipt counts twice");
+    assertEquals(List.of("1", "1", "2"), sites.readBaskets());
+  }
+
+  private static String insertDirectionMarks(String id) {
+    return id.replace('<', '\u202D').replace('>', '\u202C');
   }
 
   private void appendToLoadedDirectory(int otherCount) throws IOException {

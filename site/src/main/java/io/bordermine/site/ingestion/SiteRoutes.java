@@ -189,6 +189,7 @@ public final class SiteRoutes {
             "date",
             "replace",
             "additional",
+            "checkIdSpellings",
             "replaceDates",
             "stage",
             "parts",
@@ -258,7 +259,11 @@ public final class SiteRoutes {
             maxPartCount,
             "up to " + MAX_PART_COUNT + " staged batches, with replaceDates=true");
     return new InsertOptions(
-        mode, parameters.parseFlag("additional"), (int) partCount, parseCondition(parameters));
+        mode,
+        parameters.parseFlag("additional"),
+        parameters.parseFlag("checkIdSpellings"),
+        (int) partCount,
+        parseCondition(parameters));
   }
 
   private static @Nullable InsertCondition parseCondition(QueryParameters parameters) {

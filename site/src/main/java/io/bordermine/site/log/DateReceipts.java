@@ -38,6 +38,9 @@ final class DateReceipts {
   /** The receipt hashes of the versions that an unexpired batch has replaced or removed. */
   private final LongSet outdatedReceipts = new LongOpenHashSet();
 
+  /** The latest id hash that differs from each normalized one. Null while there is none. */
+  private @Nullable NativeHashTable unnormalizedIds;
+
   private @Nullable String batchWithoutIds;
   private long expiredCount;
 
@@ -89,6 +92,9 @@ final class DateReceipts {
         outcome.skipped.set(basket);
         outcome.outdatedCount++;
       } else if (slot == NativeHashTable.ABSENT) {
+        if (options.checkIdSpellings() && hasOtherSpelling(hashes.normalizedIdHashes()[basket])) {
+          throw createSpellingError(request.readId(basket));
+        }
         hasUnknownReceipt = true;
       } else {
         changed.put(idHash, basket);
@@ -142,11 +148,38 @@ final class DateReceipts {
   }
 
   long getByteSize() {
-    return receipts.getByteSize();
+    return receipts.getByteSize() + (unnormalizedIds == null ? 0 : unnormalizedIds.getByteSize());
   }
 
   void release() {
     receipts.release();
+    if (unnormalizedIds != null) {
+      unnormalizedIds.release();
+    }
+  }
+
+  /** Returns whether the window has an id with the {@code normalizedHash} of a new receipt. */
+  private boolean hasOtherSpelling(long normalizedHash) {
+    if (normalizedHash == BasketHashes.NO_ID) {
+      return false;
+    }
+    if (findLiveSlot(normalizedHash) != NativeHashTable.ABSENT) {
+      return true;
+    }
+    if (unnormalizedIds == null) {
+      return false;
+    }
+    long slot = unnormalizedIds.findSlot(normalizedHash);
+    return slot != NativeHashTable.ABSENT
+        && findLiveSlot(unnormalizedIds.getValue(slot, 0)) != NativeHashTable.ABSENT;
+  }
+
+  private BordermineException createSpellingError(String id) {
+    return new BordermineException(
+        ErrorCode.BATCH_CONFLICT,
+        ("the window has a receipt of %s whose id differs from '%s' only in invisible characters;"
+                + " load both inputs with one --item-formatting (item_formatting), or replace the date")
+            .formatted(date, id));
   }
 
   private long findLiveSlot(long idHash) {
@@ -226,6 +259,13 @@ final class DateReceipts {
         long slot = receipts.findOrAddSlot(idHash);
         receipts.setValue(slot, ITEM_HASH, hashes.itemHashes()[basket]);
         receipts.setValue(slot, LOCATION, insert.getSequence() << INDEX_BITS | basket);
+        long normalizedHash = hashes.normalizedIdHashes()[basket];
+        if (normalizedHash != idHash && normalizedHash != BasketHashes.NO_ID) {
+          if (unnormalizedIds == null) {
+            unnormalizedIds = new NativeHashTable(1, null);
+          }
+          unnormalizedIds.setValue(unnormalizedIds.findOrAddSlot(normalizedHash), 0, idHash);
+        }
       }
     }
   }

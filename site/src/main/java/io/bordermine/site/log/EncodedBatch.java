@@ -88,10 +88,13 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A shared array takes its memory once.
   public long getHeapBytes() {
+    if (hashes == null) {
+      return payload.length;
+    }
+    long arrayCount = hashes.normalizedIdHashes() == hashes.idHashes() ? 2 : 3;
     return payload.length
-        + (hashes == null
-            ? 0
-            : Long.BYTES * (2L * summary.basketCount() + hashes.absentIdHashes().length));
+        + Long.BYTES * (arrayCount * summary.basketCount() + hashes.absentIdHashes().length);
   }
 }

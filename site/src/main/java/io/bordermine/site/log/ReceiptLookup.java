@@ -2,8 +2,6 @@ package io.bordermine.site.log;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.TextNormalization;
-import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
@@ -15,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * batch at a time, and keeps no index of the window.
  */
 public final class ReceiptLookup {
-  private static final String ID_FIELD_SEPARATOR = "\u001F";
-
   private final LogStore store;
   private final long committedSequence;
   private final long[] idHashes;
@@ -74,9 +69,10 @@ public final class ReceiptLookup {
     matches = new Match[idHashes.length];
     firstIndexes.defaultReturnValue(-1);
     indexesByNormalizedId.defaultReturnValue(-1);
-    addNormalizedIds(hashNormalizedIds(content.ids(), request.idHashes()), 0);
+    addNormalizedIds(request.normalizedIdHashes(), 0);
     addNormalizedIds(
-        hashNormalizedIds(content.absentIds(), request.absentIdHashes()), itemHashes.length);
+        BasketHashes.hashNormalizedIds(content.absentIds(), request.absentIdHashes()),
+        itemHashes.length);
     preference =
         Comparator.comparing(Match::kind)
             .thenComparing(match -> match.date.equals(today))
@@ -136,9 +132,7 @@ public final class ReceiptLookup {
 
   private void compareBatch(RecordHeader insert) throws IOException {
     long sequence = insert.getSequence();
-    BatchContent content = readContent(store, sequence);
-    BasketHashes hashes = BasketHashes.of(content);
-    long[] normalizedIdHashes = hashNormalizedIds(content.ids(), hashes.idHashes());
+    BasketHashes hashes = BasketHashes.of(readContent(store, sequence));
     LogIndex index = store.getIndex();
     BitSet absent =
         index.findAbsentBaskets(
@@ -151,7 +145,7 @@ public final class ReceiptLookup {
           && itemHashes[receipt] == hashes.itemHashes()[basket]) {
         offerMatch(receipt, new Match(date, absent.get(basket) ? Kind.OUTDATED : Kind.EQUAL));
       } else if (!absent.get(basket)) {
-        long normalizedHash = normalizedIdHashes[basket];
+        long normalizedHash = hashes.normalizedIdHashes()[basket];
         offerMatch(
             receipt >= 0
                 ? receipt
@@ -177,28 +171,5 @@ public final class ReceiptLookup {
       matches[receipt] =
           previous == null || preference.compare(match, previous) > 0 ? match : previous;
     }
-  }
-
-  private static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
-    if (ids == null || isPrintableAscii(ids.getBytes())) {
-      return idHashes;
-    }
-    return BasketHashes.hashIds(
-        PackedNames.of(
-            Arrays.stream(ids.getStrings())
-                .map(id ->
-                    Arrays.stream(id.split(ID_FIELD_SEPARATOR, -1))
-                        .map(TextNormalization::removeFormatting)
-                        .collect(Collectors.joining(ID_FIELD_SEPARATOR)))
-                .toArray(String[]::new)));
-  }
-
-  private static boolean isPrintableAscii(byte[] bytes) {
-    for (byte value : bytes) {
-      if (value < ' ' && value != ID_FIELD_SEPARATOR.charAt(0)) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -162,6 +162,28 @@ class ReceiptIdentityTest {
   }
 
   @Test
+  void checkedInsertConflictsWithAnotherSpellingInTheWindow() {
+    var options = new InsertOptions(Mode.ADD, false, true, 0, null);
+    var plain = new Request("plain", DATE, Map.of("1", "tea"), options);
+    var marked = new Request("marked", DATE, Map.of("\u202D1\u202C", "tea"), options);
+    CompletableFuture<WriteResult> first = submitRequest(marked);
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(plain));
+    assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(first)));
+    site.primary.restartWith(_ -> {});
+    site.runSeconds(10);
+    site.waitUntilWritable();
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(plain));
+    site.waitFor(submitRequest(new Request("next", DATE.plusDays(1), plain.items, options)));
+    site.waitFor(
+        submitRequest(new Request("other", DATE, Map.of("2", "tea", "3", "jam"), options)));
+    site.expireBatch("marked");
+    assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(plain))));
+    site.waitFor(submitRequest(new Request("unchecked", DATE, marked.items, false)));
+    var repeat = new Request("repeat", DATE, marked.items, options);
+    assertEquals(List.of(0, 1, 0, 0), getCounts(site.waitFor(submitRequest(repeat))));
+  }
+
+  @Test
   void replacementOfDatesNeedsAllItsPartsWithDistinctIds() {
     var commit =
         new Request("a", DATE, Map.of("1", "tea"), new InsertOptions(Mode.REPLACE_DATES, false, 1));
