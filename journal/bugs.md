@@ -296,7 +296,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
 | O107 | [`getBatch` with an empty id returned another batch](bug-o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
-| O109 | [Another site's equal baskets refuse a replacement](bug-o109-unrelated-replacement-refused.md) | Open | Expected to fail: `OutdatedListingTest.knownBugUniformBasketsOfAnotherSiteAreNoCopy` |
+| O109 | [Another site's equal baskets refused a replacement](bug-o109-unrelated-replacement-refused.md) | Fixed | `OutdatedListingTest.uniformBasketsOfAnotherSiteOrDateAreNoCopy`, `singleBasketsOfTwoLoadsAreNoCopy` |
 | O108 | [Eight standing orders refused a dated backfill](bug-o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |

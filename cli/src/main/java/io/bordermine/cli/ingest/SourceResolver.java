@@ -576,8 +576,8 @@ final class SourceResolver {
   private void compareContent(String source, List<StoredBatch> batches) {
     Map<Partition, List<StoredBatch>> groups = groupByPartition(batches);
     boolean related =
-        source.equals(ownSource) || countEqualBaskets(groups) >= MIN_IDENTIFYING_BASKETS;
-    checkOtherTargets(source, batches, related);
+        source.equals(ownSource) || countEqualBaskets(groups, 1) >= MIN_IDENTIFYING_BASKETS;
+    checkOtherTargets(source, batches, related, 1);
     groups.forEach((partition, group) -> {
       boolean legacyTable =
           partition.date() != null && group.stream().anyMatch(StoredBatch::datedLegacy);
@@ -672,6 +672,11 @@ final class SourceResolver {
         .distinct()
         .limit(MIN_DISTINCT_BASKETS)
         .count();
+  }
+
+  /** A {@code minDistinctCount} of 1 is no condition, and reads no basket. */
+  private boolean hasDistinctBaskets(IntStream baskets, int minDistinctCount) {
+    return minDistinctCount <= 1 || countDistinctBaskets(baskets) >= minDistinctCount;
   }
 
   /** The new baskets of a file continue the source that has its other baskets. */
@@ -775,8 +780,11 @@ final class SourceResolver {
             .toList();
   }
 
-  /** Counts the baskets of the equal partitions and files, large batches and runs of batches. */
-  private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups) {
+  /**
+   * Counts the baskets of the equal partitions and files, large batches and runs of batches. A part
+   * of a partition needs {@code minDistinctCount} different baskets.
+   */
+  private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups, int minDistinctCount) {
     long count = 0;
     for (Map.Entry<Partition, List<StoredBatch>> group : groups.entrySet()) {
       Partition partition = group.getKey();
@@ -789,9 +797,12 @@ final class SourceResolver {
               ? partition.size()
               : Math.max(
                   Math.max(
-                      countLargeBatches(large, partition),
-                      countAdjacentBatches(group.getValue(), partition)),
+                      countLargeBatches(large, partition, minDistinctCount),
+                      countAdjacentBatches(group.getValue(), partition, minDistinctCount)),
                   findEqualFiles(group.getValue(), partition).stream()
+                      .filter(file ->
+                          hasDistinctBaskets(
+                              IntStream.range(file.start(), file.end()), minDistinctCount))
                       .mapToInt(Partition::size)
                       .sum());
     }
@@ -799,7 +810,8 @@ final class SourceResolver {
   }
 
   /** Counts the baskets in runs of adjacent {@code batches} that are too long for a coincidence. */
-  private int countAdjacentBatches(List<StoredBatch> batches, Partition partition) {
+  private int countAdjacentBatches(
+      List<StoredBatch> batches, Partition partition, int minDistinctCount) {
     if (StoredBatch.countBaskets(batches) < MIN_IDENTIFYING_BASKETS) {
       return 0;
     }
@@ -808,7 +820,10 @@ final class SourceResolver {
     int count = 0;
     for (int start = baskets.nextSetBit(0); start >= 0; ) {
       int end = baskets.nextClearBit(start);
-      if (end - start >= MIN_IDENTIFYING_BASKETS) {
+      if (end - start >= MIN_IDENTIFYING_BASKETS
+          && hasDistinctBaskets(
+              IntStream.range(partition.start() + start, partition.start() + end),
+              minDistinctCount)) {
         count += end - start;
       }
       start = baskets.nextSetBit(end);
@@ -817,7 +832,8 @@ final class SourceResolver {
   }
 
   /** Counts the baskets of the {@code batches} that start where a run may have started one. */
-  private int countLargeBatches(List<StoredBatch> batches, Partition partition) {
+  private int countLargeBatches(
+      List<StoredBatch> batches, Partition partition, int minDistinctCount) {
     IntSet strides = new IntOpenHashSet(new int[] {partition.getBlockSize(siteCount)});
     // The blocks of --spread depend on the size of the earlier input, and on the sites of that
     // time.
@@ -834,27 +850,37 @@ final class SourceResolver {
     }
     return strides
         .intStream()
-        .map(stride ->
-            contentMatcher.findBatches(batches, partition, stride).baskets().cardinality())
+        .mapToObj(stride -> contentMatcher.findBatches(batches, partition, stride).baskets())
+        .filter(offsets ->
+            hasDistinctBaskets(
+                offsets.stream().map(offset -> partition.start() + offset), minDistinctCount))
+        .mapToInt(BitSet::cardinality)
         .max()
-        .orElseThrow();
+        .orElse(0);
   }
 
   /** Finds a batch in which an earlier release has joined the partition directories of a site. */
-  private boolean startsAtSomeDate(StoredBatch batch) {
+  private boolean startsAtSomeDate(StoredBatch batch, int minDistinctCount) {
     return !input.hasIds()
         && batch.earlierRelease()
         && batch.size() >= MIN_IDENTIFYING_BASKETS
         && partitions.values().stream()
-            .mapToLong(Partition::start)
-            .filter(start -> start + batch.size() <= wholeInput.size())
+            .mapToInt(Partition::start)
+            .filter(start -> batch.size() <= wholeInput.size() - start)
             .anyMatch(start ->
                 input.sumColumn(SpooledInput.CONTENT_HASH, start, start + batch.size())
-                    == batch.getHash(SpooledInput.CONTENT_HASH));
+                        == batch.getHash(SpooledInput.CONTENT_HASH)
+                    && hasDistinctBaskets(
+                        IntStream.range(start, start + batch.size()), minDistinctCount));
   }
 
-  /** Refuses an input that contains what {@code source} has at another site or date. */
-  private void checkOtherTargets(String source, List<StoredBatch> batches, boolean related) {
+  /**
+   * Refuses an input that contains what {@code source} has at another site or date.
+   *
+   * @param minDistinctCount the different baskets that a match needs, unless it is the whole input
+   */
+  private void checkOtherTargets(
+      String source, List<StoredBatch> batches, boolean related, int minDistinctCount) {
     List<StoredBatch> others =
         batches.stream().filter(batch -> findPartition(batch) == null).toList();
     List<List<StoredBatch>> groups =
@@ -866,8 +892,8 @@ final class SourceResolver {
             && !others.isEmpty()
             && batches.stream().anyMatch(batch -> batch.spread() && findPartition(batch) != null);
     if ((related && partlySpread)
-        || countEqualBaskets(Map.of(wholeInput, others)) > 0
-        || others.stream().anyMatch(this::startsAtSomeDate)
+        || countEqualBaskets(Map.of(wholeInput, others), minDistinctCount) > 0
+        || others.stream().anyMatch(batch -> startsAtSomeDate(batch, minDistinctCount))
         || groups.stream().anyMatch(group -> contentMatcher.equalsPartition(group, wholeInput))) {
       // --replace-dates is no remedy, because it leaves the other sites and dates unchanged.
       throw Validation.createError(
@@ -888,10 +914,7 @@ final class SourceResolver {
    * Refuses a replacement whose baskets would also stay at another site or date of {@code stored}.
    */
   void checkReplacement(List<StoredBatch> stored) {
-    // The few baskets of two dated days can be equal.
-    boolean identifiable =
-        wholeInput.size() >= MIN_IDENTIFYING_BASKETS
-            || countDistinctBaskets(IntStream.range(0, wholeInput.size())) >= MIN_DISTINCT_BASKETS;
+    boolean identifiable = isInputIdentifiable();
     List<StoredBatch> compared =
         stored.stream()
             .filter(batch ->
@@ -902,7 +925,26 @@ final class SourceResolver {
     groupBatches(compared, StoredBatch::source).stream()
         .filter(
             batches -> settings.source() == null || batches.getFirst().source().equals(ownSource))
-        .forEach(batches -> checkOtherTargets(batches.getFirst().source(), batches, false));
+        .forEach(batches ->
+            checkOtherTargets(
+                batches.getFirst().source(),
+                batches,
+                false,
+                // With so few different baskets, any longer day may start with a shorter one.
+                batches.stream().anyMatch(this::mayLackTarget) ? 1 : MIN_REFUSED_DISTINCT_BASKETS));
+  }
+
+  /** The few baskets of two dated days can be equal. */
+  private boolean isInputIdentifiable() {
+    return wholeInput.size() >= MIN_IDENTIFYING_BASKETS
+        || hasDistinctBaskets(IntStream.range(0, wholeInput.size()), MIN_DISTINCT_BASKETS);
+  }
+
+  /** Returns whether {@code batch} was spread, or may be an undated load of a site of the input. */
+  private boolean mayLackTarget(StoredBatch batch) {
+    return batch.spread()
+        || (batch.mayLackDate()
+            && partitions.keySet().stream().anyMatch(target -> batch.site().equals(target.site())));
   }
 
   /**
@@ -955,7 +997,12 @@ final class SourceResolver {
           throw createSpreadError(batch);
         }
       }
-      if (retained.size() < batches.size() && contentMatcher.equalsPartition(batches, wholeInput)) {
+      // Stores may load one path independently, so a small input must equal a single command.
+      if (retained.size() < batches.size()
+          && contentMatcher.equalsPartition(batches, wholeInput)
+          && (isInputIdentifiable()
+              || batches.stream().anyMatch(StoredBatch::spread)
+              || groupBatches(batches, StoredBatch::runId).size() == 1)) {
         throw createConflictError(
             "other sites would keep baskets of the input under", source, false);
       }
