@@ -318,18 +318,21 @@ final class CommandIngester {
 
   /**
    * Checks a replacement with {@code --batch-id}, unless the site knows that id from a former run.
+   * Returns the function that sends its parts.
    */
-  void checkSingleReplacement(String site, String batchId) {
+  Function<List<DatedBody>, WriteReply> prepareSingleReplacement(String site, String batchId) {
     try {
       client.getBatch(site, batchId);
+      return parts -> client.replaceDates(site, batchId, parts);
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      ReplacementLookup lookup = lookUpReplacement(client, site);
-      checkReplacement(lookup);
-      compareReplacement(Set.of(site), (_, _) -> lookup);
     }
+    ReplacementLookup lookup = lookUpReplacement(client, site);
+    checkReplacement(lookup);
+    compareReplacement(Set.of(site), (_, _) -> lookup);
+    return parts -> createReplacement(site, batchId, parts, lookup.listing).apply(client);
   }
 
   /** Refuses a replacement whose baskets would also stay under another date or in a spread load. */

@@ -275,8 +275,13 @@ final class FileIngester {
     return partitions.stream().allMatch(partition -> partition.date() != null);
   }
 
-  /** Sends the whole input to {@code site} as the batch {@code batchId}. */
-  void ingestSingleBatch(String site, String batchId) {
+  /**
+   * Sends the whole input to {@code site} as the batch {@code batchId}.
+   *
+   * @param replacement sends the parts of {@code --replace-dates}; null without that option
+   */
+  void ingestSingleBatch(
+      String site, String batchId, @Nullable Function<List<DatedBody>, WriteReply> replacement) {
     if (partitions.size() > 1) {
       throw Validation.createError(
           "a batch has one date, but the input has several; omit --batch-id");
@@ -296,8 +301,8 @@ final class FileIngester {
       checkIdSpellings(batch);
     }
     WriteReply reply =
-        settings.replaceDates && batch.date() != null
-            ? client.replaceDates(site, batchId, List.of(createPart(batch)))
+        replacement != null && batch.date() != null
+            ? replacement.apply(List.of(createPart(batch)))
             : uploader.sendBatch(client, input, batchId, batch, settings.additional, null);
     if (reply.duplicate()) {
       uploader.countDuplicate(reply, client.getBatch(site, batchId));

@@ -174,10 +174,10 @@ public final class IngestCommand implements Runnable {
       runUpload(
           List.of(new Summary(only.getFile().toString(), only.getUploader(), () -> "batch " + id)),
           () -> {
-            if (replaceDates) {
-              ingester.checkSingleReplacement(targetSite, id);
-            }
-            only.ingestSingleBatch(targetSite, id);
+            only.ingestSingleBatch(
+                targetSite,
+                id,
+                replaceDates ? ingester.prepareSingleReplacement(targetSite, id) : null);
             ingester.countOmittedBaskets();
           });
     } else if (replaceDates) {

@@ -85,6 +85,9 @@ final class OutdatedListingTest {
     "days.csv --site=a, receipts.csv --site=a",
     "days.csv --site=a --replace-dates, days.csv --spread",
     "days.csv --site=a --replace-dates, receipts.csv --site=a",
+    "receipts.csv --site=a --date=2024-03-01 --replace-dates --batch-id=fix, receipts.csv --site=a",
+    "baskets.dat --site=a --date=2024-03-01 --replace-dates --batch-id=fix, baskets.dat --site=a",
+    "receipts.csv --site=a --date=2024-03-01 --replace-dates --batch-id=fix, receipts.csv --spread --date=2024-03-01",
     "receipts.csv --site=a --date=2024-03-01 --replace-dates, receipts.csv --site=a",
     "baskets.dat --site=a --date=2024-03-01 --replace-dates, baskets.dat --site=a",
     "baskets.dat --site=a --date=2024-03-01 --replace-dates, baskets.dat --site=a --date=2024-02-01"
@@ -122,22 +125,46 @@ final class OutdatedListingTest {
     assertEquals(200, sites.readBaskets().size());
   }
 
-  /** Expected to fail: no condition covers other clients' batches, or a write with --batch-id. */
-  @ParameterizedTest
-  @CsvSource({
-    "W92, frame, --parallelism=1",
-    "W103, ingest.copy.80000000-0000000000000001, --replace-dates --batch-id=fix"
-  })
-  void everyConcurrentUndatedCopyIsRecognized(String bugId, String batchId, String options)
-      throws IOException {
+  /** Expected to fail: no condition covers other clients' batches, or those of --batch-id. */
+  @Test
+  void everyConcurrentUndatedCopyIsRecognized() throws IOException {
     writeBaskets("receipts.csv", 0);
     try (var proxy =
-        new InterceptingProxy(sites.getUrl(), 1, () -> insertUndatedReceipts(batchId, false))) {
+        new InterceptingProxy(sites.getUrl(), 1, () -> insertUndatedReceipts("frame", false))) {
       writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
-      runCommand("proxied", "ingest receipts.csv --site=a --date=2024-03-01 " + options);
+      runCommand("proxied", "ingest receipts.csv --site=a --date=2024-03-01");
     }
     assertEquals(400, sites.readBaskets().size());
-    abort("known bug " + bugId + ": 200 receipts count twice");
+    abort("known bug W92: 200 receipts count twice");
+  }
+
+  /** Expected to fail: the condition of the other load covers only the batch ids of ingest. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--spread --date=2024-03-01"})
+  void loadIsRefusedIfAReplacementWithABatchIdOvertakesIt(String options) throws IOException {
+    writeBaskets("receipts.csv", 0);
+    String replacement =
+        "ingest receipts.csv --site=a --date=2024-03-01 --replace-dates --batch-id=fix";
+    try (var proxy =
+        new InterceptingProxy(sites.getUrl(), 1, () -> runCommand("direct", replacement))) {
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      runCommand("proxied", "ingest receipts.csv --parallelism=1 " + options);
+    }
+    assertTrue(sites.readBaskets().size() > 200);
+    abort("known bug W103: receipts count twice");
+  }
+
+  @Test
+  void replacementWithABatchIdSucceedsAfterAnUnrelatedConcurrentLoad() throws IOException {
+    writeBaskets("other.dat", 1000);
+    try (var proxy =
+        new InterceptingProxy(
+            sites.getUrl(), 1, () -> runCommand("direct", "ingest other.dat --site=a"))) {
+      writeClusterFile("proxied", proxy.getUrl(), proxy.getUrl());
+      runCommand("proxied", LOAD + " --site=a --replace-dates --batch-id=fix");
+      assertEquals(2, Collections.frequency(proxy.getMethods(), "PUT"));
+    }
+    assertEquals(400, sites.readBaskets().size());
   }
 
   @ParameterizedTest
