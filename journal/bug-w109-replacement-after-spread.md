@@ -24,3 +24,4 @@ if it is a part or edited (W7), or if the command has both a token and `--site`,
 
 **Tests.** In `OutdatedListingTest`: `replacementIsRefusedIfAnotherSiteKeepsItsBaskets`, `refusalOfOtherRoutingAdvisesNoReplacement`, `sitesReplaceTheirDatesWithOneFileName`,
 `siteWithoutItsReplicaStillRevealsAReplacementAtAnotherSite` and `loadIsRefusedIfACopyOvertakesIt`. Against regressions: `replacementAtEverySiteReplacesASpreadLoad`.
+Expected to fail: `loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets`. No fix was tried: a site's token must neither reach other sites nor list their batches.

@@ -23,3 +23,5 @@ On a shared machine it took 11.8 s in `ingest` and 12.0 s in Python, against 1.4
 
 **Tests.** `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `refusalDoesNotAdviseExpiringAnUnrelatedSource`, and Python's `test_dated_reload_of_undated_receipts_is_refused`.
 Expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `undatedBatchWithTheRunDateInItsIdIsCompared`, `datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized`, and Python's `test_undated_load_with_the_run_date_in_its_id_is_compared`.
+For an overlap of half of both sides: `ArrivalDateTest.reloadOfHalfOfAnUndatedBatchOfAnotherClientIsRefused` and Python's `test_reload_of_half_of_an_undated_batch_is_refused`.
+Standing orders give the same replies, so refusing that overlap would bring back O108.

@@ -45,3 +45,6 @@ The frame's share alone would accept a whole day of which 0.3.0 had stored the f
 Standing orders that are most of either date are still refused.
 
 **Tests.** `test_standing_order_is_accepted_on_consecutive_dates`. `test_part_of_the_receipts_stored_one_day_early_is_refused` guards the remaining refusal.
+
+Expected to fail: `test_half_of_the_receipts_stored_one_day_early_is_refused`, and for a reload by `ingest`, `ArrivalDateTest.receiptsThatPythonStoredOneDayEarlyAreRefused`. No fix was tried.
+Standing orders give the same replies as the first. For the second, no batch id shows Python's release or `day_start`, so `ingest` would have to compare every nightly load with the day before.

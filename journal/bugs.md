@@ -136,15 +136,15 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W84 | [A large part of an undated load counted twice](bug-w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
 | W85 | [`--replace-dates` repeated an edited file of another date](bug-w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
 | W91 | [A dated load counted twice beside a concurrent undated one](bug-w91-overtaken-dated-load.md) | Fixed | `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`, `loadIsRefusedIfAnEarlierReleaseOvertakesIt` |
-| W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Fixed | `test_day_start.py` |
+| W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Partly fixed | `test_day_start.py`; expected to fail: `test_half_of_the_receipts_stored_one_day_early_is_refused`, `ArrivalDateTest.receiptsThatPythonStoredOneDayEarlyAreRefused` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](bug-w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
-| W92 | [A dated reload counted twice if either load used Python](bug-w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
+| W92 | [A dated reload counted twice if either load used Python](bug-w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.reloadOfHalfOfAnUndatedBatchOfAnotherClientIsRefused`, `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
 | W93 | [A correction of every receipt hid an undated load](bug-w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
 | W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](bug-w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`; expected to fail: `OutdatedListingTest.loadIsRefusedIfAReplacementWithABatchIdOvertakesIt` |
-| W109 | [After `--spread`, the advised replacement counted baskets twice](bug-w109-replacement-after-spread.md) | Fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets` |
+| W109 | [After `--spread`, the advised replacement counted baskets twice](bug-w109-replacement-after-spread.md) | Partly fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets`; expected to fail: `OutdatedListingTest.loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets` |
 | W110 | [A Parquet duration named `timestamp` became the date column](bug-w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
 | W111 | [A time zone west of UTC moves dates that are padded with UTC midnight](bug-w111-time-zone-padded-dates.md) | Open | Expected to fail: `test_time_zone_refuses_padded_dates` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |

@@ -140,6 +140,14 @@ def test_partial_reload_of_undated_receipts_is_refused(
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="known bug W92")
+def test_reload_of_half_of_an_undated_batch_is_refused(client: Client) -> None:
+    shared = create_unique_receipts("shared", 20)
+    insert_frame(client, "undated-half", shared | create_unique_receipts("stored", 20))
+    with pytest.raises(InvalidInputError, match="undated-half"):
+        insert_frame(client, "dated-half", shared | create_unique_receipts("input", 20), SALES_DATE)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="known bug W92")
 def test_undated_load_with_the_run_date_in_its_id_is_compared(client: Client) -> None:
     receipts = create_receipts(1)
     insert_batch(client, f"nightly.{ARRIVAL_DATE}", receipts, ARRIVAL_DATE)

@@ -83,6 +83,14 @@ def test_part_of_the_receipts_stored_one_day_early_is_refused(client: Client) ->
         insert_frame(client, create_frame("2026-03-14", "egg", 1), **DAY_START)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="known bug W94")
+def test_half_of_the_receipts_stored_one_day_early_is_refused(client: Client) -> None:
+    insert_frame(client, create_frame("2026-03-13", "egg", 20))
+    frame = create_frame("2026-03-14", "egg", 20).assign(Bill=range(11, 31))
+    with pytest.raises(InvalidInputError, match="of 2026-03-14 under 2026-03-13"):
+        insert_frame(client, frame, **DAY_START)
+
+
 def test_replace_dates_keeps_the_previous_date(client: Client) -> None:
     insert_frame(client, create_frame("2026-03-13", "egg"))
     insert_frame(client, create_frame("2026-03-14", "ham"), replace_dates=True, **DAY_START)

@@ -193,6 +193,32 @@ final class ArrivalDateTest {
     abort("known bug O108: a dated backfill is refused");
   }
 
+  /** Expected to fail: standing orders in a dated batch give the same replies. */
+  @Test
+  void reloadOfHalfOfAnUndatedBatchOfAnotherClientIsRefused() throws IOException {
+    insertBatch("frame", 0, createOverlappingReceipts(20, 1, 20));
+    runIngest("day.csv", createOverlappingReceipts(20, 2, 20), formatDateOption(-1));
+    assertEquals(80, sites.readBaskets().size());
+    abort("known bug W92: 20 receipts count twice");
+  }
+
+  /** Expected to fail: the batch id does not show that Python 0.3.0 wrote it with day_start. */
+  @Test
+  void receiptsThatPythonStoredOneDayEarlyAreRefused() throws IOException {
+    insertBatch("frame." + today.minusDays(2), -2, createReceipts(1, 30));
+    Path file = directory.resolve("dated.csv");
+    Files.writeString(
+        file,
+        createReceipts(1, 30).stream()
+            .map(receipt ->
+                "%s,%s,%s\n"
+                    .formatted(today.minusDays(1), receipt.id(), receipt.items().getFirst()))
+            .collect(Collectors.joining("", "date,receipt,item\n", "")));
+    runIngest(file, "--day-start=04:00");
+    assertEquals(60, sites.readBaskets().size());
+    abort("known bug W94: 30 receipts count twice");
+  }
+
   /** Expected to fail: a batch whose id has its date is taken for dated. */
   @Test
   void undatedBatchWithTheRunDateInItsIdIsCompared() throws IOException {
@@ -276,6 +302,10 @@ final class ArrivalDateTest {
         receipts.stream()
             .map(receipt -> receipt.id() + "," + String.join("", receipt.items()) + "\n")
             .collect(Collectors.joining("", "receipt,item\n", "")));
+    runIngest(file, options);
+  }
+
+  private void runIngest(Path file, String... options) {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(
         List.of(file.toString(), "--site=a", "--cluster=" + directory.resolve("cluster.json")));

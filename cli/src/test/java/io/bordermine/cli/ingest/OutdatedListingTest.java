@@ -206,6 +206,17 @@ final class OutdatedListingTest {
     assertEquals(200, sites.readBaskets().size());
   }
 
+  /** Expected to fail: a site's token is not presented to other sites, so they are not listed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--replace-dates", "--parallelism=1"})
+  void loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets(String option) throws IOException {
+    Files.writeString(directory.resolve("site.token"), "token");
+    runCommand("direct", LOAD + " --site=a");
+    runCommand("direct", LOAD + " --site=b --token-file site.token " + option);
+    assertEquals(400, sites.readBaskets().size());
+    abort("known bug W109: 200 baskets count twice");
+  }
+
   @Test
   void replacementAtEverySiteReplacesASpreadLoad() throws IOException {
     writeStores();
