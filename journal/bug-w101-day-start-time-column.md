@@ -17,10 +17,26 @@ The message says to expire what the option has loaded.
 | Leave 00:00 on its date | A real sale at midnight would get the wrong date, and count again |
 | Refuse every column without another time | It refuses a file whose only sale is at 00:00, and plain dates in a directory with one option for all files |
 
-**Cost.** A table of more than 3 real sales, all at exactly 00:00, is refused. It needs `--date-column none --date`, or its neighbours in one table.
+**The first fix left** up to 3 padded baskets, and padded dates in a table that also has other times. Both moved in silence.
 
-**What remains.** Without a time column, up to 3 padded baskets equal real sales at midnight, and move. So do padded dates in a table that also has other times,
-which includes the files of a directory that have one header.
+**Second fix.** A refusal needs a way out for real sales, so `--midnight time|padding` (Python: `midnight`) states what 00:00 means. Without it, a table is refused if the options
+move a row at 00:00 and it has no other time. Beside other times it is refused if more than 3 baskets move, with more than 4 times the rows of the most frequent other second.
+That ratio accepts times truncated to the hour or minute, whose other values are about as frequent. It is a judgment, not a measured bound.
+[W111](bug-w111-time-zone-padded-dates.md) shares the check.
+
+Three rows of `receipt-cases.txt` asserted that up to 3 baskets at 00:00 move, while the expected-to-fail test demanded their refusal. Each now asserts the refusal, and its former result with `--midnight time`.
+
+| Not chosen | Why |
+|---|---|
+| Refuse every 00:00 that moves | A shop that is open at midnight would be refused on many nights |
+| Refuse a site and date that has only 00:00 | That is also the last minute or hour of a shop that closes at midnight |
+
+**Cost.** A table whose only real sales are at exactly 00:00, such as one receipt sent alone, needs `--midnight time`. So does one with many orders that a job stamps 00:00:00.
+A map of at most 86,400 counters for each table.
+
+**What remains, and cannot be detected.** `2026-03-14 00:00` beside `2026-03-14 12:00` has the same bytes whether it is padding or a sale at midnight. The second reading is the documented use of
+`--day-start`, so no rule gives both files their right date. Padded rows below the limits above move, unless `--midnight padding` is passed.
 
 **Tests.** The `--day-start` rows of `receipt-cases.txt`, `InputOptionsTest.dayStartRefusesDatesThatArePaddedWithMidnightInUtc` and `test_dates_converted_to_timestamps_are_refused`.
-`dayStartAcceptsDirectoryWithPlainDatesAndMidnightFile` guards against false refusals. Expected to fail: `test_few_or_mixed_padded_dates_are_refused`.
+`dayStartAcceptsDirectoryWithPlainDatesAndMidnightFile` guards against false refusals. `test_few_or_mixed_padded_dates_are_refused` failed before the second fix.
+Expected to fail: `test_padded_date_among_times_is_refused`.

@@ -137,7 +137,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W85 | [`--replace-dates` repeated an edited file of another date](bug-w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
 | W91 | [A dated load counted twice beside a concurrent undated one](bug-w91-overtaken-dated-load.md) | Fixed | `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`, `loadIsRefusedIfAnEarlierReleaseOvertakesIt` |
 | W94 | [Python's `day_start` moved dates without a time to the previous day](bug-w94-python-day-start.md) | Partly fixed | `test_day_start.py`; expected to fail: `test_half_of_the_receipts_stored_one_day_early_is_refused`, `ArrivalDateTest.receiptsThatPythonStoredOneDayEarlyAreRefused` |
-| W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_few_or_mixed_padded_dates_are_refused` |
+| W101 | [`--day-start` misdated a table with separate date and time columns](bug-w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_padded_date_among_times_is_refused` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](bug-w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | W104 | [An old disk and bundle gave answers without an added site](bug-w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](bug-w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
@@ -146,7 +146,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](bug-w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`; expected to fail: `OutdatedListingTest.loadIsRefusedIfAReplacementWithABatchIdOvertakesIt` |
 | W109 | [After `--spread`, the advised replacement counted baskets twice](bug-w109-replacement-after-spread.md) | Partly fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets`; expected to fail: `OutdatedListingTest.loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets` |
 | W110 | [A Parquet duration named `timestamp` became the date column](bug-w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
-| W111 | [A time zone west of UTC moves dates that are padded with UTC midnight](bug-w111-time-zone-padded-dates.md) | Open | Expected to fail: `test_time_zone_refuses_padded_dates` |
+| W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](bug-w111-time-zone-padded-dates.md) | Fixed; a few among real times are W101 | `InputOptionsTest.readsReceiptsLikePython`, `test_time_zone_refuses_padded_dates` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |

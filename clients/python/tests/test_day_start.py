@@ -51,7 +51,6 @@ def test_typed_time_column_is_refused(time: Any) -> None:
     assert read_dates(frame, ignore_columns=["Time"]) == ["2026-03-14"]
 
 
-@pytest.mark.xfail(reason="known bug W101: these equal sales at midnight", strict=True)
 @pytest.mark.parametrize("times", [["00:00"] * 3, ["00:00"] * 9 + ["12:00"]])
 def test_few_or_mixed_padded_dates_are_refused(times: list[str]) -> None:
     frame = create_frame("", "egg", len(times)).assign(
@@ -61,7 +60,6 @@ def test_few_or_mixed_padded_dates_are_refused(times: list[str]) -> None:
         read_dates(frame)
 
 
-@pytest.mark.xfail(reason="known bug W111: the padding is converted as a time", strict=True)
 @pytest.mark.parametrize("day_start", [None, datetime.time(4)])
 def test_time_zone_refuses_padded_dates(day_start: datetime.time | None) -> None:
     frame = create_frame("2026-03-10T00:00:00Z", "egg").assign(Time="20:00:00")

@@ -41,7 +41,10 @@ def format_receipts(frame: pd.DataFrame, **options: Any) -> str:
 
 
 def convert_option(text: str) -> dict[str, Any]:
-    """Return the parameter for an option of the command line."""
+    """Return the parameters for options of the command line."""
+    first, separator, rest = text.partition(" --")
+    if separator:
+        return convert_option(first) | convert_option(rest)
     option, _, value = text.partition(" ")
     name = option.removeprefix("--").replace("-", "_")
     match name:

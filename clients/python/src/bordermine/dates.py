@@ -4,7 +4,7 @@ import datetime
 import re
 from contextlib import suppress
 from functools import lru_cache
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 from zoneinfo import ZoneInfo
 
 import pandas as pd
@@ -36,6 +36,8 @@ _SPREADSHEET_SERIAL = re.compile(r"[3-6]\d{4}([.,]\d+)?")
 _UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}")
 _SPREADSHEET_EPOCH = datetime.datetime(1899, 12, 30)
 
+Midnight = Literal["time", "padding"]
+
 
 class DateCell(NamedTuple):
     """The value of a cell of the date column."""
@@ -43,11 +45,14 @@ class DateCell(NamedTuple):
     local_time: datetime.datetime
     """Without a zone. A date without a time has 00:00."""
     has_time: bool
-    is_midnight: bool
-    """Whether the time is 00:00 as written or in the time zone, and so may only pad a date."""
+    padded_date: datetime.date | None
+    """The date at whose 00:00 the cell is: as written, or with a time zone there or in UTC."""
 
     def is_before(self, day_start: datetime.time) -> bool:
         return self.has_time and self.local_time.time() < day_start
+
+    def get_date(self, day_start: datetime.time) -> datetime.date:
+        return self.local_time.date() - datetime.timedelta(days=self.is_before(day_start))
 
 
 def is_date(text: str) -> bool:
@@ -68,7 +73,11 @@ def states_date(text: str, allows_day_numbers: bool) -> bool:
 
 
 def read_date_column(
-    frame: pd.DataFrame, name: str, time_zone: str | None, date_order: str | None = None
+    frame: pd.DataFrame,
+    name: str,
+    time_zone: str | None,
+    date_order: str | None = None,
+    midnight: Midnight | None = None,
 ) -> list[DateCell]:
     """Return the value of each cell.
 
@@ -80,6 +89,8 @@ def read_date_column(
         raise create_input_error(f"time_zone {time_zone!r} is not an IANA time zone") from None
     if date_order not in (None, *_ORDER_FORMATS):
         raise create_input_error(f"date_order must be dmy, mdy or ymd, but is {date_order!r}")
+    if midnight not in (None, "time", "padding"):
+        raise create_input_error(f"midnight must be 'time' or 'padding', but is {midnight!r}")
     orders = {date_order} if date_order else set(_ORDER_FORMATS)
     # pandas cannot convert a column whose offset changes, as with daylight saving.
     indexes, values = pd.factorize(get_column(frame, name), use_na_sentinel=False)
@@ -97,8 +108,15 @@ def read_date_column(
     for value, cell in zip(values.tolist(), cells, strict=True):
         written_time = cell[min(orders)]
         local_time = _convert_time(written_time, zone)
-        is_midnight = datetime.time() in (written_time.time(), local_time.time())
-        dates.append(DateCell(local_time, _has_time(value), is_midnight))
+        times = [written_time, local_time]
+        if zone and written_time.tzinfo:
+            times.append(written_time.astimezone(datetime.UTC))
+        padded_date = next((time.date() for time in times if time.time() == datetime.time()), None)
+        has_time = _has_time(value)
+        if midnight == "padding" and padded_date:
+            has_time = False
+            local_time = datetime.datetime.combine(padded_date, datetime.time())
+        dates.append(DateCell(local_time, has_time, padded_date))
     return [dates[index] for index in indexes.tolist()]
 
 

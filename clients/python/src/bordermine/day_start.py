@@ -1,4 +1,4 @@
-"""The checks of ``day_start`` for a date column without times of day."""
+"""The checks of ``day_start`` and ``time_zone`` for a date column without times of day."""
 
 import datetime
 import json
@@ -13,8 +13,10 @@ from bordermine.lookup import Receipt
 from bordermine.transport import NodeGroup
 from bordermine.writes import encode_batches
 
-# The most receipts that a frame is assumed to have if all its sales are at 00:00.
+# Beside other times, this many receipts at 00:00 are always taken for sales.
 _MAX_MIDNIGHT_RECEIPT_COUNT = 3
+# Sales at 00:00 have at most this multiple of the rows of the most frequent other time.
+_MAX_MIDNIGHT_ROW_RATIO = 4
 _TIME = re.compile(
     r"(?:(.{6,20}?)[T ])?([01]?\d|2[0-4]):([0-5]\d)(?::\d\d(?:[.,]\d+)?)?"
     r"(?: ?([AP])M)? ?(?:[+-][\d:]+)?",
@@ -31,17 +33,17 @@ _DURATION_WORD = re.compile("duration|elapsed|wait|prep")
 def check_day_start(
     day_start: datetime.time,
     date_column: str,
-    rows: Sequence[tuple[Hashable, str, DateCell]],
+    rows: Sequence[tuple[str, DateCell]],
     unused_columns: Iterable[tuple[str, Sequence[str]]],
 ) -> None:
     """Refuse rows that ``day_start`` would misdate, as the command line's DayStartCheck does.
 
-    A row has the key of its receipt, and the text and value of its date.
+    A row has the text and value of its date.
     """
-    if any(date.has_time and not date.is_midnight for _, _, date in rows):
+    if any(date.has_time and not date.padded_date for _, date in rows):
         return
     start_minute = day_start.hour * 60 + day_start.minute
-    dates = [(text, date.is_before(day_start)) for _, text, date in rows]
+    dates = [(text, date.is_before(day_start)) for text, date in rows]
     for name, cells in unused_columns:
         has_time_name = bool(_TIME_NAME.fullmatch(normalize_name(name)))
         if not _DURATION_WORD.search(normalize_name(name)) and any(
@@ -49,21 +51,44 @@ def check_day_start(
             and (minute < start_minute) != is_moved
             for cell, (date_text, is_moved) in zip(cells, dates, strict=True)
         ):
-            cause = (
-                f"but the rows have their time of day in the column {name!r} (if not, pass"
-                f" ignore_columns=[{name!r}])"
+            raise create_input_error(
+                f"day_start reads only the date column {date_column!r}, but the rows have their"
+                f" time of day in the column {name!r} (if not, pass ignore_columns=[{name!r}])."
+                " Join the date and the time in one column, or omit day_start to take the dates as"
+                " written. If the frame has been loaded with day_start, expire its batches first"
             )
-            break
-    else:
-        moved_keys = {key for key, _, date in rows if date.is_before(day_start)}
-        if len(moved_keys) <= _MAX_MIDNIGHT_RECEIPT_COUNT:
-            return
-        cause = "which has no time other than 00:00, so those receipts would get the previous date"
-    raise create_input_error(
-        f"day_start reads only the date column {date_column!r}, {cause}. Join the date and the time"
-        " in one column, or omit day_start to take the dates as written. If the frame has been"
-        " loaded with day_start, expire its batches first"
-    )
+
+
+def check_padded_dates(
+    day_start: datetime.time,
+    time_zone: str | None,
+    date_column: str,
+    rows: Iterable[tuple[Hashable, DateCell]],
+) -> None:
+    """Refuse rows whose 00:00 may be padding that changes their date, as DayStartCheck does."""
+    row_counts: Counter[datetime.time] = Counter()
+    moved_keys = []
+    for key, date in rows:
+        if not date.padded_date:
+            row_counts[date.local_time.time().replace(microsecond=0)] += 1
+        elif date.get_date(day_start) != date.padded_date:
+            moved_keys.append(key)
+    max_row_count = max(row_counts.values(), default=0)
+    if len(moved_keys) > _MAX_MIDNIGHT_ROW_RATIO * max_row_count and (
+        not max_row_count or len(set(moved_keys)) > _MAX_MIDNIGHT_RECEIPT_COUNT
+    ):
+        cause = (
+            "far more rows at 00:00 than at any other time"
+            if max_row_count
+            else "no time other than 00:00"
+        )
+        names = ["time_zone"] * bool(time_zone) + ["day_start"] * (day_start != datetime.time())
+        raise create_input_error(
+            f"the date column {date_column!r} has {cause}, and {' with '.join(names)} would give"
+            " those rows another date. Pass midnight='padding' if 00:00 only pads a date, or"
+            " midnight='time' if it is the time of the sales. If the frame has been loaded without"
+            " midnight, expire its batches before passing midnight='padding'"
+        )
 
 
 def _parse_minute_of_day(cell: str, date_text: str, allows_numbers: bool) -> int | None:
@@ -124,9 +149,10 @@ def check_previous_dates(
         if is_repeat or is_correction:
             raise create_input_error(
                 f"{site} has receipts of {date} under {previous_date}, where release 0.3.0 stored"
-                " dates without a time if day_start was passed. Expire all batches that it loaded"
-                " so, and load their frames again under a new batch_id. If they are other"
-                " receipts, omit day_start, which does not change a date without a time"
+                " dates without a time if day_start was passed, and padded ones also with"
+                " time_zone. Expire all batches that it loaded so, and load their frames again"
+                " under a new batch_id. If they are other receipts, omit day_start and time_zone"
+                " for the rows without a time, which they do not change"
             )
 
 

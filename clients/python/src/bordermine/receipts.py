@@ -6,6 +6,7 @@ import re
 import unicodedata
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import compress
 from typing import Any, TypedDict
 
 import pandas as pd
@@ -32,8 +33,8 @@ from bordermine.columns import (
     find_usual_columns,
     normalize_name,
 )
-from bordermine.dates import DateCell, read_date_column
-from bordermine.day_start import check_day_start
+from bordermine.dates import DateCell, Midnight, read_date_column
+from bordermine.day_start import check_day_start, check_padded_dates
 from bordermine.errors import create_input_error
 from bordermine.lists import parse_list
 from bordermine.quantities import QuantityParser
@@ -64,6 +65,7 @@ class ReceiptOptions(TypedDict, total=False):
     time_zone: str | None
     date_order: str | None
     day_start: datetime.time | None
+    midnight: Midnight | None
 
 
 def read_receipts(
@@ -76,7 +78,7 @@ def read_receipts(
 ) -> Receipts:
     """Return the ids and items of the receipts of each site and date, sorted by id.
 
-    ``keys_without_time`` gains the receipts that ``day_start`` cannot move for lack of a time.
+    ``keys_without_time`` gains the receipts without a time that release 0.3.0 would have moved.
     """
     if unknown := options.keys() - ReceiptOptions.__annotations__.keys():
         raise create_input_error(f"unexpected keyword arguments {sorted(unknown)}")
@@ -101,20 +103,25 @@ def read_receipts(
     sales = frame.loc[[bool(items) for items in rows]]
     sale_keys = [key for key, items in zip(keys, rows, strict=True) if items]
     sale_rows = [items for items in rows if items]
-    day_start = options.get("day_start")
-    if date_column is not None and day_start and day_start != datetime.time():
-        sale_dates = [date for date, items in zip(dates, rows, strict=True) if items]
+    day_start = options.get("day_start") or datetime.time()
+    sale_dates = list(compress(dates, rows))
+    if date_column is not None and day_start != datetime.time():
         date_texts = read_text_column(sales, date_column, is_code=False)
         check_day_start(
             day_start,
             date_column,
-            list(zip(sale_keys, date_texts, sale_dates, strict=True)),
+            list(zip(date_texts, sale_dates, strict=True)),
             ((name, _read_unused_column(sales, name)) for name in unused_names),
         )
-        if keys_without_time is not None:
-            keys_without_time.update(
-                key for key, date in zip(keys, dates, strict=True) if not date.has_time
-            )
+    time_zone = options.get("time_zone")
+    moves_dates = time_zone or day_start != datetime.time()
+    if date_column is not None and moves_dates and options.get("midnight") is None:
+        dated_keys = zip(sale_keys, sale_dates, strict=True)
+        check_padded_dates(day_start, time_zone, date_column, dated_keys)
+    if keys_without_time is not None and (
+        day_start != datetime.time() or (time_zone and options.get("midnight") == "padding")
+    ):
+        keys_without_time.update(compress(keys, (not date.has_time for date in dates)))
     sort_keys = [(date, site, len(text), text) for site, date, text in sale_keys]
     for name in unused_names if sale_rows else ():
         column = UnusedColumn(name, _read_unused_column(sales, name), sale_rows)
@@ -303,7 +310,11 @@ def _read_keys(
     if date_column is None:
         return list(zip(sites, [None] * len(ids), ids, strict=True)), []
     cells = read_date_column(
-        frame, date_column, options.get("time_zone"), options.get("date_order")
+        frame,
+        date_column,
+        options.get("time_zone"),
+        options.get("date_order"),
+        options.get("midnight"),
     )
     day_start = options.get("day_start")
     if day_start is None:
@@ -313,9 +324,7 @@ def _read_keys(
             if cell.has_time
         )
     start = day_start or datetime.time()
-    dates = (
-        cell.local_time.date() - datetime.timedelta(days=cell.is_before(start)) for cell in cells
-    )
+    dates = (cell.get_date(start) for cell in cells)
     return list(zip(sites, dates, ids, strict=True)), cells
 
 

@@ -1,6 +1,7 @@
 package io.bordermine.formats;
 
 import io.bordermine.formats.InputSettings.DateOrder;
+import io.bordermine.formats.InputSettings.Midnight;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -74,7 +75,8 @@ final class DateParser {
   private final List<Map<DateOrder, LocalDate>> candidatesByCode =
       new ArrayList<>(List.of(Map.of()));
   private @Nullable LocalTime lastTime;
-  private boolean isLastWrittenTimeMidnight;
+  private boolean isLastTimeMidnight;
+  private boolean isLastDateMoved;
   private boolean hasConvertedHour24;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
@@ -153,9 +155,19 @@ final class DateParser {
     return lastTime;
   }
 
-  /** Returns whether {@link #getLastTime}, if not null, is 00:00 as written or in the time zone. */
+  /**
+   * Returns whether {@link #getLastTime}, if not null, is 00:00 as written, or with a time zone in
+   * that zone or in UTC.
+   */
   boolean isLastTimeMidnight() {
-    return isLastWrittenTimeMidnight || LocalTime.MIDNIGHT.equals(lastTime);
+    return isLastTimeMidnight;
+  }
+
+  /**
+   * Returns whether the last parsed cell, if its time is 00:00, would have another date without it.
+   */
+  boolean isLastDateMoved() {
+    return isLastDateMoved;
   }
 
   /** Returns the dates that {@code code} can mean, given the dates parsed so far. */
@@ -246,8 +258,9 @@ final class DateParser {
     boolean isHour24 = !fields.query(DateTimeFormatter.parsedExcessDays()).isZero();
     LocalTime time = isHour24 ? LocalTime.MAX : fields.query(TemporalQueries.localTime());
     ZoneId zone = fields.query(TemporalQueries.zone());
-    lastTime = time;
-    isLastWrittenTimeMidnight = LocalTime.MIDNIGHT.equals(time);
+    boolean isPadding = settings.midnight() == Midnight.PADDING;
+    isLastTimeMidnight = LocalTime.MIDNIGHT.equals(time);
+    lastTime = isPadding && isLastTimeMidnight ? null : time;
     if (time == null) {
       return candidates;
     }
@@ -273,15 +286,30 @@ final class DateParser {
     hasConvertedHour24 |= isHour24;
     Map<DateOrder, LocalDate> moved = new EnumMap<>(DateOrder.class);
     for (var candidate : candidates.entrySet()) {
-      LocalDateTime local = candidate.getValue().atTime(time);
+      LocalDateTime written = candidate.getValue().atTime(time);
+      LocalDateTime local = written;
+      LocalDateTime utc = written;
       if (zone != null && settings.zone() != null) {
-        local = local.atZone(zone).withZoneSameInstant(settings.zone()).toLocalDateTime();
+        local = written.atZone(zone).withZoneSameInstant(settings.zone()).toLocalDateTime();
+        utc = written.atZone(zone).withZoneSameInstant(ZoneOffset.UTC).toLocalDateTime();
       }
       lastTime = local.toLocalTime();
       boolean beforeStart = settings.dayStart() != null && lastTime.isBefore(settings.dayStart());
-      moved.put(candidate.getKey(), local.toLocalDate().minusDays(beforeStart ? 1 : 0));
+      LocalDate date = local.toLocalDate().minusDays(beforeStart ? 1 : 0);
+      LocalDateTime padded = isMidnight(written) ? written : isMidnight(local) ? local : utc;
+      isLastTimeMidnight = isMidnight(padded);
+      isLastDateMoved = !date.equals(padded.toLocalDate());
+      if (isPadding && isLastTimeMidnight) {
+        lastTime = null;
+        date = padded.toLocalDate();
+      }
+      moved.put(candidate.getKey(), date);
     }
     return moved;
+  }
+
+  private static boolean isMidnight(LocalDateTime time) {
+    return time.toLocalTime().equals(LocalTime.MIDNIGHT);
   }
 
   /** An abbreviation such as IST or CST names several zones, so it must be one of {@code zone}. */

@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.LocalTime;
 import java.util.HashSet;
 import java.util.List;
@@ -10,12 +11,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects {@code --day-start} if the date column has no time other than 00:00, and the option would
- * therefore misdate baskets. The Python client's day_start.py has the same rules.
+ * Rejects {@code --day-start} and {@code --time-zone} if the date column appears to lack the time
+ * of day, and they would therefore misdate baskets. The Python client's day_start.py has the same
+ * rules.
  */
 final class DayStartCheck {
-  /** The most baskets that a table is assumed to have if all its sales are at 00:00. */
+  /** Beside other times, this many baskets at 00:00 are always taken for sales. */
   private static final int MAX_MIDNIGHT_BASKET_COUNT = 3;
+
+  /** Sales at 00:00 have at most this multiple of the rows of the most frequent other time. */
+  private static final int MAX_MIDNIGHT_ROW_RATIO = 4;
 
   private static final int NO_TIME = -1;
   private static final Pattern TIME =
@@ -37,15 +42,21 @@ final class DayStartCheck {
   private record Column(int index, String name, boolean hasTimeName) {}
 
   private final TableLayout layout;
+  private final InputSettings.Dates settings;
   private final int dayStartMinute;
   private final List<Column> columns;
   private final Set<Object> movedBasketKeys = new HashSet<>();
-  private boolean hasTimeOfDay;
+
+  /** Counts the times other than 00:00. */
+  private final Int2LongOpenHashMap rowCountsBySecond = new Int2LongOpenHashMap();
+
+  private long movedRowCount;
   private @Nullable String timeColumnName;
 
-  DayStartCheck(TableLayout layout, LocalTime dayStart) {
+  DayStartCheck(TableLayout layout, InputSettings.Dates settings) {
     this.layout = layout;
-    dayStartMinute = dayStart.toSecondOfDay() / 60;
+    this.settings = settings;
+    dayStartMinute = settings.dayStart() == null ? 0 : settings.dayStart().toSecondOfDay() / 60;
     columns =
         IntStream.of(layout.unusedColumns())
             .mapToObj(index -> {
@@ -60,14 +71,18 @@ final class DayStartCheck {
   /** Adds the row whose date {@code dates} has parsed last. */
   void addRow(Object basketKey, List<?> cells, DateParser dates) {
     LocalTime time = dates.getLastTime();
-    hasTimeOfDay |= time != null && !dates.isLastTimeMidnight();
-    if (hasTimeOfDay || timeColumnName != null) {
+    if (time != null && !dates.isLastTimeMidnight()) {
+      rowCountsBySecond.addTo(time.toSecondOfDay(), 1);
+    } else if (time != null && dates.isLastDateMoved()) {
+      movedRowCount++;
+      if (movedBasketKeys.size() <= MAX_MIDNIGHT_BASKET_COUNT) {
+        movedBasketKeys.add(basketKey);
+      }
+    }
+    if (dayStartMinute == 0 || !rowCountsBySecond.isEmpty() || timeColumnName != null) {
       return;
     }
     boolean moved = time != null && time.toSecondOfDay() / 60 < dayStartMinute;
-    if (moved && movedBasketKeys.size() <= MAX_MIDNIGHT_BASKET_COUNT) {
-      movedBasketKeys.add(basketKey);
-    }
     String dateCell = cells.get(layout.dateColumn()).toString();
     for (Column column : columns) {
       String cell = column.index < cells.size() ? cells.get(column.index).toString() : "";
@@ -80,20 +95,32 @@ final class DayStartCheck {
   }
 
   void checkRows() {
-    if (hasTimeOfDay
-        || (timeColumnName == null && movedBasketKeys.size() <= MAX_MIDNIGHT_BASKET_COUNT)) {
-      return;
+    String dateName = layout.header().get(layout.dateColumn());
+    long maxRowCount = rowCountsBySecond.values().longStream().max().orElse(0);
+    if (maxRowCount == 0 && timeColumnName != null) {
+      throw new InputException(
+          ("--day-start reads only the date column '%s', but the rows have their time of day in the column '%s'"
+                  + " (if not, pass --ignore-column '%2$s'). Export the date and the time as one column,"
+                  + " or omit --day-start to take the dates as written."
+                  + " If the input has been loaded with --day-start, expire its source first")
+              .formatted(dateName, timeColumnName));
     }
-    String cause =
-        timeColumnName == null
-            ? "which has no time other than 00:00, so those baskets would get the previous date"
-            : "but the rows have their time of day in the column '%s' (if not, pass --ignore-column '%1$s')"
-                .formatted(timeColumnName);
-    throw new InputException(
-        ("--day-start reads only the date column '%s', %s. Export the date and the time as one column,"
-                + " or omit --day-start to take the dates as written."
-                + " If the input has been loaded with --day-start, expire its source first")
-            .formatted(layout.header().get(layout.dateColumn()), cause));
+    if (settings.midnight() == null
+        && movedRowCount > MAX_MIDNIGHT_ROW_RATIO * maxRowCount
+        && (maxRowCount == 0 || movedBasketKeys.size() > MAX_MIDNIGHT_BASKET_COUNT)) {
+      throw new InputException(
+          ("the date column '%s' has %s, and %s would give those rows another date."
+                  + " Pass --midnight padding if 00:00 only pads a date, or --midnight time if it is the time of the sales."
+                  + " If the input has been loaded without --midnight, expire its source before passing --midnight padding")
+              .formatted(
+                  dateName,
+                  maxRowCount == 0
+                      ? "no time other than 00:00"
+                      : "far more rows at 00:00 than at any other time",
+                  settings.zone() == null
+                      ? "--day-start"
+                      : dayStartMinute == 0 ? "--time-zone" : "--time-zone with --day-start"));
+    }
   }
 
   /** Returns {@link #NO_TIME} unless {@code cell} is a local time on the date of its row. */

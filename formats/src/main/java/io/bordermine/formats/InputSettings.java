@@ -56,7 +56,7 @@ public record InputSettings(
           null,
           false,
           ItemFormatting.REMOVE,
-          new Dates(null, null, null, null, null));
+          new Dates(null, null, null, null, null, null));
 
   public InputSettings {
     if (separator != null && (separator > 127 || "\"\r\n".indexOf(separator) >= 0)) {
@@ -128,6 +128,7 @@ public record InputSettings(
    * @param pattern a {@link DateTimeFormatter} pattern for the whole cell
    * @param zone the zone to which times with an offset are converted
    * @param dayStart an earlier time belongs to the previous date
+   * @param midnight null to refuse a table in which 00:00 may be padding that changes dates
    * @param statedDate the date that the caller gives to baskets without one
    */
   public record Dates(
@@ -135,7 +136,15 @@ public record InputSettings(
       @Nullable String pattern,
       @Nullable ZoneId zone,
       @Nullable LocalTime dayStart,
+      @Nullable Midnight midnight,
       @Nullable LocalDate statedDate) {}
+
+  /** The meaning of 00:00, as written or in the time zone, after a date. */
+  public enum Midnight {
+    TIME,
+    /** The cell is a date without a time. */
+    PADDING
+  }
 
   /** The treatment of direction marks and joiners in an item that is otherwise ASCII. */
   public enum ItemFormatting {

@@ -138,7 +138,9 @@ final class UnusedColumnCheck {
     statedDate = settings.dates().statedDate();
     LocalTime dayStart = settings.dates().dayStart();
     dayStartCheck =
-        dayStart != null && layout.dateColumn() >= 0 ? new DayStartCheck(layout, dayStart) : null;
+        (dayStart != null || settings.dates().zone() != null) && layout.dateColumn() >= 0
+            ? new DayStartCheck(layout, settings.dates())
+            : null;
     numericDateCheck =
         dateMissing && datesUsed ? new NumericDateCheck(layout, statedDate, dayStart) : null;
   }

@@ -54,7 +54,7 @@ final class TestFiles {
         null,
         false,
         InputSettings.ItemFormatting.REMOVE,
-        new InputSettings.Dates(dateOrder, null, null, null, null));
+        new InputSettings.Dates(dateOrder, null, null, null, null, null));
   }
 
   static List<Set<String>> readBaskets(Path file, InputSettings settings) {

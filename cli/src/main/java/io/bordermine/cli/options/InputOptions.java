@@ -147,6 +147,12 @@ public final class InputOptions {
   private @Nullable LocalTime dayStart;
 
   @Option(
+      names = "--midnight",
+      paramLabel = "MEANING",
+      description = "time if 00:00 is the time of a sale, or padding if it only follows a date.")
+  private InputSettings.@Nullable Midnight midnight;
+
+  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       description = "Encoding of text without a byte order mark. Default: UTF-8.")
@@ -225,7 +231,7 @@ public final class InputOptions {
         nullValue,
         exponentsAllowed,
         itemFormatting,
-        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, statedDate));
+        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, midnight, statedDate));
   }
 
   private static @Nullable Character parseSeparator(String option, @Nullable String separator) {
