@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ final class DateParser {
   private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("[3-6]\\d{4}([.,]\\d+)?");
   private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
   private static final Pattern COMPACT_TIME = Pattern.compile("(19|20)\\d{6}([T _]?\\d{2,9}Z?)?");
+  private static final Pattern COMPACT_LOCAL_TIME =
+      Pattern.compile("(\\d{8})[T _]?(\\d\\d)(\\d\\d)(?:(\\d\\d)\\d*)?");
   private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
   private static final int MAX_CACHE_SIZE = 1 << 17;
   private static final DateTimeFormatter TIME =
@@ -78,6 +81,7 @@ final class DateParser {
   private boolean isLastTimeMidnight;
   private boolean isLastDateMoved;
   private boolean hasConvertedHour24;
+  private boolean assumesPadding;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
   DateParser(InputSettings.Dates settings, boolean datesUsed) {
@@ -91,6 +95,22 @@ final class DateParser {
       throw new InputException(
           "--date-format is not a pattern such as dd.MM.yyyy: " + e.getMessage());
     }
+  }
+
+  /** Returns a parser for {@link #listAllowedDates}, to which 00:00 is padding by default. */
+  static DateParser createForUnusedColumn(InputSettings.Dates settings) {
+    var parser =
+        new DateParser(
+            new InputSettings.Dates(
+                settings.order(),
+                null,
+                settings.zone(),
+                settings.dayStart(),
+                settings.midnight(),
+                null),
+            false);
+    parser.assumesPadding = settings.midnight() == null;
+    return parser;
   }
 
   /** Returns whether {@code text} is a date that cannot be a number. */
@@ -143,6 +163,52 @@ final class DateParser {
     throw new InputException(
         "'%s' is not a date%s; pass --date-format with a pattern such as dd.MM.yyyy, or --date-column none"
             .formatted(text, possibleOrders.size() == 1 ? " in the order " + possibleOrders : ""));
+  }
+
+  /**
+   * Returns those dates of a cell in an unused column that the settings and the earlier cells
+   * allow, or null if they do not apply to it. A match with {@code statedDate} decides the order.
+   */
+  @Nullable List<LocalDate> listAllowedDates(String cell, LocalDate statedDate) {
+    String text = cell;
+    if (EPOCH_TIME.matcher(cell).matches()) {
+      if (settings.zone() == null) {
+        return null;
+      }
+    } else if (cell.length() > 8 && COMPACT_TIME.matcher(cell).matches()) {
+      Matcher time = COMPACT_LOCAL_TIME.matcher(cell);
+      if (!time.matches()) {
+        return null;
+      }
+      text = time.replaceFirst(time.group(4) == null ? "$1 $2:$3" : "$1 $2:$3:$4");
+    }
+    Map<DateOrder, LocalDate> candidates = datesUsed ? tryParseCell(text) : Map.of();
+    if (candidates.isEmpty()) {
+      candidates = tryParseCell(text.substring(0, findTimeIndex(text)));
+    }
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    List<LocalDate> dates = List.copyOf(candidates.values());
+    // A cell that has one meaning may have another order than its neighbours.
+    if (Collections.frequency(dates, dates.getFirst()) == dates.size()
+        || Collections.disjoint(possibleOrders, candidates.keySet())) {
+      return dates;
+    }
+    Map<DateOrder, LocalDate> allowed = new EnumMap<>(candidates);
+    allowed.keySet().retainAll(possibleOrders);
+    if (allowed.containsValue(statedDate)) {
+      possibleOrders.removeIf(order -> !statedDate.equals(allowed.get(order)));
+    }
+    return List.copyOf(allowed.values());
+  }
+
+  private Map<DateOrder, LocalDate> tryParseCell(String text) {
+    try {
+      return parseCell(text);
+    } catch (DateTimeException | InputException e) {
+      return Map.of();
+    }
   }
 
   /** Returns whether a time zone or the start of the day has been applied to the time 24:00. */
@@ -299,7 +365,10 @@ final class DateParser {
       LocalDateTime padded = isMidnight(written) ? written : isMidnight(local) ? local : utc;
       isLastTimeMidnight = isMidnight(padded);
       isLastDateMoved = !date.equals(padded.toLocalDate());
-      if (isPadding && isLastTimeMidnight) {
+      // 19:00-05:00 is UTC midnight, but too common a time to take for padding by default.
+      if (isPadding
+          ? isLastTimeMidnight
+          : assumesPadding && (isMidnight(written) || isMidnight(local))) {
         lastTime = null;
         date = padded.toLocalDate();
       }

@@ -1,13 +1,13 @@
 package io.bordermine.formats;
 
 import java.time.LocalDate;
-import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,10 +54,6 @@ final class NumericDateCheck {
   private static final Pattern SERIAL_OR_UNIX_TIME =
       Pattern.compile("\\d{5}([.,]\\d+)?|1\\d{9}(\\d{3}){0,3}");
 
-  /** A time of the 24-hour clock without a zone, except the midnight that pads a date. */
-  private static final Pattern LOCAL_TIME =
-      Pattern.compile("(?:(?:19|20)\\d{6}[T _]?|.{8,}[T ])(?![0:.]+$)(\\d\\d):?(\\d\\d)[\\d:.]*");
-
   private static final Pattern ZERO_FRACTION = Pattern.compile("^(\\d+)[.,]0+$");
   private static final Pattern DATE_PARTS =
       Pattern.compile("((?:19|20)\\d\\d|\\d\\d(?=-))-?(\\d\\d?|[A-Za-z]{3,9})-(\\d\\d?)");
@@ -70,27 +66,20 @@ final class NumericDateCheck {
   private final List<int[]> columnGroups;
   private final BitSet numberColumns = new BitSet();
   private final @Nullable LocalDate statedDate;
-  private final @Nullable LocalTime dayStart;
+  private final InputSettings.Dates settings;
+  private final Map<Integer, DateParser> parsersByColumn = new HashMap<>();
   private final Map<GroupCells, List<LocalDate>> dateCache = new HashMap<>();
 
   private record GroupCells(int firstColumn, List<String> cells) {}
 
-  NumericDateCheck(
-      TableLayout layout, @Nullable LocalDate statedDate, @Nullable LocalTime dayStart) {
-    this(
-        layout.header(),
-        IntStream.of(layout.unusedColumns()).boxed().toList(),
-        statedDate,
-        dayStart);
+  NumericDateCheck(TableLayout layout, InputSettings.Dates settings) {
+    this(layout.header(), IntStream.of(layout.unusedColumns()).boxed().toList(), settings);
   }
 
   private NumericDateCheck(
-      List<String> header,
-      List<Integer> unusedColumns,
-      @Nullable LocalDate statedDate,
-      @Nullable LocalTime dayStart) {
-    this.statedDate = statedDate;
-    this.dayStart = dayStart;
+      List<String> header, List<Integer> unusedColumns, InputSettings.Dates settings) {
+    statedDate = settings.statedDate();
+    this.settings = settings;
     this.header = header;
     for (int index = 0; index < header.size(); index++) {
       String words = WORD_BOUNDARY.matcher(header.get(index)).replaceAll(" ").strip();
@@ -112,8 +101,7 @@ final class NumericDateCheck {
         new NumericDateCheck(
             List.copyOf(partition.keySet()),
             IntStream.range(0, values.size()).boxed().toList(),
-            null,
-            null);
+            InputSettings.DEFAULT.dates());
     return values.stream().anyMatch(DateParser::isDate)
         || check.columnGroups.stream()
             .anyMatch(columns -> !check.readDates(columns, values).isEmpty());
@@ -180,12 +168,16 @@ final class NumericDateCheck {
                 .map(rest -> IntStream.concat(IntStream.of(index), IntStream.of(rest)).toArray()));
   }
 
-  boolean isBeforeDayStart(String cell) {
-    Matcher time = LOCAL_TIME.matcher(cell);
-    return dayStart != null
-        && time.matches()
-        && Integer.parseInt(time.group(1)) * 3600 + Integer.parseInt(time.group(2)) * 60
-            < dayStart.toSecondOfDay();
+  /** Applies the date options to {@code writtenDates}, which {@code cell} can mean without them. */
+  List<LocalDate> applyDateOptions(int column, String cell, List<LocalDate> writtenDates) {
+    if (statedDate == null || writtenDates.isEmpty()) {
+      return writtenDates;
+    }
+    return Objects.requireNonNullElse(
+        parsersByColumn
+            .computeIfAbsent(column, _ -> DateParser.createForUnusedColumn(settings))
+            .listAllowedDates(cell, statedDate),
+        writtenDates);
   }
 
   private List<LocalDate> parseDates(GroupCells group) {
@@ -198,9 +190,7 @@ final class NumericDateCheck {
       }
       String name = ColumnRole.normalizeName(header.get(group.firstColumn));
       List<LocalDate> dates = DateParser.listDates(cell, !TIME_NAME.matcher(name).matches());
-      return isBeforeDayStart(cell)
-          ? dates.stream().flatMap(date -> Stream.of(date.minusDays(1), date)).toList()
-          : dates;
+      return applyDateOptions(group.firstColumn, cell, dates);
     }
     Matcher parts = DATE_PARTS.matcher(text.toString());
     return parts.matches()

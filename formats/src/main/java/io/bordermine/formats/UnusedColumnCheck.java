@@ -142,7 +142,7 @@ final class UnusedColumnCheck {
             ? new DayStartCheck(layout, settings.dates())
             : null;
     numericDateCheck =
-        dateMissing && datesUsed ? new NumericDateCheck(layout, statedDate, dayStart) : null;
+        dateMissing && datesUsed ? new NumericDateCheck(layout, settings.dates()) : null;
   }
 
   /** Takes null for {@code basketKey} if the row is a whole basket. */
@@ -178,7 +178,7 @@ final class UnusedColumnCheck {
       column.hasDates |=
           basketCount == 0 && dateMissing && cell.length() >= 6 && DateParser.isDate(cell);
       column.hasOnlyStatedDate =
-          column.hasOnlyStatedDate && column.hasDates && matchesStatedDate(cell);
+          column.hasOnlyStatedDate && column.hasDates && matchesStatedDate(column.index, cell);
       if (quantityMissing) {
         column.addNumber(cell, rowCount - 1);
       }
@@ -209,7 +209,7 @@ final class UnusedColumnCheck {
   }
 
   /** Returns whether there is a stated date, and {@code cell} is missing or can mean it. */
-  private boolean matchesStatedDate(String cell) {
+  private boolean matchesStatedDate(int column, String cell) {
     if (statedDate == null || numericDateCheck == null) {
       return false;
     }
@@ -217,8 +217,7 @@ final class UnusedColumnCheck {
         datesByText.computeIfAbsent(
             cell.substring(0, DateParser.findTimeIndex(cell)),
             text -> DateParser.listDates(text, true));
-    return dates.contains(statedDate)
-        || (dates.contains(statedDate.plusDays(1)) && numericDateCheck.isBeforeDayStart(cell))
+    return numericDateCheck.applyDateOptions(column, cell, dates).contains(statedDate)
         || CellValues.MISSING_VALUE.matcher(cell).matches();
   }
 

@@ -345,6 +345,64 @@ final class InputOptionsTest {
     assertEquals("egg", readBaskets("--day-start 04:00", file));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2026-03-04 02:00:00 | --day-start 04:00 | false
+          3/4/2026 2:00 AM | --day-start 04:00 | false
+          2026-03-04T02:00:00+01:00 | --day-start 04:00 | false
+          2026-03-04T02:00:00Z | --time-zone America/Chicago | false
+          2026-03-04 04:00:00~2026-03-05 03:59:59 | --day-start 04:00 | true
+          3/4/2026 2:00 PM~3/5/2026 2:00 AM | --day-start 04:00 | true
+          2026-03-04~2026-03-04 00:00:00 | --day-start 04:00 | true
+          2026-03-05 00:00:00 | --day-start 04:00 | false
+          2026-03-05 00:00:00 | --day-start 04:00 --midnight time | true
+          2026-03-04T02:00:00Z | --day-start 04:00 | true
+          2026-03-04T00:00:00Z~2026-03-05T02:00:00Z | --time-zone America/Chicago | true
+          2026-03-04T18:00:00-06:00 | --time-zone America/Chicago | true
+          03/04/2026~04/03/2026 | | false
+          04/03/2026 10:00~03/04/2026 10:00 | | false
+          03/04/2026 | --date-order dmy | false
+          03.04.2026 | | false
+          03.04.2026 | --date-order mdy | true
+          03/04/2026~3/4/26~2026-03-04 | | true
+          04/03/2026~04.03.2026~4 Mar 2026 | | true
+          """)
+  void dateOptionsApplyToUnusedDates(String cells, @Nullable String options, boolean accepted)
+      throws IOException {
+    statedDate = LocalDate.of(2026, 3, 4);
+    // One column counts by its first row, and the other by its name.
+    for (String start : List.of("Bill,SKU,Booked", "Bill,SKU,created_at~0,egg,")) {
+      StringBuilder lines = new StringBuilder(start);
+      for (String cell : cells.split("~", -1)) {
+        lines.append("~%d,egg,%s".formatted(lines.length(), cell));
+      }
+      Path file = writeFile("a.csv", lines.toString());
+      String expected = readBaskets("--date-column none", file);
+      if (accepted) {
+        assertEquals(expected, readBaskets(options, file));
+      } else {
+        assertRefused(options, "--date-column", file);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20260304020000, 20260305000030, --day-start 04:00",
+    "46085.1, 46086.1, --day-start 04:00",
+    "1772589600, 1772676000, --time-zone America/Chicago"
+  })
+  void dateOptionsApplyToUnusedNumbers(String previousDate, String sameDate, String options)
+      throws IOException {
+    statedDate = LocalDate.of(2026, 3, 4);
+    String start = "Bill,SKU,event_date~1,egg,";
+    assertRefused(options, "the date 2026-03-03", writeFile("a.csv", start + previousDate));
+    assertEquals("egg", readBaskets(options, writeFile("a.csv", start + sameDate)));
+  }
+
   @Test
   void dayStartRefusesDatesThatArePaddedWithMidnightInUtc() throws IOException {
     String lines =
