@@ -1,14 +1,24 @@
-# C47: a default query waits if most of its sites are slow
+# C47: a default query waited if most of its sites were slow
 
-**Found by** seed 1194 of `QueryTerminationTest.everyQueryGetsThePromisedLastLine`, one of 300. **Open.**
+**Found by** seed 1194 of `QueryTerminationTest.everyQueryGetsThePromisedLastLine`, one of 300.
 
 **How it showed.** One of three sites was paused, and the repeat of an exact query got `SITE_UNREACHABLE` instead of an answer that lists it as lagging.
 
 **Cause.** The previous round had dropped the counts of another site. The repeats of that refresh had backed off, so that site stayed slow for 15 s after its fault had ended.
-`LagFinder` holds no site while at least two, and more than half of the query's sites, are late. By the time only one was, the paused site counted as unreachable.
+`LagFinder` held no site while at least two, and more than half of the query's sites, were late. By the time only one was, the paused site counted as unreachable.
 
-**Why it stays.** The rule is deliberate, but no document had it. After a pause or an overload of the leader, every site looks slow. Without the rule, a default query would
-then omit recent writes of healthy sites. A shorter backoff would repeat large replies on the links that are already slow, and would not help two sites that are slow for longer.
-Neither was tried. No answer is wrong, and the error names a site.
+**Fix.** The rule stood for three causes that are not the sites' fault, and each now has a check of its own. Otherwise the query holds the majority.
 
-**Test.** `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer`, expected to fail.
+| Cause | Check |
+|---|---|
+| The leader was paused, or its event loop is overloaded | Its searches must have been under 500 ms apart for 1.8 s |
+| The replies are in a queue | The number of late sites must not have changed in that time, and each must be slow by the rule for a single site |
+| The work is long: all sites answer their probes and count, or most count a bulk load | The query waits until 1.8 s before its timeout, so a query after a load still includes the load |
+
+Removing the rule was rejected, because a default query after a pause of the leader, or after a large load at all sites, would omit the writes of healthy sites.
+
+**Cost.** Such an answer takes at least 3.6 s, so a shorter `timeoutMs` still ends in `TIMEOUT`. While an aggregator with most sites is paused, a default query can
+list them as lagging instead of waiting for the other aggregator. A watch has no timeout, and still waits in the third case.
+
+**Tests.** In `OutdatedCountsTest`, these failed before: `twoSlowSitesOfThreeDoNotBlockTheExactAnswer`, `silenceOfEverySiteDoesNotBlockTheExactAnswer` and
+`uniformlySlowSitesAreHeldBeforeTheTimeout`. `uniformlySlowQueryIncludesEveryWrite` (warm and cold) and `pauseOfTheLeaderMakesNoSiteLag` pass before and after.

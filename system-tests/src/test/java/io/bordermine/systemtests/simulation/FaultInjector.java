@@ -138,6 +138,10 @@ final class FaultInjector {
     network.setDropFilter(message -> message.source().startsWith(site.id()) && hasCounts(message));
   }
 
+  void dropCountsOfAllSites() {
+    network.setDropFilter(message -> message.source().startsWith("site-") && hasCounts(message));
+  }
+
   private static boolean hasCounts(SimulatedNetwork.Message message) {
     try {
       return message.service().equals(Uplink.SERVICE)
