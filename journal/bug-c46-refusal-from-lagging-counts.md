@@ -17,17 +17,21 @@ threshold after a refusal. So those steps are refused at once. So are a watch, w
 
 **Tests.** `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, and the seed in `QueryTerminationTest.uncountedExpiryOfASlowSiteCausesNoRefusal`.
 
-## Open: a `topK` search keeps a refusal from an earlier cut
+## A `topK` search kept a refusal from an earlier cut
 
 **Found by** the independent test of this fix. 0.3.0 has it too.
 
 **How it showed.** A site with slow reads expired its dense batch. `{"topK": 5, "exactOnly": true}` waited 10 s for the site, and then got `RESULT_TOO_LARGE` at a cut with one
 frequent itemset.
 
-**Cause, by the code.** `TopKSearch` bisects above the last refused threshold, also after its attempts have moved to a cut at which that threshold fits.
+**Cause, by the code.** `TopKSearch` bisected above the last refused threshold, also after its attempts had moved to a cut at which that threshold fits.
 
-**Why it stays open.** It was found too late for a fix and its independent test, so none was tried. A refusal names no cut, so the search cannot tell that it is outdated.
-Repeating the refused attempt is a small change, but adds the most costly attempt to every valid refusal, which can then become a `TIMEOUT`. The leader may also repeat a
-stored refusal. No answer is wrong.
+**Fix.** Each successful attempt reports how many baskets have expired up to its cut. If that number has risen since the attempt before the refusal, the search repeats the refused threshold
+before it gives up. Inserts cannot shrink the result at a `minCount`. Repeating every refusal was rejected, because it adds the most costly attempt to each valid one.
 
-**Test.** `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` is expected to fail.
+**Cost.** A valid refusal takes one more attempt if a site expires baskets during the search, and can then become a `TIMEOUT`.
+
+**Limit.** A search that ends while the site is still slow is refused at the cut that holds the site, as its steps are.
+
+**Tests.** `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch`, which was expected to fail. Its miner now reports the expiry, as the endpoint does.
+`validRefusalIsRepeatedOnlyAfterAnExpiry` counts the attempts. The case was not repeated on real processes.

@@ -217,7 +217,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C43 | [A truncated `revoked.pem` stopped the node's next start](bug-c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
 | C44 | [A coordinator never rejoined after a pause of a minute](bug-c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
 | C45 | [A copy's own delayed heartbeat withdrew it](bug-c45-delayed-heartbeat-of-a-former-process.md) | Partly fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`; expected to fail: `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` |
-| C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Partly fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`; expected to fail: `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
+| C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
 | C47 | [A default query waited if most of its sites were slow](bug-c47-most-sites-slow.md) | Fixed | `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](bug-c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |

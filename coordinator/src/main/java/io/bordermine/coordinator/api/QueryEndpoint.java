@@ -9,6 +9,7 @@ import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.TopKSearch;
@@ -99,6 +100,7 @@ final class QueryEndpoint {
       Map<String, Object> fields,
       long minCount,
       long basketCount,
+      long expiredBasketCount,
       boolean converged,
       boolean last) {}
 
@@ -175,7 +177,8 @@ final class QueryEndpoint {
               answer = awaitLastAnswer(new Threshold.MinCount(lowestMinCount), needsLowerThreshold);
             }
             lastAnswer.set(answer);
-            return new TopKSearch.Attempt(answer.minCount(), countMatches(answer));
+            return new TopKSearch.Attempt(
+                answer.minCount(), countMatches(answer), answer.expiredBasketCount());
           });
       writeAnswer(Objects.requireNonNull(lastAnswer.get()));
     }
@@ -316,6 +319,7 @@ final class QueryEndpoint {
           fields,
           answer.minCount(),
           answer.basketCount(),
+          answer.cut().positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum(),
           answer.converged(),
           query.endsWith(answer));
     }

@@ -22,8 +22,16 @@ public final class TopKSearch {
 
   private TopKSearch() {}
 
-  /** The number of itemsets that match at a threshold. */
-  public record Attempt(long minCount, int matchCount) {}
+  /**
+   * The number of itemsets that match at a threshold.
+   *
+   * @param expiredBasketCount the baskets that the sites have expired up to the attempt's cut
+   */
+  public record Attempt(long minCount, int matchCount, long expiredBasketCount) {
+    public Attempt(long minCount, int matchCount) {
+      this(minCount, matchCount, 0);
+    }
+  }
 
   /**
    * Returns the first selection of {@code miner} that includes the {@code topK} highest counts. Its
@@ -56,10 +64,14 @@ public final class TopKSearch {
       int topK, double initialSupport, long lowestMinCount, Function<Threshold, Attempt> miner) {
     Attempt matches = mineAtOrAbove(initialSupport, miner);
     long tooLargeMinCount = 0;
+    long expiredBeforeRefusal = 0;
     ErrorCode refusalCode = ErrorCode.RESULT_TOO_LARGE;
     while (matches.matchCount() < topK && matches.minCount() > lowestMinCount) {
       long minCount = matches.minCount();
-      if (minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION)) {
+      boolean hasBisectionEnded =
+          minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION);
+      // Only an expiry can bring the result at a refused minCount within the size limit.
+      if (hasBisectionEnded && matches.expiredBasketCount() <= expiredBeforeRefusal) {
         throw new BordermineException(
             refusalCode,
             ("topK is %d, but only %d itemsets match at minCount %d, and the frequent itemsets at"
@@ -77,13 +89,20 @@ public final class TopKSearch {
       long next =
           Math.max(lowestMinCount, (long) (minCount / Math.clamp(step, MIN_STEP, MAX_STEP)));
       if (tooLargeMinCount > 0) {
-        next = Math.max(next, (tooLargeMinCount + minCount) / 2);
+        next =
+            hasBisectionEnded
+                ? tooLargeMinCount
+                : Math.max(next, (tooLargeMinCount + minCount) / 2);
       }
       try {
         matches = miner.apply(new Threshold.MinCount(next));
+        if (next == tooLargeMinCount) {
+          tooLargeMinCount = 0;
+        }
       } catch (BordermineException e) {
         rethrowUnlessSizeRefusal(e);
         tooLargeMinCount = next;
+        expiredBeforeRefusal = matches.expiredBasketCount();
         refusalCode = e.getCode();
       }
     }

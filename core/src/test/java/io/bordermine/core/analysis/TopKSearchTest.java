@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountMemoryException;
@@ -13,6 +12,8 @@ import io.bordermine.core.Threshold;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TopKSearchTest {
   /** The fourth count is 6000, and each threshold up to 1500 fails with {@code refusal}. */
@@ -43,7 +44,7 @@ class TopKSearchTest {
     assertTrue(error.toString().contains("retry later, or lower topK"));
   }
 
-  /** Expected to fail: a slow site's expiry is counted between two attempts. */
+  /** A slow site's expiry is counted between two attempts. */
   @Test
   void refusalAtAnEarlierCutDoesNotEndTheSearch() {
     AtomicInteger attemptCount = new AtomicInteger();
@@ -53,15 +54,31 @@ class TopKSearchTest {
             throw new BordermineException(
                 ErrorCode.RESULT_TOO_LARGE, "too large before the expiry");
           }
-          return new TopKSearch.Attempt(threshold.getMinCount(15_000), 1);
+          return new TopKSearch.Attempt(
+              threshold.getMinCount(15_000), 1, attemptCount.get() > 2 ? 70 : 0);
         };
-    BordermineException error =
-        assertThrows(
-            BordermineException.class,
-            () -> TopKSearch.findMinCount(5, 0.1, 1, miner),
-            "C46 no longer shows: update the README's known issues");
+    assertEquals(1, TopKSearch.findMinCount(5, 0.1, 1, miner));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "10, 2"})
+  void validRefusalIsRepeatedOnlyAfterAnExpiry(long expiredPerAttempt, int expectedRefusalCount) {
+    AtomicInteger attemptCount = new AtomicInteger();
+    AtomicInteger refusalCount = new AtomicInteger();
+    Function<Threshold, TopKSearch.Attempt> miner =
+        threshold -> {
+          long minCount = threshold.getMinCount(15_000);
+          if (minCount <= 500) {
+            refusalCount.incrementAndGet();
+            throw new BordermineException(ErrorCode.RESULT_TOO_LARGE, "too large at every cut");
+          }
+          return new TopKSearch.Attempt(
+              minCount, 1, attemptCount.incrementAndGet() * expiredPerAttempt);
+        };
+    var error =
+        assertThrows(BordermineException.class, () -> TopKSearch.findMinCount(5, 0.1, 1, miner));
     assertEquals(ErrorCode.RESULT_TOO_LARGE, error.getCode());
-    abort("known bug C46: the search is refused although only one itemset is frequent");
+    assertEquals(expectedRefusalCount, refusalCount.get());
   }
 
   @Test
