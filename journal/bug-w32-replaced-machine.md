@@ -32,12 +32,24 @@ The id comes from the clocks and not from the random generator, which keeps the 
 acknowledge a write, as they must without a coordinator (P43). The old process and all coordinators and aggregators receive the same messages in both, so they answer in both. A restarted coordinator that has heard neither
 copy is in the same position.
 
-One short case is outside that proof: a follower's report takes a few seconds to reach the leader. `replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport` shows it, and is expected to fail.
-Two fixes were considered and not tried. Asking both followers for each answer needs a timeout, because one may be down (P46). Holding back a new pair's first acknowledgement for those seconds delays the writes after every power loss.
-Either shortens the case, but a report can be later than any such limit.
+**A follower's report came seconds late.** It waited for a timer at the follower, a poll, a timer at the leader and the old process's next heartbeat. On real processes, with the current copies cut off from the leader,
+an exact answer had 100 of 200 baskets. Every answer already waits for a follower's Raft reply, so that reply now carries the follower's supersessions. A follower offers one as soon as it hears it.
+The leader applies it before the publication completes. If the process is still connected, it also restarts the open requests, because that process may have answered their probes.
 
-**Cost.** Up to 30 bytes in each heartbeat. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
+| Rejected option | Reason |
+|---|---|
+| Ask both followers for each answer | It needs a timeout, because one may be down (P46), and a report can be later than any timeout |
+| Hold back a new pair's first acknowledgement for seconds | It delays the writes after every power loss |
+
+| What remains | Test |
+|---|---|
+| Only one follower has heard the peer, and the other confirms the cut. The next poll, every 100 ms, ends this. If that follower is cut off or paused first, it looks like one that is down. | `replacedMachineGivesNoOutdatedAnswerIfTheInformedFollowerPauses`, expected to fail |
+| The peer acknowledges a write and stops within 20 ms of the pairing, before its heartbeat. No coordinator has then heard it. | `replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport`, expected to fail |
+| By reading: the followers hear only the new process, which cannot name its predecessor, and not the peer | None |
+
+**Cost.** Up to 30 bytes in each heartbeat, and as many in each Raft reply for each process that was superseded in the last 60 s. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
 
 **Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`,
-`replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy`, `replacedMachineBehindTheSameAggregatorGivesNoOutdatedAnswer`.
+`replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy`, `replacedMachineBehindTheSameAggregatorGivesNoOutdatedAnswer`,
+`followersWithdrawAReplacedMachineBeforeTheNextAnswer`, `pollOfTheOnlyInformedFollowerWithdrawsAReplacedMachine`; `RaftTransportTest.supersessionInAReplyIsReportedBeforeRatisGetsTheReply`.
 The case that is not covered reproduces in `replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy`, which is expected to fail: the old process answers although its only batch has expired.

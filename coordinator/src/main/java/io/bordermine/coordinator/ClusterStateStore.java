@@ -45,6 +45,12 @@ public interface ClusterStateStore {
   List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports);
 
   /**
+   * Sets the listener that runs, on any thread, when a peer reports another superseded process. It
+   * runs before the completion of each {@link #publish} that the peer confirms afterwards.
+   */
+  void setSupersessionListener(Runnable listener);
+
+  /**
    * Reports the same heartbeats while sites are uncertain. They may show that no publication was
    * lost, so that a new or restarted cluster answers before every site has started.
    */

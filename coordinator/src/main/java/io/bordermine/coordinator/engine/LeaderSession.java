@@ -148,10 +148,14 @@ final class LeaderSession implements ChildRegistry.Listener {
       previousSites.forEach(prober::removeSite);
     }
     directory.getSites().forEach(prober::markChanged);
-    executions.forEach(Execution::close);
-    executions.replaceAll(execution -> execution.getRequest().createExecution(sources));
+    restartExecutions();
     children.setListener(this);
     schedulePass();
+  }
+
+  private void restartExecutions() {
+    executions.forEach(Execution::close);
+    executions.replaceAll(execution -> execution.getRequest().createExecution(sources));
   }
 
   /** Ends the term, and fails its requests and watches. */
@@ -368,6 +372,13 @@ final class LeaderSession implements ChildRegistry.Listener {
           directory.updateReachability(site);
           schedulePass();
         });
+  }
+
+  /** The process may have answered the probe of an open request, so each needs a new one. */
+  @Override
+  public void onProcessSuperseded() {
+    restartExecutions();
+    schedulePass();
   }
 
   @Override

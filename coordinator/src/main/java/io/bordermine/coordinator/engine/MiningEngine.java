@@ -69,6 +69,7 @@ public final class MiningEngine implements QueryEngine {
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
     this.metrics = EngineMetrics.register(registry);
     this.children = new ChildRegistry(runtime, this::findAnnouncement, store::findAssignment);
+    children.setReportExchange(store::exchangeCommitReports);
     this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
   }
 
@@ -86,6 +87,7 @@ public final class MiningEngine implements QueryEngine {
     runtime.loop().execute(children::start);
     runtime.loop().execute(() -> replicator.start(standby));
     runtime.loop().execute(this::reportCopies);
+    store.setSupersessionListener(() -> runtime.loop().execute(children::exchangeCommitReports));
     store.subscribe(
         runtime.loop(),
         new ClusterStateStore.Listener() {
@@ -97,7 +99,7 @@ public final class MiningEngine implements QueryEngine {
             epochs.updateMembership(state);
             if (session == null) {
               term = state.term();
-              children.exchangeCommitReports(store::exchangeCommitReports);
+              children.exchangeCommitReports();
               session =
                   new LeaderSession(
                       runtime,
@@ -122,7 +124,7 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private void reportCopies() {
-    children.exchangeCommitReports(store::exchangeCommitReports);
+    children.runPeriodicExchange();
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children

@@ -52,6 +52,7 @@ public final class ChildRegistry {
   private final CommittedReports committedReports = new CommittedReports();
   private final SupersededProcesses supersededProcesses = new SupersededProcesses(committedReports);
   private final ConcurrentProcesses concurrentProcesses;
+  private UnaryOperator<List<CopyStatus>> reportExchange = _ -> List.of();
   private @Nullable Listener listener;
 
   /** Receives the children's messages on the event loop. */
@@ -66,6 +67,9 @@ public final class ChildRegistry {
     default boolean needsProcessId(long requestId) {
       return false;
     }
+
+    /** Called when a connected process turns out to be superseded, after it may have replied. */
+    default void onProcessSuperseded() {}
 
     void onRefusal(Refusal refusal);
 
@@ -192,15 +196,68 @@ public final class ChildRegistry {
             .noneMatch(copy -> copy.isConnected() && copy.status().hasCommitted()));
   }
 
-  /** Passes those and the recently superseded processes, and records the returned reports. */
-  public void exchangeCommitReports(UnaryOperator<List<CopyStatus>> exchange) {
+  /** Sets the function that offers reports to the other coordinators, and returns theirs. */
+  public void setReportExchange(UnaryOperator<List<CopyStatus>> exchange) {
+    reportExchange = exchange;
+  }
+
+  /** Also ages the reports of superseded processes, so it must be called once a second. */
+  public void runPeriodicExchange() {
+    supersededProcesses.countPeriodicExchange();
+    exchangeCommitReports();
+  }
+
+  /** Offers the last commits and recently superseded processes, and records the peers' reports. */
+  public void exchangeCommitReports() {
     List<CopyStatus> reports =
-        exchange.apply(
+        reportExchange.apply(
             Stream.concat(
                     listLastCommits().stream(), supersededProcesses.listRecentReports().stream())
                 .toList());
     reports.stream().filter(CopyStatus::hasCommitted).forEach(committedReports::recordStatus);
     supersededProcesses.recordPeerReports(reports);
+    withdrawProcesses(supersededProcesses.takeNewProcesses());
+  }
+
+  /** A process that has exited, as in an ordinary restart, needs no withdrawal. */
+  private void withdrawProcesses(List<SupersededProcesses.Key> processes) {
+    List<SupersededProcesses.Key> connected = processes.stream().filter(this::isConnected).toList();
+    connected.forEach(process -> notifyOfChanges(process.site(), updateCopies(process.site())));
+    if (listener != null && !connected.isEmpty()) {
+      listener.onProcessSuperseded();
+    }
+  }
+
+  private boolean isConnected(SupersededProcesses.Key process) {
+    return Stream.concat(
+            getCopies(process.site()).stream(),
+            concurrentProcesses.listLiveProcesses(process.site()).stream())
+        .anyMatch(
+            copy -> copy.isConnected() && copy.status().getProcessId() == process.processId());
+  }
+
+  /** Derives the copies of {@code site} from its reports, and returns the former copies. */
+  private Collection<SiteCopy> updateCopies(String site) {
+    Collection<SiteCopy> formerCopies = getCopies(site);
+    SiteAssignment membership = memberships.apply(site).orElse(SiteAssignment.getDefaultInstance());
+    copiesBySite.put(
+        site,
+        reportsBySite.getOrDefault(site, Collections.emptySortedMap()).values().stream()
+            .filter(report -> !isDisplaced(report.status(), membership))
+            .map(this::withdrawIfUncertain)
+            .toList());
+    return formerCopies;
+  }
+
+  private void notifyOfChanges(String site, Collection<SiteCopy> formerCopies) {
+    for (SiteCopy current : getCopies(site)) {
+      if (listener != null
+          && formerCopies.stream()
+              .noneMatch(former ->
+                  former.link() == current.link() && former.status().equals(current.status()))) {
+        listener.onCopyChanged(current);
+      }
+    }
   }
 
   public Stream<SiteCopy> streamCopies() {
@@ -291,28 +348,17 @@ public final class ChildRegistry {
       if (previous == null || !hidesServingProcess(copy, previous)) {
         copies.put(key, copy);
       }
-      Collection<SiteCopy> formerCopies = getCopies(status.getSite());
-      SiteAssignment membership =
-          memberships.apply(status.getSite()).orElse(SiteAssignment.getDefaultInstance());
-      copiesBySite.put(
-          status.getSite(),
-          copies.values().stream()
-              .filter(other -> !isDisplaced(other.status(), membership))
-              .map(ChildRegistry.this::withdrawIfUncertain)
-              .toList());
+      Collection<SiteCopy> formerCopies = updateCopies(status.getSite());
       nodesBySite.put(status.getSite(), status.getNode());
       processId = status.getProcessId();
       // The answer to an inquiry may release the assignment for all nodes of the site.
       (status.getInquiryId() == 0 ? List.of(copy) : copies.values())
           .forEach(ChildRegistry.this::sendAssignmentIfNeeded);
       // One heartbeat can also withdraw or restore the other copy.
-      for (SiteCopy current : getCopies(status.getSite())) {
-        if (listener != null
-            && formerCopies.stream()
-                .noneMatch(former ->
-                    former.link() == current.link() && former.status().equals(current.status()))) {
-          listener.onCopyChanged(current);
-        }
+      notifyOfChanges(status.getSite(), formerCopies);
+      if (supersededProcesses.hasNewProcesses()) {
+        // The leader may not hear this copy, and must know before its next answer.
+        exchangeCommitReports();
       }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.wire.CopyStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +33,11 @@ final class SupersededProcesses {
   /** The supersessions to report to the peers, with the exchanges that each has left. */
   private final Map<Key, Integer> remainingExchanges = new RecentMap<>(CAPACITY);
 
+  private final List<Key> newProcesses = new ArrayList<>();
   private final CommittedReports committedReports;
   private Set<CopyStatus> lastPeerReports = Set.of();
 
-  private record Key(String site, long processId) {}
+  record Key(String site, long processId) {}
 
   private record NodeKey(String site, String node, long epoch) {}
 
@@ -70,12 +72,27 @@ final class SupersededProcesses {
   private void addSupersession(Key key, Supersession supersession) {
     if (processes.put(key, supersession) == null) {
       remainingExchanges.put(key, EXCHANGE_COUNT);
+      newProcesses.add(key);
     }
+  }
+
+  boolean hasNewProcesses() {
+    return !newProcesses.isEmpty();
+  }
+
+  /** Returns the processes that have become superseded since the last call. */
+  List<Key> takeNewProcesses() {
+    List<Key> taken = List.copyOf(newProcesses);
+    newProcesses.clear();
+    return taken;
+  }
+
+  void countPeriodicExchange() {
+    remainingExchanges.replaceAll((_, count) -> count - 1);
   }
 
   /** Returns the reports for one exchange with coordinators that may not hear the copies. */
   List<CopyStatus> listRecentReports() {
-    remainingExchanges.replaceAll((_, count) -> count - 1);
     remainingExchanges
         .entrySet()
         .removeIf(entry -> entry.getValue() < 0 || !processes.containsKey(entry.getKey()));
@@ -92,10 +109,11 @@ final class SupersededProcesses {
   /** Applies each report once, because the copy may have accepted the process again since. */
   void recordPeerReports(List<CopyStatus> reports) {
     for (CopyStatus report : reports) {
-      if (report.getSupersededProcessId() != 0 && !lastPeerReports.contains(report)) {
-        processes.putIfAbsent(
-            new Key(report.getSite(), report.getSupersededProcessId()),
-            new Supersession(report.getEpoch(), true));
+      var key = new Key(report.getSite(), report.getSupersededProcessId());
+      if (key.processId != 0
+          && !lastPeerReports.contains(report)
+          && processes.putIfAbsent(key, new Supersession(report.getEpoch(), true)) == null) {
+        newProcesses.add(key);
       }
     }
     lastPeerReports = Set.copyOf(reports);

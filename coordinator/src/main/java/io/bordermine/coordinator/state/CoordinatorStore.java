@@ -169,6 +169,11 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   @Override
+  public void setSupersessionListener(Runnable listener) {
+    log.setSupersessionListener(listener);
+  }
+
+  @Override
   public void reportCopies(List<CopyStatus> copies) {
     ClusterState state = log.getState();
     log.setReachableSiteCount(

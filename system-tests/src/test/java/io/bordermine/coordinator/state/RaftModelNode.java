@@ -70,6 +70,8 @@ final class RaftModelNode implements StateLog {
 
   private record Vote(long term, boolean granted, LogProof proof) {}
 
+  private record RaftReply<T>(T payload, List<CopyStatus> supersessions) {}
+
   private interface ReplyHandler<T> {
     void handleReply(T reply) throws IOException;
   }
@@ -334,12 +336,13 @@ final class RaftModelNode implements StateLog {
             if (!peer.gate.allowsPeer(id)) {
               throw new IOException("the gate refuses " + id);
             }
-            return request.executeAt(peer);
+            return new RaftReply<>(request.executeAt(peer), peer.commitReports.listSupersessions());
           }),
           runtime.loop(),
           reply -> {
             if (gate.allowsPeer(channel.peerId)) {
-              runUnlessDiskFails(() -> handler.handleReply(reply));
+              commitReports.recordSupersessions(channel.peerId, reply.supersessions());
+              runUnlessDiskFails(() -> handler.handleReply(reply.payload()));
             }
           },
           _ -> {});
@@ -400,6 +403,11 @@ final class RaftModelNode implements StateLog {
   @Override
   public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
     return commitReports.exchangeReports(reports);
+  }
+
+  @Override
+  public void setSupersessionListener(Runnable listener) {
+    commitReports.setSupersessionListener(listener);
   }
 
   @Override

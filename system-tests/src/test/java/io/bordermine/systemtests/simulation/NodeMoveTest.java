@@ -619,21 +619,70 @@ class NodeMoveTest {
   @Test
   void replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport() throws IOException {
     var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    expireBatchUnknownToLeader(test, List.of(), Duration.ZERO);
+    expectFailure(
+        "W32", () -> assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 50, 100, 400})
+  void followersWithdrawAReplacedMachineBeforeTheNextAnswer(int writeDelayMillis)
+      throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    expireBatchUnknownToLeader(test, List.of(), Duration.ofMillis(writeDelayMillis));
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pollOfTheOnlyInformedFollowerWithdrawsAReplacedMachine(int followerIndex)
+      throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    expireBatchUnknownToLeader(
+        test, List.of(listFollowerHosts(test).get(followerIndex)), Duration.ofMillis(25));
+    test.simulation.runFor(Duration.ofMillis(250));
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  /** To the leader, the informed follower looks like one that is down. */
+  @Test
+  void replacedMachineGivesNoOutdatedAnswerIfTheInformedFollowerPauses() throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    List<String> followers = listFollowerHosts(test);
+    test.simulation
+        .getNetwork()
+        .cutLink(followers.getLast(), test.cluster.getLeader().machine.getHost());
+    expireBatchUnknownToLeader(test, List.of(followers.getFirst()), Duration.ofMillis(25));
+    test.getMachine(followers.getLast()).pause();
+    expectFailure(
+        "W32", () -> assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1")));
+  }
+
+  private static List<String> listFollowerHosts(Fixture test) {
+    return Stream.of("coordinator-0", "coordinator-1", "coordinator-2")
+        .filter(host -> !host.equals(test.cluster.getLeader().machine.getHost()))
+        .toList();
+  }
+
+  /** Replaces the primary's machine, expires the batch, and resumes the former process. */
+  private static void expireBatchUnknownToLeader(
+      Fixture test, List<String> uninformedFollowers, Duration writeDelay) throws IOException {
     assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
     test.getMachine(PRIMARY).pause();
     SimulatedNode machine = test.simulation.addNode("new-machine");
-    List<String> hosts = List.of(machine.getHost(), REPLICA);
     String leaderHost = test.cluster.getLeader().machine.getHost();
     var network = test.simulation.getNetwork();
-    hosts.forEach(host -> network.cutLink(host, leaderHost));
+    for (String host : List.of(machine.getHost(), REPLICA)) {
+      network.cutLink(host, leaderHost);
+      uninformedFollowers.forEach(follower -> network.cutLink(host, follower));
+    }
     test.runForSeconds(5);
     SiteNode successor = test.startNodeWithoutWaiting(PRIMARY, machine);
     test.simulation.waitUntil(successor.getIngestion().getLog()::isReplicating, TIMEOUT);
+    test.simulation.runFor(writeDelay);
     test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
     test.getMachine(REPLICA).pause();
     test.getMachine(PRIMARY).resume();
-    expectFailure(
-        "W32", () -> assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1")));
   }
 
   private static void assertRefused(String expectedMessagePart, Runnable command) {

@@ -12,7 +12,6 @@ import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
@@ -66,7 +65,7 @@ public final class RaftNode implements Closeable {
   private final RaftSettings settings;
   private final RaftDirectory directory;
   private final LeadershipPolicy policy;
-  private final CommitReportExchange commitReports = new CommitReportExchange();
+  private final CommitReportExchange commitReports;
   private final RecoveryGate gate;
   private final RaftTransport transport;
   private final RaftStateMachine stateMachine;
@@ -85,14 +84,20 @@ public final class RaftNode implements Closeable {
   /** A term in which {@code node} leads and has applied all earlier entries. */
   record Leadership(RaftNode node, long term) {}
 
-  RaftNode(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory, Runnable onRoleChange)
+  RaftNode(
+      NodeRuntime runtime,
+      RaftSettings settings,
+      @Nullable Disk memory,
+      CommitReportExchange commitReports,
+      Runnable onRoleChange)
       throws IOException {
     this.settings = settings;
+    this.commitReports = commitReports;
     directory = new RaftDirectory(settings);
     long snapshotIndex = directory.prepareFiles();
     policy = new LeadershipPolicy(settings.id());
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
-    transport = new RaftTransport(runtime, settings.peers(), gate);
+    transport = new RaftTransport(runtime, settings.peers(), gate, commitReports);
     threads = new RaftThreadGroup(settings.id());
     stateMachine = new RaftStateMachine(onRoleChange);
     Path logDirectory = settings.getLogDirectory();
@@ -207,10 +212,6 @@ public final class RaftNode implements Closeable {
     policy.setReachableSiteCount(siteCount);
   }
 
-  List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
-    return commitReports.exchangeReports(reports);
-  }
-
   Optional<Leadership> findLeadership() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
@@ -305,7 +306,7 @@ public final class RaftNode implements Closeable {
       directory.syncSnapshots();
     }
     prepareAcknowledgement();
-    return reply;
+    return reply.addAllSupersessions(commitReports.listSupersessions());
   }
 
   private PeerStatus.Builder answerPoll(PeerStatusRequest request) throws IOException {

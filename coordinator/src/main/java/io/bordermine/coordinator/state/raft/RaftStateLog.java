@@ -58,6 +58,7 @@ public final class RaftStateLog implements StateLog {
   private final RaftSettings settings;
   private final @Nullable Disk memory;
   private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4, THREADS);
+  private final CommitReportExchange commitReports = new CommitReportExchange();
   private final List<Cancellable> resources = new ArrayList<>();
   private volatile Optional<RaftNode> node = Optional.empty();
   private Optional<RaftNode> stoppedNode = Optional.empty();
@@ -167,7 +168,7 @@ public final class RaftStateLog implements StateLog {
         throw new DamagedLogException(
             directory + " is empty, although the disk has saved results", null);
       }
-      node = Optional.of(new RaftNode(runtime, settings, memory, this::reportRole));
+      node = Optional.of(new RaftNode(runtime, settings, memory, commitReports, this::reportRole));
       logDamaged = false;
     } catch (DamagedLogException e) {
       replaceDamagedLog(e);
@@ -283,7 +284,12 @@ public final class RaftStateLog implements StateLog {
 
   @Override
   public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
-    return node.map(current -> current.exchangeCommitReports(reports)).orElse(List.of());
+    return commitReports.exchangeReports(reports);
+  }
+
+  @Override
+  public void setSupersessionListener(Runnable listener) {
+    commitReports.setSupersessionListener(listener);
   }
 
   @Override
