@@ -3,7 +3,7 @@
 import logging
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Hashable, Iterable, Sequence
+from collections.abc import Collection, Hashable, Iterable, Iterator, Sequence
 from itertools import pairwise, product
 from typing import Any
 
@@ -15,8 +15,14 @@ from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.quantities import is_negative
 
 NO_COLUMN = "none"
+DATE_ADVICE = (
+    "If it is not the date of the sales, pass date_column='none'; otherwise pass a date_column"
+    " (if the frame has been loaded, expire its batches first)"
+)
 
 _USUAL_NAMES = {
+    "basket_column": r"(basket|transaction|trans|txn|receipt|order|invoice|bill|ticket|cart)"
+    r"(id|no|nr|num|number)?|tid",
     "site_column": r"(site|store|shop|branch|outlet)(id|no|nr|number|code|name)?",
     "date_column": r"(transaction|receipt|order|invoice|bill|ticket|sales?|purchase|business)?"
     r"(date|datetime|timestamp)",
@@ -81,6 +87,17 @@ def find_usual_columns(names: Iterable[str], parameter: str) -> list[str]:
 
 def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -> None:
     """Refuse columns with the name of a date, such as dt, that state one in any row."""
+    for names, date in iter_named_dates(frame, unused_names):
+        raise create_input_error(
+            f"the columns {names} state the date {date}, but the receipts would get none."
+            f" {DATE_ADVICE}"
+        )
+
+
+def iter_named_dates(
+    frame: pd.DataFrame, unused_names: Collection[str]
+) -> Iterator[tuple[list[str], str]]:
+    """Yield the dates of the columns with the name of a date, each with those columns."""
 
     def find_columns(pattern: str) -> list[str]:
         matches = [
@@ -112,11 +129,7 @@ def check_no_numeric_dates(frame: pd.DataFrame, unused_names: Collection[str]) -
                     continue
                 date = ("20" if len(match[1]) == 2 else "") + "-".join(match.groups())
             if states_date(date, allows_day_numbers):
-                raise create_input_error(
-                    f"the columns {names} state the date {date}, but the receipts would get none."
-                    " If it is not the date of the sales, pass date_column='none'; otherwise pass"
-                    " a date_column (if the frame has been loaded, expire its batches first)"
-                )
+                yield names, date
 
 
 class UnusedColumn:

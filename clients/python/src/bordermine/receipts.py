@@ -27,6 +27,7 @@ from bordermine.cells import (
     read_text_column,
 )
 from bordermine.columns import (
+    DATE_ADVICE,
     NO_COLUMN,
     UnusedColumn,
     check_no_numeric_dates,
@@ -36,6 +37,7 @@ from bordermine.columns import (
 from bordermine.dates import DateCell, Midnight, read_date_column
 from bordermine.day_start import check_day_start, check_padded_dates
 from bordermine.errors import create_input_error
+from bordermine.keys import find_other_date, find_other_site
 from bordermine.lists import parse_list
 from bordermine.quantities import QuantityParser
 
@@ -135,6 +137,21 @@ def read_receipts(
             column.check_not_flag()
     if "date_column" not in roles:
         check_no_numeric_dates(sales, unused_names)
+    key_names = [name for name in basket_columns if name not in _get_ignored_names(options)]
+    if "date_column" not in roles and (
+        evidence := find_other_date(sales, key_names, len(basket_columns) == 1)
+    ):
+        raise create_input_error(f"{evidence}, but the receipts would get none. {DATE_ADVICE}")
+    if (
+        "site_column" not in roles
+        and sites
+        and (evidence := find_other_site(sales, key_names, sites[0], cluster_sites))
+    ):
+        raise create_input_error(
+            f"{evidence}, but every receipt would be stored at {sites[0]!r}; pass site_column in"
+            " place of site (if the frame has been loaded, expire its batches first), or"
+            " site_column='none' to store them there"
+        )
 
     # An item has a sum for each decimal mark.
     sums: dict[_Key, dict[str, tuple[int, int]]] = {key: {} for key in keys}
@@ -198,6 +215,11 @@ def _select_rows(
     return frame
 
 
+def _get_ignored_names(options: ReceiptOptions) -> Sequence[str]:
+    ignored = options.get("ignore_columns", ())
+    return [ignored] if isinstance(ignored, str) else ignored
+
+
 def _assign_roles(
     frame: pd.DataFrame, stated_names: list[str], options: ReceiptOptions
 ) -> tuple[dict[str, str | None], list[str]]:
@@ -207,12 +229,7 @@ def _assign_roles(
         "date_column": options.get("date_column"),
         "quantity_column": options.get("quantity_column"),
     }
-    ignored = options.get("ignore_columns", ())
-    reserved = {
-        *stated_names,
-        *stated.values(),
-        *([ignored] if isinstance(ignored, str) else ignored),
-    }
+    reserved = {*stated_names, *stated.values(), *_get_ignored_names(options)}
     unused_names = [name for name in frame.columns if name not in reserved]
     roles: dict[str, str | None] = {}
     for parameter, name in stated.items():

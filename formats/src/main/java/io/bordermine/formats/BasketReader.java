@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ public final class BasketReader {
   private final List<String> report = new ArrayList<>();
   private final boolean oneTable;
   private final Map<List<String>, UnusedColumnCheck> unusedColumnChecks = new LinkedHashMap<>();
+  private @Nullable UnassignedKeyCheck unassignedKeyCheck;
   private @Nullable List<Object> keyShape;
   private boolean hasPlainCells;
   private boolean hasBaskets;
@@ -108,15 +110,22 @@ public final class BasketReader {
 
   /** Passes all baskets to {@code consumer} in non-empty chunks, ordered by date and site. */
   public void readChunks(Consumer<BasketChunk> consumer) {
-    readChunks(consumer, _ -> {});
+    readTable(true, consumer, _ -> {});
   }
 
   /**
    * Also passes the receipts without a purchase, each before the chunks of any later site or date.
+   * The baskets are to be stored, so dates that they would not get are refused.
    */
   public void readChunks(
       Consumer<BasketChunk> consumer, Consumer<EmptyReceipt> emptyReceiptConsumer) {
+    unassignedKeyCheck = new UnassignedKeyCheck(settings);
     readTable(true, consumer, emptyReceiptConsumer);
+  }
+
+  /** Returns the values of each column that has the name of a site column, but not its role. */
+  public Map<String, Set<String>> getUnassignedSites() {
+    return unassignedKeyCheck == null ? Map.of() : unassignedKeyCheck.getSitesByColumn();
   }
 
   /** Returns the files and directories that the user named. */
@@ -217,6 +226,9 @@ public final class BasketReader {
     try {
       for (UnusedColumnCheck check : unusedColumnChecks.values()) {
         check.checkColumns(warning -> addToReport("warning: " + warning));
+      }
+      if (unassignedKeyCheck != null) {
+        unassignedKeyCheck.checkDates();
       }
       new ItemCheck(settings, null).checkItems(grouper.getItemNames());
       grouper.emitBaskets(output, overlapCheck);
@@ -404,6 +416,9 @@ public final class BasketReader {
             grouper,
             output);
     TableLayout layout = table.getLayout();
+    if (unassignedKeyCheck != null) {
+      table.setRowObserver(unassignedKeyCheck.startFile(layout));
+    }
     belowDateDirectories |=
         layout.dateColumn() < 0 ? NumericDateCheck.hasDate(partition) : table.hasJoinedDate();
     List<Object> shape =

@@ -76,8 +76,7 @@ final class NumericDateCheck {
     this(layout.header(), IntStream.of(layout.unusedColumns()).boxed().toList(), settings);
   }
 
-  private NumericDateCheck(
-      List<String> header, List<Integer> unusedColumns, InputSettings.Dates settings) {
+  NumericDateCheck(List<String> header, List<Integer> unusedColumns, InputSettings.Dates settings) {
     statedDate = settings.statedDate();
     this.settings = settings;
     this.header = header;
@@ -107,23 +106,39 @@ final class NumericDateCheck {
             .anyMatch(columns -> !check.readDates(columns, values).isEmpty());
   }
 
+  /** A date that differs from the stated one, and the columns that it is in. */
+  record OtherDate(String text, List<String> columns) {
+    InputException createError(@Nullable LocalDate statedDate) {
+      return new InputException(
+          ("the date %s is in '%s', but the baskets would get %s. If it is not the date of the sales,"
+                  + " pass --date-column none or --ignore-column '%2$s'; otherwise pass --date-column '%2$s'%s."
+                  + " To date a loaded input, expire its source first")
+              .formatted(
+                  text,
+                  String.join(",", columns),
+                  statedDate == null ? "none" : statedDate,
+                  columns.size() == 1
+                      ? ""
+                      : " if these are three directories, or else export one date column"));
+    }
+  }
+
   void checkRow(List<?> cells) {
+    OtherDate date = findOtherDate(cells);
+    if (date != null) {
+      throw date.createError(statedDate);
+    }
+  }
+
+  @Nullable OtherDate findOtherDate(List<?> cells) {
     for (int[] columns : columnGroups) {
       List<LocalDate> dates = readDates(columns, cells);
       if (!dates.isEmpty() && !hasStatedDay(columns[columns.length - 1], cells)) {
-        throw new InputException(
-            ("the date %s is in '%s', but the baskets would get %s. If it is not the date of the sales,"
-                    + " pass --date-column none or --ignore-column '%2$s'; otherwise pass --date-column '%2$s'%s."
-                    + " To date a loaded input, expire its source first")
-                .formatted(
-                    dates.getFirst(),
-                    String.join(",", IntStream.of(columns).mapToObj(header::get).toList()),
-                    statedDate == null ? "none" : statedDate,
-                    columns.length == 1
-                        ? ""
-                        : " if these are three directories, or else export one date column"));
+        return new OtherDate(
+            dates.getFirst().toString(), IntStream.of(columns).mapToObj(header::get).toList());
       }
     }
+    return null;
   }
 
   /** A group such as tax_year, month and day is no second date beside year, month and day. */

@@ -260,8 +260,7 @@ record TableLayout(
         .anyMatch(ColumnRole.normalizeName(name)::equals);
   }
 
-  private static List<Integer> findColumns(
-      List<String> header, ColumnRole role, InputSettings settings) {
+  static List<Integer> findColumns(List<String> header, ColumnRole role, InputSettings settings) {
     boolean stated = settings.columns().containsKey(role);
     List<String> statedNames =
         (stated ? Stream.of(role) : settings.columns().keySet().stream())

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class TableReader {
   private final int[] minPlainLengths;
   private final Set<String> sites = new HashSet<>();
   private final Map<String, String> sitesByFoldedName = new HashMap<>();
+  private Consumer<List<?>> rowObserver = _ -> {};
   private String dateText = "";
   private int dateCode = DateParser.NO_DATE;
   private long quantity;
@@ -123,6 +125,11 @@ final class TableReader {
     return hasJoinedDate;
   }
 
+  /** Sets the consumer of the rows that have an item and meet the row filter. */
+  void setRowObserver(Consumer<List<?>> observer) {
+    rowObserver = observer;
+  }
+
   TableLayout getLayout() {
     return layout;
   }
@@ -200,6 +207,7 @@ final class TableReader {
       if (!cell.equals("") && !cell.equals(settings.nullValue())) {
         if (!started) {
           unusedColumnCheck.addRow(grouped ? selectBasket(cells) : null, cell, cells);
+          rowObserver.accept(cells);
           if (layout.quantityColumn() >= 0) {
             quantity =
                 grouper

@@ -22,6 +22,9 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
    */
   List<Partition> routeInput(Set<String> commandStores) {
     String site = selectSite(settings.site() == null ? listStores(input) : commandStores);
+    if (site != null) {
+      input.unassignedSites().forEach((column, stores) -> checkUnassigned(column, stores, site));
+    }
     List<Partition> targets = new ArrayList<>();
     for (Partition partition : input.partitions()) {
       if (settings.date() != null
@@ -40,6 +43,24 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
     return targets;
   }
 
+  private void checkUnassigned(String column, Set<String> stores, String site) {
+    for (String store : stores) {
+      if (isOtherSite(store, stores, site)) {
+        throw Validation.createError(
+            ("'%s' has the site '%s', but every basket would be stored at %s; pass --site-column '%1$s'"
+                    + " in place of --site (if the input has been loaded, expire its source first),"
+                    + " or --site-column none to store them there")
+                .formatted(column, store, site));
+      }
+    }
+  }
+
+  /** One value that names no site, such as the site's store number, does not route. */
+  private boolean isOtherSite(String store, Set<String> stores, String site) {
+    return !store.equals(site)
+        && (sites.contains(store) || (stores.size() > 1 && !store.equalsIgnoreCase(site)));
+  }
+
   /** Returns the site of all baskets, or null if the site column or {@code --spread} decides. */
   private @Nullable String selectSite(Set<String> stores) {
     String site = settings.site();
@@ -47,10 +68,8 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
       return null;
     }
     if (site != null) {
-      // One value that names no site, such as the site's store number, does not route.
       for (String store : stores) {
-        if (!store.equals(site)
-            && (sites.contains(store) || (stores.size() > 1 && !store.equalsIgnoreCase(site)))) {
+        if (isOtherSite(store, stores, site)) {
           throw Validation.createError(
               ("the site column has %d values, such as '%s', but --site is %s; omit --site, select that"
                       + " site's rows with --where COLUMN=VALUE, or store every row at %3$s with"

@@ -122,6 +122,7 @@ final class InputSpool implements Closeable {
         lines.mapContent(arena),
         rows.mapContent(arena),
         partitions,
+        reader.getUnassignedSites(),
         hasIds,
         hasIds || needsJson,
         fileStarts,

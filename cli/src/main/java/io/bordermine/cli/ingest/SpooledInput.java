@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -24,6 +26,7 @@ import java.util.regex.Pattern;
  * @param lines the NDJSON line of each basket
  * @param rows for each index up to the basket count, each column's sum over the earlier baskets
  * @param partitions by the values of the input's own site and date columns
+ * @param unassignedSites the values of each column with the name of a site column, but not its role
  * @param fileStarts without ids, the first basket of each file
  * @param filesByStart the file of each of {@code fileStarts}
  * @param datedByDirectories whether it has dates that the releases before 0.4.0 ignored
@@ -35,6 +38,7 @@ record SpooledInput(
     MemorySegment lines,
     MemorySegment rows,
     List<Partition> partitions,
+    Map<String, Set<String>> unassignedSites,
     boolean hasIds,
     boolean needsJson,
     BitSet fileStarts,
@@ -79,6 +83,7 @@ record SpooledInput(
         lines,
         rows,
         withoutIds,
+        unassignedSites,
         false,
         needsJson,
         fileStarts,
