@@ -417,7 +417,7 @@ public final class BasketReader {
             output);
     TableLayout layout = table.getLayout();
     if (unassignedKeyCheck != null) {
-      table.setRowObserver(unassignedKeyCheck.startFile(layout));
+      table.setRowObserver(unassignedKeyCheck.startFile(file, layout));
     }
     belowDateDirectories |=
         layout.dateColumn() < 0 ? NumericDateCheck.hasDate(partition) : table.hasJoinedDate();

@@ -99,4 +99,26 @@ final class DataSet {
     }
     return columns;
   }
+
+  /** Returns the columns that all directories {@code NAME=VALUE} above a file state. */
+  static Map<String, String> parseAncestors(Path file) {
+    Map<String, String> columns = new LinkedHashMap<>();
+    for (Path path = file; path != null; path = path.getParent()) {
+      parsePartition(path).forEach(columns::putIfAbsent);
+    }
+    return columns;
+  }
+
+  /** Returns the absolute paths of a file, with and without its symbolic links. */
+  static List<Path> listAbsolutePaths(Path file) {
+    if (InputFile.isStandardInput(file)) {
+      return List.of();
+    }
+    Path absolute = file.toAbsolutePath().normalize();
+    try {
+      return Files.isRegularFile(file) ? List.of(absolute, file.toRealPath()) : List.of(absolute);
+    } catch (IOException e) {
+      throw new InputException("cannot resolve " + file + ": " + e);
+    }
+  }
 }

@@ -236,6 +236,7 @@ final class TableReader {
     boolean accepted = meetsFilter(cells);
     if (accepted) {
       unusedColumnCheck.addRow(null, List.of(), cells);
+      rowObserver.accept(cells);
     }
     return accepted;
   }

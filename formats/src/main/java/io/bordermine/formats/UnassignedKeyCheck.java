@@ -1,11 +1,16 @@
 package io.bordermine.formats;
 
+import io.bordermine.formats.NumericDateCheck.OtherDate;
+import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -13,8 +18,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the dates and sites of one table that are in basket columns, and so do not route the
- * baskets. They get no role by their names, because loaded input would then count again.
+ * Finds the dates and sites of one table that do not route its baskets: those in basket columns,
+ * and in directories that the typed path does not have directly above the file. They get no role by
+ * their names, because loaded input would then count again.
  */
 final class UnassignedKeyCheck {
   private final InputSettings settings;
@@ -71,7 +77,7 @@ final class UnassignedKeyCheck {
   }
 
   /** Returns the consumer of the rows of a file. */
-  Consumer<List<?>> startFile(TableLayout layout) {
+  Consumer<List<?>> startFile(Path file, TableLayout layout) {
     List<String> header = layout.header();
     // An id such as 12-3-2045 is no date.
     List<Integer> columns =
@@ -85,6 +91,12 @@ final class UnassignedKeyCheck {
     boolean dateMissing = isMissing(layout.dateColumn(), ColumnRole.DATE);
     boolean isWholeId = layout.basketColumns().length == 1;
     List<Consumer<List<?>>> consumers = new ArrayList<>();
+    Deque<Path> uncheckedPaths = new ArrayDeque<>(DataSet.listAbsolutePaths(file));
+    consumers.add(cells -> {
+      while (!uncheckedPaths.isEmpty()) {
+        checkDirectories(uncheckedPaths.remove(), layout, cells);
+      }
+    });
     for (int index : columns) {
       String name = header.get(index);
       if (hasUsualName(name, ColumnRole.SITE) && isMissing(layout.siteColumn(), ColumnRole.SITE)) {
@@ -102,6 +114,53 @@ final class UnassignedKeyCheck {
       }
     }
     return consumers.stream().reduce(Consumer::andThen).orElse(_ -> {});
+  }
+
+  /** Checks the directories of {@code path} that are no columns of {@code layout}. */
+  private void checkDirectories(Path path, TableLayout layout, List<?> firstRow) {
+    Map<String, String> directories = DataSet.parseAncestors(path);
+    List<String> names = List.copyOf(directories.keySet());
+    TableLayout.findColumns(names, ColumnRole.IGNORE, settings)
+        .forEach(index -> directories.remove(names.get(index)));
+    layout.header().forEach(directories::remove);
+    directories.forEach((name, value) -> {
+      if (hasUsualName(name, ColumnRole.SITE) && isMissing(layout.siteColumn(), ColumnRole.SITE)) {
+        sitesByColumn.computeIfAbsent(name, _ -> new TreeSet<>()).add(value);
+      }
+    });
+    if (directories.isEmpty() || !isMissing(layout.dateColumn(), ColumnRole.DATE)) {
+      return;
+    }
+    // The parts of a date may be divided between these directories and the columns.
+    List<String> header = new ArrayList<>(directories.keySet());
+    header.addAll(layout.header());
+    List<Object> cells = new ArrayList<>(directories.values());
+    cells.addAll(firstRow);
+    List<Integer> columns = IntStream.range(0, directories.size()).boxed().toList();
+    OtherDate date = new NumericDateCheck(header, columns, settings.dates()).findOtherDate(cells);
+    if (date != null) {
+      throw createDirectoryError(path, date);
+    }
+    // Further up, or beside --date, an unknown name is more likely that of a job's run.
+    for (String name : DataSet.parsePartition(path).keySet()) {
+      String value = directories.getOrDefault(name, "");
+      if (settings.dates().statedDate() == null && DateParser.isDate(value)) {
+        throw createDirectoryError(path, new OtherDate(value, List.of(name)));
+      }
+    }
+  }
+
+  private InputException createDirectoryError(Path path, OtherDate date) {
+    return new InputException(
+        ("the date %s is in the directories '%s' of %s, but the baskets would get %s, because the"
+                + " given path does not have them directly above the file. If it is not the date of"
+                + " the sales, pass --date-column none; otherwise pass such a path, or that date as --date."
+                + " To date a loaded input, expire its source first")
+            .formatted(
+                date.text(),
+                String.join(",", date.columns()),
+                path,
+                Objects.toString(settings.dates().statedDate(), "none")));
   }
 
   /** Rejects a column of dates that the baskets do not get. All rows must have been added. */
@@ -137,7 +196,6 @@ final class UnassignedKeyCheck {
   }
 
   private InputException createDateError(String name, String date) {
-    return new NumericDateCheck.OtherDate(date, List.of(name))
-        .createError(settings.dates().statedDate());
+    return new OtherDate(date, List.of(name)).createError(settings.dates().statedDate());
   }
 }

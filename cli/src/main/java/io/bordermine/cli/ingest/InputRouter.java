@@ -49,7 +49,8 @@ record InputRouter(SpooledInput input, FileIngester.Settings settings, Set<Strin
         throw Validation.createError(
             ("'%s' has the site '%s', but every basket would be stored at %s; pass --site-column '%1$s'"
                     + " in place of --site (if the input has been loaded, expire its source first),"
-                    + " or --site-column none to store them there")
+                    + " or --site-column none to store them there. A directory is a column only if the"
+                    + " given path has it directly above the file")
                 .formatted(column, store, site));
       }
     }

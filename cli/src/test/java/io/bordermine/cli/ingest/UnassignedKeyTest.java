@@ -77,6 +77,40 @@ final class UnassignedKeyTest {
     assertEquals(List.of("east"), sites);
   }
 
+  /** A case has the file, the typed path, the options, --date, and the result. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          date=2025-06-01/a.csv | date=2025-06-01/a.csv | | | 1 on 2025-06-01
+          date=2025-06-01/a.csv | date=2025-06-01/./a.csv | | | refused: directories 'date'
+          date=2025-06-01/a.csv | date=2025-06-01/. | | 2025-06-02 | refused: directories 'date'
+          date=2025-06-01/a.csv | date=2025-06-01/. | | 2025-06-01 | 1 on 2025-06-01
+          date=2025-06-01/a.csv | date=2025-06-01/. | --date-column none | | 1 on null
+          date=2025-06-01/a.csv | date=2025-06-01/. | --ignore-column date | | 1 on null
+          date=2025-06-01/a.dat | date=2025-06-01/. | | | refused: directories 'date'
+          date=2025-06-01/a.csv | latest/a.csv | | | refused: directories 'date'
+          fecha=2025-06-01/a.csv | latest | | | refused: directories 'fecha'
+          dt=20250601/sales/a.csv | dt=20250601 | | | refused: directories 'dt'
+          year=2025/month=6/day=1/a.csv | year=2025/month=6/./day=1 | | | refused: 'year,month,day'
+          run_id=2025-06-01/out/a.csv | run_id=2025-06-01 | | | 1 on null
+          date=latest/a.csv | date=latest/. | | | 1 on null
+          dt=2025-06-02/out/date=2025-06-01/a.csv | dt=2025-06-02 | | | 1 on 2025-06-01
+          store=west/a.csv | store=west/. | | | refused: --site-column none
+          store=west/sales/a.dat | store=west | | | refused: --site-column none
+          store=west/a.csv | store=west/. | --site-column none | | 1 on null
+          store=east/a.csv | store=east/. | | | 1 on null
+          branch=main/a.csv | branch=main/. | | | 1 on null
+          """)
+  void spellingOfPathDoesNotHideDateOrSite(
+      String name, String path, @Nullable String options, @Nullable LocalDate date, String expected)
+      throws IOException {
+    Path file = writeFile(name, name.endsWith(".dat") ? "11 12" : "Bill,SKU~1,egg");
+    Files.createSymbolicLink(directory.resolve("latest"), file.getParent());
+    assertRouted(expected, directory.resolve(path), options, date);
+  }
+
   private Path writeFile(String name, String lines) throws IOException {
     Files.createDirectories(directory.resolve(name).resolveSibling(""));
     return Files.writeString(directory.resolve(name), lines.replace('~', '\n') + "\n");
