@@ -150,6 +150,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W112 | [The date options were ignored when an unused column was compared with `--date`](bug-w112-options-for-unused-dates.md) | Fixed | `InputOptionsTest.dateOptionsApplyToUnusedDates`, `dateOptionsApplyToUnusedNumbers` |
 | W126 | [A basket column silently lost its role as the date or site](bug-w126-date-in-basket-column.md) | Fixed | `UnassignedKeyTest.basketColumnDoesNotHideDateOrSite`, `test_basket_column_does_not_hide_date_or_site` |
 | W127 | [A `date=` or `store=` directory was ignored unless the given path had it](bug-w127-partition-relative-path.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite` |
+| W128 | [Python ignored dates and sites in a frame's index](bug-w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](bug-s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |

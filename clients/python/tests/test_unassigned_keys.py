@@ -1,15 +1,19 @@
-"""No basket gets another date or site than its frame states. No test needs a cluster."""
+"""No basket gets another date or site than its frame states."""
 
+import datetime
 import io
 from typing import Any
 
 import pandas as pd
 import pytest
 
-from bordermine import InvalidInputError
+from bordermine import Client, InvalidInputError
 from bordermine.receipts import read_receipts
 
 SITES = ("east", "west")
+DATES = [datetime.date(2025, 6, 1), datetime.date(2025, 6, 2)]
+ROWS = pd.DataFrame({"Bill": list("111222"), "SKU": ["egg", "ham", "fig", "nut", "oil", "rye"]})
+LEVEL = "__index_level_0__"
 
 
 def count_receipts(frame: pd.DataFrame, columns: str = "Bill", **options: Any) -> list[int]:
@@ -64,3 +68,65 @@ def test_basket_column_without_other_date_or_site_needs_no_parameter(lines: str)
 def test_basket_column_can_also_be_the_date_or_site() -> None:
     frame, columns = read_frame("Store,Date,Bill,SKU~east,2025-06-01,1,egg~west,2025-06-02,1,ham")
     assert count_receipts(frame, columns, date_column="Date", site_column="Store") == [1, 1]
+
+
+@pytest.mark.parametrize("keys", [DATES, pd.to_datetime(DATES), list(map(str, DATES))])
+def test_unnamed_level_of_dates_is_refused(keys: Any) -> None:
+    frame = pd.concat([ROWS, ROWS], keys=keys)
+    for dated in (frame, frame.droplevel(1), frame.set_index("Bill", append=True)):
+        with pytest.raises(InvalidInputError, match=f"date_column='{LEVEL}'"):
+            count_receipts(dated)
+        assert count_receipts(dated, date_column=LEVEL) == [2, 2]
+        assert count_receipts(dated, ignore_columns=[LEVEL]) == [2]
+
+
+@pytest.mark.parametrize("keys", [["left", "right"], [1, 2]])
+def test_unnamed_level_that_separates_receipts_is_refused(keys: list[Any]) -> None:
+    frame = pd.concat([ROWS, ROWS.assign(SKU=ROWS["SKU"].to_numpy()[::-1])], keys=keys)
+    with pytest.raises(InvalidInputError, match="separates rows"):
+        count_receipts(frame)
+    assert count_receipts(frame, f"{LEVEL},Bill") == [4]
+
+
+def test_unnamed_level_of_sites_is_refused() -> None:
+    frame = pd.concat({"east": ROWS[:3], "west": ROWS[3:]})
+    with pytest.raises(InvalidInputError, match="has the site 'west'"):
+        count_receipts(frame)
+    assert count_receipts(frame, site_column=LEVEL) == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        ROWS.set_axis([0, 0, 1, 1, 7, 2]),
+        ROWS.set_axis(list("024689")),
+        ROWS.set_axis(list("uvwxyz")),
+        ROWS.set_axis(pd.Index([("row", index) for index in range(6)], tupleize_cols=False)),
+        ROWS.set_index("Bill", drop=False),
+        pd.concat([ROWS[:3], ROWS[3:]], keys=[0, 1]),
+        pd.concat({"a.csv": ROWS[:3], "b.csv": ROWS[3:]}),
+        ROWS.reindex([*range(6), "empty"]),
+    ],
+)
+def test_index_without_date_or_site_needs_no_parameter(frame: pd.DataFrame) -> None:
+    assert count_receipts(frame) == [2]
+
+
+@pytest.mark.parametrize("is_one_hot", [False, True])
+def test_index_of_baskets_must_agree_with_site_and_date(client: Client, is_one_hot: bool) -> None:
+    site, other_site = client.sites
+    rows = pd.concat(ROWS.assign(Store=s, Date=date) for s in client.sites for date in DATES)
+    groups = rows.groupby(["Store", "Date", "Bill"])["SKU"]
+    baskets: Any = groups.value_counts().unstack(fill_value=0) if is_one_hot else groups.agg(list)
+    batch_id = f"index-{is_one_hot}"
+    for selected, date, message in [
+        (baskets.loc[[site]], None, "the date 2025-06-01"),
+        (baskets.loc[[site]], DATES[0], "the date 2025-06-02"),
+        (baskets.loc[site].rename_axis([None, None]), DATES[0], "the date 2025-06-02"),
+        (baskets.loc[[other_site], DATES[:1], :], DATES[0], f"the site '{other_site}'"),
+    ]:
+        with pytest.raises(InvalidInputError, match=f"in the index, .*{message}"):
+            client.insert_baskets(selected, site=site, batch_id=batch_id, date=date)
+    selected = baskets.loc[[site], DATES[:1], :]
+    (reply,) = client.insert_baskets(selected, site=site, batch_id=batch_id, date=DATES[0])
+    assert reply.basket_count == 2

@@ -29,6 +29,7 @@ from bordermine.errors import (
     convert_errors,
     create_input_error,
 )
+from bordermine.keys import check_index
 from bordermine.lookup import assign_dates
 from bordermine.receipts import ReceiptOptions, read_receipts
 from bordermine.records import (
@@ -172,6 +173,9 @@ class Client(DocumentClient):
             allow_float_codes=allow_float_codes,
             item_formatting=item_formatting,
         )
+        if isinstance(baskets, pd.DataFrame | pd.Series):
+            day = date.date() if isinstance(date, datetime.datetime) else date
+            check_index(baskets.index, site, day, self._sites)
         bodies = {(site, date): encode_batches(zip(repeat(None), rows))}
         if replace_dates:
             return self._send_inserts(plan_date_replacements(bodies, batch_id))

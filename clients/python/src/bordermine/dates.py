@@ -34,6 +34,7 @@ _DATE_AND_TIME = re.compile(
 )
 _SPREADSHEET_SERIAL = re.compile(r"[3-6]\d{4}([.,]\d+)?")
 _UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}")
+_COMPACT_TIME = re.compile(r"(19|20)\d{6}([T _]?\d{2,9}Z?)?")
 _SPREADSHEET_EPOCH = datetime.datetime(1899, 12, 30)
 
 Midnight = Literal["time", "padding"]
@@ -67,9 +68,20 @@ def states_date(text: str, allows_day_numbers: bool) -> bool:
         return allows_day_numbers
     if _UNIX_TIME.fullmatch(text):
         return True
-    if re.fullmatch(r"(19|20)\d{6}([T _]?\d{2,9}Z?)?", text):
+    if _COMPACT_TIME.fullmatch(text):
         return (allows_day_numbers or len(text) > 8) and bool(_parse_date(text[:8]))
     return is_date(text)
+
+
+def list_dates(text: str) -> set[datetime.date]:
+    """Return the dates that ``text`` can mean in any order, and as a Unix time in any zone."""
+    times = _parse_cell(text[:8] if _COMPACT_TIME.fullmatch(text) else text, None, None).values()
+    return {
+        (time + datetime.timedelta(hours=hours)).date()
+        for time in times
+        for hours in (0, -12, 14)
+        if not hours or (_UNIX_TIME.fullmatch(text) and time.time() != datetime.time())
+    }
 
 
 def read_date_column(

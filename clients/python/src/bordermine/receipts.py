@@ -37,7 +37,7 @@ from bordermine.columns import (
 from bordermine.dates import DateCell, Midnight, read_date_column
 from bordermine.day_start import check_day_start, check_padded_dates
 from bordermine.errors import create_input_error
-from bordermine.keys import find_other_date, find_other_site
+from bordermine.keys import find_other_date, find_other_site, get_unnamed_levels, has_text
 from bordermine.lists import parse_list
 from bordermine.quantities import QuantityParser
 
@@ -86,8 +86,7 @@ def read_receipts(
         raise create_input_error(f"unexpected keyword arguments {sorted(unknown)}")
     if not basket_columns:
         raise create_input_error("basket_column must name at least one column")
-    index_names = [name for name in frame.index.names if name and name not in frame.columns]
-    frame = frame.reset_index(index_names) if index_names else frame
+    frame, unused_levels = _move_index(frame, basket_columns, options)
     roles, unused_names = _assign_roles(frame, [*basket_columns, item_column], options)
     frame = _select_rows(frame, basket_columns, roles.get("date_column"), options.get("where", {}))
     rows, has_lists = _read_items(frame, item_column, options)
@@ -103,6 +102,9 @@ def read_receipts(
     keys, dates = _read_keys(frame, basket_columns, date_column, sites, options)
 
     sales = frame.loc[[bool(items) for items in rows]]
+    index_columns = _read_unused_levels(sales.index, unused_levels)
+    sales = sales.assign(**index_columns)
+    unused_names += index_columns
     sale_keys = [key for key, items in zip(keys, rows, strict=True) if items]
     sale_rows = [items for items in rows if items]
     day_start = options.get("day_start") or datetime.time()
@@ -130,7 +132,7 @@ def read_receipts(
         column.check_nested_values(roles)
         if "date_column" not in roles:
             column.check_not_dates()
-        if "quantity_column" not in roles:
+        if "quantity_column" not in roles and name not in index_columns:
             column.check_not_quantities()
         column.check_not_key(sort_keys, basket_columns)
         if name not in options.get("where", {}):
@@ -145,7 +147,11 @@ def read_receipts(
     if (
         "site_column" not in roles
         and sites
-        and (evidence := find_other_site(sales, key_names, sites[0], cluster_sites))
+        and (
+            evidence := find_other_site(
+                sales, [*key_names, *index_columns], sites[0], cluster_sites
+            )
+        )
     ):
         raise create_input_error(
             f"{evidence}, but every receipt would be stored at {sites[0]!r}; pass site_column in"
@@ -177,6 +183,42 @@ def read_receipts(
         purchases = [item for item, total in totals.items() if parser.is_purchase(*total, item)]
         receipts[site, date].append((receipt_id, purchases))
     return {key: sorted(group) for key, group in receipts.items()}
+
+
+def _move_index(
+    frame: pd.DataFrame, basket_columns: Sequence[str], options: ReceiptOptions
+) -> tuple[pd.DataFrame, dict[str, int]]:
+    """Make columns of the index levels that have a name or a role.
+
+    Also return the positions of the other unnamed levels in the new index, unless they are ignored.
+    """
+    named = [name for name in frame.index.names if name and name not in frame.columns]
+    kept = [i for i, name in enumerate(frame.index.names) if name not in named]
+    stated = {*basket_columns, options.get("site_column"), options.get("date_column")}
+    stated.update(options.get("where", {}))
+    unused_levels = {}
+    for name, level in get_unnamed_levels(frame.index).items():
+        if name in frame.columns:
+            continue
+        if name in stated:
+            frame = frame.assign(**{name: frame.index.get_level_values(level)})
+        elif name not in _get_ignored_names(options):
+            unused_levels[name] = kept.index(level)
+    return (frame.reset_index(named) if named else frame), unused_levels
+
+
+def _read_unused_levels(index: "pd.Index[Any]", levels: Mapping[str, int]) -> dict[str, Any]:
+    """Return the values of ``levels``, except an innermost one that numbers the rows."""
+    columns = {}
+    for name, level in levels.items():
+        values = index.get_level_values(level)
+        numbers_rows = level == index.nlevels - 1 and (
+            pd.api.types.is_numeric_dtype(values) or all(str(value).isdigit() for value in values)
+        )
+        if not numbers_rows:
+            is_scalar = values.dtype != object or all(map(has_text, values))
+            columns[name] = values if is_scalar else list(map(str, values))
+    return columns
 
 
 def _select_rows(
@@ -447,7 +489,7 @@ def _read_unused_column(frame: pd.DataFrame, name: str) -> list[str]:
     if column.dtype == object or isinstance(column.dtype, pd.ArrowDtype):
         return [
             normalize_text(format_value(cell))
-            if pd.api.types.is_scalar(cell) and not isinstance(cell, bytes)
+            if has_text(cell)
             else json.dumps(cell, default=_convert_nested, ensure_ascii=False, skipkeys=True)
             for cell in column.tolist()
         ]
