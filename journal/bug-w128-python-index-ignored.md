@@ -18,3 +18,6 @@ An innermost level of numbers is skipped, and no level is checked for quantities
 **Limits.** Dates such as `20250601` in an unnamed level are not recognized, as in `ingest`. The keys of a mapping or of `groupby` are lost if the caller passes only the values.
 
 **Tests.** `test_unnamed_level_*` and `test_index_of_baskets_must_agree_with_site_and_date` in `test_unassigned_keys.py`, which failed before the fix.
+
+**Related.** `replace_catalog` silently dropped the columns `Name` and `Category`, because it compared names exactly. It now finds them as `catalog` does.
+A column that is a level stays one. `test_catalog_columns.py` shows it.

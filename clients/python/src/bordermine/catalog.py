@@ -1,5 +1,6 @@
 """Conversion of a frame to catalog items, with the result or refusal of ``catalog``."""
 
+import re
 from collections.abc import Collection
 from typing import Any
 
@@ -12,9 +13,13 @@ from bordermine.cells import (
     format_item,
     read_text_column,
 )
+from bordermine.columns import normalize_name
 from bordermine.errors import create_input_error
 
-_FIELDS = {"name", "category"}
+_FIELDS = {
+    "name": "(item|product|article|sku)?(name|description)",
+    "category": "(item|product|article|sku)?category(name)?",
+}
 
 
 def read_catalog_items(
@@ -38,13 +43,32 @@ def read_catalog_items(
     if not allow_float_codes:
         check_float_codes(codes)
     items: list[dict[str, Any]] = [{"code": code} for code in codes]
-    for name in _FIELDS.intersection(frame.columns).union(levels):
+    for name, column in ({level: level for level in levels} | _find_fields(frame, levels)).items():
         # Requests and saved views refer to codes, categories and level values, but not to names.
         formatting = "remove" if name == "name" and item_formatting is None else item_formatting
-        texts = read_text_column(frame, name, is_code=False)
+        texts = read_text_column(frame, column, is_code=False)
         cells = [format_item(text, formatting) for text in texts]
         check_not_null(cells, null_value)
         for item, cell in zip(items, cells, strict=True):
             if cell not in ("", null_value):
                 (item if name in _FIELDS else item.setdefault("levels", {}))[name] = cell
     return items
+
+
+def _find_fields(frame: pd.DataFrame, levels: Collection[str]) -> dict[str, str]:
+    """Return the column of each field that has one. The closest name decides."""
+    columns = [column for column in frame.columns if column not in levels]
+    fields = {}
+    for field, pattern in _FIELDS.items():
+        matches = (
+            [column for column in frame.columns if column == field]
+            or [column for column in columns if normalize_name(column) == field]
+            or [column for column in columns if re.fullmatch(pattern, normalize_name(column))]
+        )
+        if len(matches) > 1:
+            raise create_input_error(
+                f"the {field} may be any of the columns {matches}; rename one to {field!r}"
+            )
+        if matches:
+            fields[field] = matches[0]
+    return fields

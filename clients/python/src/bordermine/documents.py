@@ -47,7 +47,7 @@ class DocumentClient:
         allow_float_codes: bool = False,
         item_formatting: ItemFormatting | None = None,
     ) -> None:
-        """Upload the columns ``code``, ``levels`` and, where present, ``name`` and ``category``.
+        """Upload the columns ``code``, ``levels`` and any name and category, by their usual names.
 
         By default, ``levels`` are the columns that are levels of the current catalog or of the
         catalog that ``frame`` came from.
