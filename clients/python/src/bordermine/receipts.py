@@ -508,6 +508,9 @@ def _read_quantities(
     """Return the quantities in millionths, so that a return cancels a weighed sale exactly."""
     if name is None:
         return [(1, 1)] * len(frame)
+    # The values of a nullable type would be widened, and 30.1 + 20.2 would exceed 50.3.
+    if getattr(get_column(frame, name).dtype, "numpy_dtype", None) == "float32":
+        frame = frame[[name]].astype("float32")
     cells = read_text_column(frame, name, is_code=False)
     quantities: dict[str, tuple[int, int]] = {}
     for cell in set(cells):

@@ -124,6 +124,10 @@ final class ParquetTable implements Closeable {
                       && primitive.type() == PhysicalType.INT96
                   ? rows.getTimestamp(node.name())
                   : rows.getValue(node.name());
+          // Widened, 30.1f + 20.2f would exceed the return 50.3f.
+          if (value instanceof Float number && table.isQuantityColumn(columns[index])) {
+            value = Double.valueOf(number.toString());
+          }
           if (index >= usedColumns.length && node instanceof SchemaNode.GroupNode) {
             cells.set(columns[index], value == null ? "" : formatNestedValue(value));
             continue;

@@ -1,0 +1,26 @@
+"""The command line and the client read the types of a Parquet file alike."""
+
+import subprocess
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from conftest import ROOT
+
+from bordermine.receipts import read_receipts
+
+
+def run_mine(frame: pd.DataFrame, path: Path, *options: str) -> str:
+    """Return the report of the reader, or its refusal."""
+    frame.to_parquet(path)
+    command = [str(ROOT / "bin/bordermine"), "mine", str(path), "--min-count=1", *options]
+    return subprocess.run(command, capture_output=True, text=True, timeout=900, check=False).stderr
+
+
+@pytest.mark.parametrize("dtype", ["float32", "Float32", "float32[pyarrow]"])
+def test_float32_return_cancels_its_sales(dtype: str, tmp_path: Path) -> None:
+    quantities = pd.array([30.1, 20.2, -50.3, 1, None], dtype=dtype)
+    frame = pd.DataFrame({"Bill": "1", "SKU": [*["egg"] * 3, "ham", None], "Qty": quantities})
+    assert "first baskets: ['ham']" in run_mine(frame, tmp_path / "sales.parquet")
+    receipts = read_receipts(frame, ["Bill"], "SKU", {"site": "east"})
+    assert receipts == {("east", None): [("1", ["ham"])]}
