@@ -151,6 +151,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W126 | [A basket column silently lost its role as the date or site](bug-w126-date-in-basket-column.md) | Fixed | `UnassignedKeyTest.basketColumnDoesNotHideDateOrSite`, `test_basket_column_does_not_hide_date_or_site` |
 | W127 | [A `date=` or `store=` directory was ignored unless the given path had it](bug-w127-partition-relative-path.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite` |
 | W128 | [Python ignored dates and sites in a frame's index](bug-w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
+| W129 | [`ingest` ignored an unused column of pandas periods](bug-w129-parquet-period.md) | Fixed | `test_period_states_a_date` |
 | W130 | [A `float32` return did not cancel its sales](bug-w130-float32-quantities.md) | Fixed | `test_float32_return_cancels_its_sales` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |

@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 from conftest import ROOT
 
+from bordermine import InvalidInputError
 from bordermine.receipts import read_receipts
 
 
@@ -24,3 +25,15 @@ def test_float32_return_cancels_its_sales(dtype: str, tmp_path: Path) -> None:
     assert "first baskets: ['ham']" in run_mine(frame, tmp_path / "sales.parquet")
     receipts = read_receipts(frame, ["Bill"], "SKU", {"site": "east"})
     assert receipts == {("east", None): [("1", ["ham"])]}
+
+
+@pytest.mark.parametrize("frequency", ["D", "h", "15min", "s"])
+def test_period_states_a_date(frequency: str, tmp_path: Path) -> None:
+    periods = pd.PeriodIndex(["2025-06-01 10:00", "2025-06-02 11:00"], freq=frequency)
+    frame = pd.DataFrame({"Bill": ["1", "2"], "SKU": ["egg", "ham"], "sold": periods})
+    with pytest.raises(InvalidInputError, match="'sold' has dates"):
+        read_receipts(frame, ["Bill"], "SKU", {"site": "east"})
+    path = tmp_path / "sales.parquet"
+    options = ("--from-date=2025-06-02", "--time-zone=UTC")
+    assert "'sold' has dates" in run_mine(frame, path, *options)
+    assert "in 1 baskets" in run_mine(frame, path, *options, "--date-column=sold")

@@ -21,18 +21,22 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
@@ -105,7 +109,9 @@ final class ParquetTable implements Closeable {
             ? ColumnProjection.all()
             : ColumnProjection.columns(names);
     List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
-    Set<String> durationColumns = findDurationColumns();
+    Map<String, ChronoUnit> periodUnits = new HashMap<>();
+    Set<String> durationColumns = new HashSet<>();
+    readArrowTypes(durationColumns, periodUnits);
     int dateColumn = table.getLayout().dateColumn();
     if (dateColumn >= 0 && durationColumns.contains(table.getLayout().header().get(dateColumn))) {
       throw new InputException(
@@ -127,6 +133,14 @@ final class ParquetTable implements Closeable {
           // Widened, 30.1f + 20.2f would exceed the return 50.3f.
           if (value instanceof Float number && table.isQuantityColumn(columns[index])) {
             value = Double.valueOf(number.toString());
+          }
+          ChronoUnit unit = periodUnits.get(node.name());
+          // Seconds in the date column have always been read as a Unix time.
+          if (unit != null
+              && value instanceof Long ordinal
+              && (index >= usedColumns.length
+                  || (columns[index] == dateColumn && unit != ChronoUnit.SECONDS))) {
+            value = convertPeriod(ordinal, unit);
           }
           if (index >= usedColumns.length && node instanceof SchemaNode.GroupNode) {
             cells.set(columns[index], value == null ? "" : formatNestedValue(value));
@@ -163,27 +177,55 @@ final class ParquetTable implements Closeable {
   }
 
   /**
-   * Parquet stores a duration as a plain integer. Its type is only in {@code ARROW:schema}, which
-   * is an Arrow IPC message in Base64.
+   * Parquet stores a duration and a pandas {@code Period} as plain integers. Their types are only
+   * in {@code ARROW:schema}, which is an Arrow IPC message in Base64.
    */
-  private Set<String> findDurationColumns() {
+  private void readArrowTypes(Set<String> durationColumns, Map<String, ChronoUnit> periodUnits) {
     String encoded = reader.getFileMetaData().keyValueMetadata().get("ARROW:schema");
     if (encoded == null) {
-      return Set.of();
+      return;
     }
     try {
       ByteBuffer message =
           ByteBuffer.wrap(Base64.getDecoder().decode(encoded)).position(IPC_PREFIX_BYTES);
       var schema = (Schema) Message.getRootAsMessage(message).header(new Schema());
-      return IntStream.range(0, schema.fieldsLength())
-          .mapToObj(schema::fields)
-          .filter(field -> field.typeType() == Type.Duration)
-          .map(Field::name)
-          .collect(Collectors.toSet());
+      for (int index = 0; index < schema.fieldsLength(); index++) {
+        Field field = schema.fields(index);
+        if (field.typeType() == Type.Duration) {
+          durationColumns.add(field.name());
+        }
+        periodUnits.compute(field.name(), (_, _) -> findPeriodUnit(field));
+      }
     } catch (RuntimeException _) {
       // FlatBuffers does not verify its input, and the rows are readable without this metadata.
-      return Set.of();
     }
+  }
+
+  /** Returns null unless {@code field} has periods of a day, an hour, a minute or a second. */
+  private static @Nullable ChronoUnit findPeriodUnit(Field field) {
+    Map<String, String> metadata = new HashMap<>();
+    for (int index = 0; index < field.customMetadataLength(); index++) {
+      metadata.put(field.customMetadata(index).key(), field.customMetadata(index).value());
+    }
+    if (!"pandas.period".equals(metadata.get("ARROW:extension:name"))) {
+      return null;
+    }
+    // The value is JSON such as {"freq": "15min"}. The ordinal does not depend on the multiple.
+    return switch (metadata
+        .getOrDefault("ARROW:extension:metadata", "")
+        .replaceAll("freq|[^A-Za-z]", "")) {
+      case "D" -> ChronoUnit.DAYS;
+      case "h", "H" -> ChronoUnit.HOURS;
+      case "min", "T" -> ChronoUnit.MINUTES;
+      case "s", "S" -> ChronoUnit.SECONDS;
+      default -> null;
+    };
+  }
+
+  private static Temporal convertPeriod(long ordinal, ChronoUnit unit) {
+    return unit == ChronoUnit.DAYS
+        ? LocalDate.ofEpochDay(ordinal)
+        : LocalDate.EPOCH.atStartOfDay().plus(ordinal, unit);
   }
 
   /**
