@@ -90,6 +90,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W29 | [Python dropped the fields that say what an answer lacks](bug-w29-python-omitted-fields.md) | Fixed | `test_retries.py` |
 | W30 | [Python turned wrong options into other queries](bug-w30-python-options.md) | Fixed | `test_errors.py` |
 | W31 | [The former host of a moved primary acted as a second primary](bug-w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
+| W132 | [A change of an outdated state could be lost without a refusal](bug-w132-change-while-outdated.md) | Fixed | `LostChangesTest.catalogChangeOfAnOutdatedStateIsNotLostUnnoticed`, `additionToAnOutdatedStateIsNotLostUnnoticed` |
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](bug-w32-replaced-machine.md) | Partly fixed | `NodeMoveTest`; expected to fail: `NodeMoveTest.replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](bug-w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](bug-w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |

@@ -76,6 +76,63 @@ class LostChangesTest {
     test.assertAnswered();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "third"})
+  void catalogChangeOfAnOutdatedStateIsNotLostUnnoticed(String catalog) {
+    var test = new Fixture(SINGLE);
+    test.restoreNewestDisksAfter(() -> {
+      test.saveDocument("catalog", catalog);
+      test.saveDocument("result", "rows");
+    });
+    test.assertRefused();
+    test.confirmCut();
+    test.assertAnswered();
+  }
+
+  @Test
+  void additionToAnOutdatedStateIsNotLostUnnoticed() {
+    var test = new Fixture(SINGLE.withThreeCoordinators());
+    test.restoreNewestDisksAfter(() -> {
+      SimulatedCluster.Site site = test.cluster.createSite();
+      site.nodes().forEach(node -> test.cluster.startIfStopped(node.machine));
+      test.cluster.simulation.waitFor(
+          test.cluster.getLeader().getMembership().addSite(site.toSiteNodes()),
+          SimulatedCluster.TIMEOUT);
+    });
+    test.assertRefused();
+  }
+
+  @Test
+  void newestDiskEndsTheRefusalIfOnlyAResultWasSavedMeanwhile() {
+    var test = new Fixture(SINGLE);
+    test.restoreNewestDisksAfter(() -> test.saveDocument("result", "rows"));
+    test.assertAnswered();
+  }
+
+  @Test
+  void secondLossDoesNotHideTheFirst() {
+    var test = new Fixture(SINGLE);
+    revertDisksAfter(
+        test.cluster, test.coordinators, () -> test.saveDocument("site-groups/a", "x"));
+    test.assertRefused();
+    test.saveDocument("catalog", "first");
+    revertDisksAfter(test.cluster, test.coordinators, () -> test.saveDocument("result", "rows"));
+    test.assertRefused();
+  }
+
+  @Test
+  void lostChangesMayBeRepeatedInSeveralSteps() {
+    var test = new Fixture(SINGLE);
+    List<String> names = List.of("catalog", "site-groups/a");
+    Runnable changes = () -> names.forEach(name -> test.saveDocument(name, "x"));
+    revertDisksAfter(test.cluster, test.coordinators, changes);
+    test.assertRefused();
+    changes.run();
+    test.assertAnswered();
+    revertDisksAfter(test.cluster, test.coordinators, () -> test.saveDocument("result", "rows"));
+    test.assertAnswered();
+  }
+
   @Test
   void currentConfigurationRepeatsALostAddition() {
     var test = new Fixture(SINGLE);
@@ -314,6 +371,33 @@ class LostChangesTest {
       cluster.simulation.waitFor(
           cluster.getLeader().getStore().getDocuments().saveDocument(name, content.getBytes(UTF_8)),
           SimulatedCluster.TIMEOUT);
+    }
+
+    /** Runs {@code change} on disks that lack a catalog, and then restores those that have it. */
+    void restoreNewestDisksAfter(Runnable change) {
+      saveDocument("catalog", "first");
+      runSeconds(2);
+      Runnable restoreOldDisks = snapshotDisks();
+      saveDocument("catalog", "second");
+      runSeconds(2);
+      Runnable restoreNewestDisks = snapshotDisks();
+      restoreOldDisks.run();
+      assertRefused();
+      change.run();
+      runSeconds(2);
+      restoreNewestDisks.run();
+    }
+
+    /** Returns an action that reboots the coordinators with their present disks. */
+    private Runnable snapshotDisks() {
+      var snapshots = coordinators.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+      return () -> {
+        for (int index = 0; index < coordinators.size(); index++) {
+          coordinators.get(index).losePower();
+          coordinators.get(index).getDisk().restoreSnapshot(snapshots.get(index));
+        }
+        coordinators.forEach(cluster::startIfStopped);
+      };
     }
 
     void addSite() {

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,6 +33,9 @@ final class ChangeWitnesses {
 
   /** The configuration repeats the first type, and the sites' epochs the second. */
   private static final Set<String> RECOVERABLE_EVENT_TYPES = Set.of("create", "replace");
+
+  /** The content checksum of a mark whose confirmed changes are split between two states. */
+  private static final int DIVERGED_CHECKSUM = -1;
 
   private final EventLoop loop;
   private final long leadershipId;
@@ -119,9 +123,14 @@ final class ChangeWitnesses {
         hasNotice && (history.outdated() || laterLoss.isPresent()) && contradictsLoss(next, lost);
     if (outdated) {
       // The sites must keep describing the lost state, because this disk may be reverted again.
+      // Once this state has a change that the lost one lacks, neither disk may answer.
+      boolean diverged =
+          changesAnswers(state, change, next)
+              || (history.outdated()
+                  && history.getLastChange().getContentChecksum() == DIVERGED_CHECKSUM);
       mark =
           mark.toBuilder()
-              .setContentChecksum(lost.getContentChecksum())
+              .setContentChecksum(diverged ? DIVERGED_CHECKSUM : lost.getContentChecksum())
               .clearMembersFingerprint()
               .addAllMembersFingerprint(lost.getMembersFingerprintList())
               .setMemberCount(lost.getMemberCount())
@@ -197,6 +206,16 @@ final class ChangeWitnesses {
   private static boolean isIrreplaceable(StateChange.Builder change) {
     return change.getDocuments().getSavedCount() + change.getDocuments().getDeletedNamesCount() > 0
         || hasIrreplaceableEvent(change.getEventsList());
+  }
+
+  /** A document that is saved with its present content counts, since the lost state may differ. */
+  private static boolean changesAnswers(
+      ClusterState state, StateChange.Builder change, ClusterState next) {
+    return !state.getMembership().getSites().equals(next.getMembership().getSites())
+        || Stream.concat(
+                change.getDocuments().getSavedList().stream().map(StoredDocument::getName),
+                change.getDocuments().getDeletedNamesList().stream())
+            .anyMatch(ChangeWitnesses::affectsAnswers);
   }
 
   private static boolean affectsAnswers(String documentName) {
