@@ -226,6 +226,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
 | C47 | [A default query waited if most of its sites were slow](bug-c47-most-sites-slow.md) | Fixed | `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](bug-c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
+| C54 | [A site process halted when it could not open a socket](bug-c54-socket-cannot-be-opened.md) | Fixed | `TcpNetworkTest.closesAConnectionWhoseSocketCannotBeOpened` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](bug-o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |

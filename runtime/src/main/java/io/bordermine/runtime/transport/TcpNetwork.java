@@ -9,6 +9,7 @@ import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The network of one process: its node port and its outgoing connections. */
@@ -119,7 +121,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   @Override
   public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
-    return connectOverLink(address, loop, handler, null);
+    return connectOverLink(address, loop, handler, null, NioSocketChannel::new);
   }
 
   /** Returns a view whose connections to {@code addresses} share one emulated link. */
@@ -134,7 +136,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
       @Override
       public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
-        return connectOverLink(address, loop, handler, addresses.test(address) ? link : null);
+        return connectOverLink(
+            address, loop, handler, addresses.test(address) ? link : null, NioSocketChannel::new);
       }
     };
   }
@@ -174,9 +177,23 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the result.
-  private Connection connectOverLink(
-      Address address, EventLoop loop, Connection.Handler handler, @Nullable EmulatedLink link) {
-    Channel channel = new NioSocketChannel();
+  Connection connectOverLink(
+      Address address,
+      EventLoop loop,
+      Connection.Handler handler,
+      @Nullable EmulatedLink link,
+      Supplier<Channel> channelFactory) {
+    Channel channel;
+    try {
+      channel = channelFactory.get();
+    } catch (ChannelException e) {
+      // No file descriptor is free. The caller retries as after any other failed connection.
+      String reason =
+          "cannot connect to %s:%d: %s"
+              .formatted(address.host(), address.port(), TcpConnection.describeFailure(e));
+      loop.execute(() -> handler.onClose(reason));
+      return new FailedConnection();
+    }
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     // The ephemeral port of this socket must not block a node that later listens on it.
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);

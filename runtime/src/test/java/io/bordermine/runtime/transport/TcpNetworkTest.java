@@ -13,6 +13,7 @@ import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -103,6 +104,25 @@ final class TcpNetworkTest {
     TcpNetwork foreign = fixture.addNetwork(new TcpNetwork("foreign", null, 1));
     assertContains("clusterId is", fixture.openConnection(foreign, address).takeCloseReason());
     assertEquals(0, fixture.accepted.size());
+  }
+
+  @Test
+  void closesAConnectionWhoseSocketCannotBeOpened() throws Exception {
+    var events = new TransportFixture.Events();
+    Connection connection =
+        network.connectOverLink(
+            address,
+            fixture.loop,
+            events,
+            null,
+            () -> {
+              throw new ChannelException(
+                  "Failed to open a socket.", new IOException("Too many open files"));
+            });
+    connection.send(new byte[1]);
+    connection.close();
+    assertContains("Too many open files", new Endpoint(connection, events).takeCloseReason());
+    assertEquals(0, connection.getSentBytes());
   }
 
   @Test
