@@ -54,6 +54,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
+| L60 | [An id of several columns depended on their order](bug-l60-basket-column-order.md) | Partly fixed | `CompositeIdTest.otherColumnOrderIsRefused`; expected to fail: `CompositeIdTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
 | L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Partly fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival`; expected to fail: `ArrivalDateTest.replacementWithNewSalesKeepsThePreviousNight` |
 | L54 | [One primary's old `cluster.json` expired batches](bug-l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
@@ -129,6 +130,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W87 | [Plain ids counted again beside ids with marks](bug-w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
 | W97 | [Concurrent loads of two spellings of an id counted twice](bug-w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
 | W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
+| W122 | [A time in a receipt id had another text in each reader](bug-w122-time-in-receipt-id.md) | Partly fixed | `CompositeIdTest.otherSpellingOfATimeIsRefused`; expected to fail: `CompositeIdTest.durationInAnotherSpellingCountsOnce` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |

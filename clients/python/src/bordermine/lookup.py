@@ -75,10 +75,12 @@ def assign_dates(
         if kind == "unnormalized":
             raise create_input_error(
                 f"{site} has the receipt {ids[0]!r} of {stored_date} under an id with invisible"
-                " differences; pass item_formatting='keep' if the stored id has direction marks"
-                " or control characters, or 'remove' if it has none. If the frame lacks those"
-                " characters, expire that batch first, or pass replace_dates=True with all"
-                " receipts of the date. For other receipts, add their till to basket_column"
+                " differences, another order of its columns or another format of a time. List"
+                " basket_column as that load did; ingest uses the order of the file. Pass"
+                " item_formatting='keep' if the stored id has direction marks or control"
+                " characters, or 'remove' if it has none. If the frame cannot have the stored"
+                " ids, expire that batch first, or pass replace_dates=True with all receipts of"
+                " the date. For other receipts, add their till to basket_column"
             )
         if kind == "ambiguous" and is_new_batch:
             raise create_input_error(

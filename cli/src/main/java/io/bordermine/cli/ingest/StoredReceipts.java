@@ -206,8 +206,9 @@ final class StoredReceipts {
   static BordermineException createSpellingError(String site, LocalDate date) {
     return Validation.createError(
         """
-        site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces.
+        site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces, in the order of their columns, or in the format of a time.
           If they were loaded with another --item-formatting, pass that value
+          If they came from another export or from Python, give the file's basket columns the order and the text of that load
           If the input replaces them and is the whole content of its sites and dates, pass --replace-dates; otherwise first expire their source
           If they are other receipts, pass --additional\
         """

@@ -40,7 +40,7 @@ final class ArrivalDateTest {
   @BeforeEach
   void startSites() throws Exception {
     sites = new InProcessSites(directory, "a");
-    writeClusterFile(sites.getUrl());
+    writeClusterFile(directory, sites.getUrl());
     today = sites.getClient().findReceipts("a", null, RequestBody.ofText(new byte[0])).today();
   }
 
@@ -150,7 +150,7 @@ final class ArrivalDateTest {
       }
     }
     try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> {})) {
-      writeClusterFile(proxy.getUrl());
+      writeClusterFile(directory, proxy.getUrl());
       runIngest("day.csv", createReceipts(50, 30), formatDateOption(-40), "--replace");
       assertTrue(proxy.getMethods().size() < 20, proxy.getMethods().toString());
     }
@@ -324,13 +324,13 @@ final class ArrivalDateTest {
     return message;
   }
 
-  private void writeClusterFile(URI url) throws IOException {
+  static Path writeClusterFile(Path directory, URI url) throws IOException {
     Map<String, Object> cluster =
         Map.of(
             "queryUrls", List.of(url),
             "processes", List.of(Map.of("id", "host", "url", url)),
             "sites", List.of(Map.of("id", "a", "primary", "host", "replica", "host")));
-    Files.writeString(
+    return Files.writeString(
         directory.resolve("cluster.json"), JsonMapper.shared().writeValueAsString(cluster));
   }
 }

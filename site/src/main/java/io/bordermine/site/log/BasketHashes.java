@@ -8,6 +8,7 @@ import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public record BasketHashes(
   public static final long NO_ID = 0;
 
   private static final long HASH_SEED = 0x9E3779B97F4A7C15L;
-  private static final String ID_FIELD_SEPARATOR = "\u001F";
+  static final String ID_FIELD_SEPARATOR = "\u001F";
 
   public static BasketHashes of(BatchContent content) {
     BasketBatch batch = content.baskets();
@@ -70,11 +71,14 @@ public record BasketHashes(
     return hashes;
   }
 
-  /** Decodes one id at a time, because the strings of a whole request may exceed the heap. */
   static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
-    if (ids == null || isPrintableAscii(ids.getBytes())) {
-      return idHashes;
-    }
+    return ids == null || isPrintableAscii(ids.getBytes())
+        ? idHashes
+        : hashMappedIds(ids, idHashes, TextNormalization::removeFormatting);
+  }
+
+  /** Decodes one id at a time, because the strings of a whole request may exceed the heap. */
+  static long[] hashMappedIds(PackedNames ids, long[] idHashes, UnaryOperator<String> mapField) {
     int[] offsets = ids.getOffsets();
     long[] hashes = idHashes.clone();
     for (int index = 0; index < hashes.length; index++) {
@@ -82,7 +86,7 @@ public record BasketHashes(
           new String(ids.getBytes(), offsets[index], offsets[index + 1] - offsets[index], UTF_8);
       String normalizedId =
           Arrays.stream(id.split(ID_FIELD_SEPARATOR, -1))
-              .map(TextNormalization::removeFormatting)
+              .map(mapField)
               .collect(Collectors.joining(ID_FIELD_SEPARATOR));
       if (!normalizedId.equals(id)) {
         hashes[index] = hashIds(PackedNames.of(new String[] {normalizedId}))[0];

@@ -2,6 +2,8 @@ package io.bordermine.site.log;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.TextNormalization;
+import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
@@ -27,6 +29,7 @@ public final class ReceiptLookup {
   private final long[] itemHashes;
   private final Long2IntOpenHashMap firstIndexes = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap indexesByNormalizedId = new Long2IntOpenHashMap();
+  private final ReorderedIds reorderedIds;
   private final @Nullable Match[] matches;
   private final Comparator<Match> preference;
 
@@ -38,7 +41,7 @@ public final class ReceiptLookup {
 
   /** How a stored receipt relates to a requested one, in ascending order of preference. */
   public enum Kind {
-    /** The ids are equal only after both are normalized. */
+    /** The ids are equal only after both are normalized, or their fields reordered. */
     UNNORMALIZED,
     /** The window has the id with other items. */
     CHANGED,
@@ -69,10 +72,10 @@ public final class ReceiptLookup {
     matches = new Match[idHashes.length];
     firstIndexes.defaultReturnValue(-1);
     indexesByNormalizedId.defaultReturnValue(-1);
-    addNormalizedIds(request.normalizedIdHashes(), 0);
+    addNormalizedIds(hashNormalizedIds(content.ids(), request.idHashes()), 0);
     addNormalizedIds(
-        BasketHashes.hashNormalizedIds(content.absentIds(), request.absentIdHashes()),
-        itemHashes.length);
+        hashNormalizedIds(content.absentIds(), request.absentIdHashes()), itemHashes.length);
+    reorderedIds = new ReorderedIds(content.ids(), itemHashes);
     preference =
         Comparator.comparing(Match::kind)
             .thenComparing(match -> match.date.equals(today))
@@ -96,6 +99,8 @@ public final class ReceiptLookup {
         compareBatch(insert);
       }
     }
+    reorderedIds.forEachMatch(
+        (date, receipt) -> offerMatch(receipt, new Match(date, Kind.UNNORMALIZED)));
     Map<Match, List<Integer>> indexesByMatch = new LinkedHashMap<>();
     for (int receipt = 0; receipt < matches.length; receipt++) {
       int first = firstIndexes.get(idHashes[receipt]);
@@ -108,6 +113,20 @@ public final class ReceiptLookup {
       }
     }
     return indexesByMatch;
+  }
+
+  static String normalizeField(String field) {
+    return IdTimes.normalizeTime(TextNormalization.removeFormatting(field));
+  }
+
+  private static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
+    return ids != null && hasTimes(ids)
+        ? BasketHashes.hashMappedIds(ids, idHashes, ReceiptLookup::normalizeField)
+        : BasketHashes.hashNormalizedIds(ids, idHashes);
+  }
+
+  private static boolean hasTimes(@Nullable PackedNames ids) {
+    return ids != null && ids.containsAny(":");
   }
 
   private void addNormalizedIds(long[] normalizedIdHashes, int firstReceipt) {
@@ -132,20 +151,28 @@ public final class ReceiptLookup {
 
   private void compareBatch(RecordHeader insert) throws IOException {
     long sequence = insert.getSequence();
-    BasketHashes hashes = BasketHashes.of(readContent(store, sequence));
+    BatchContent content = readContent(store, sequence);
+    BasketHashes hashes = BasketHashes.of(content);
+    long[] normalizedIdHashes =
+        hasTimes(content.ids())
+            ? hashNormalizedIds(content.ids(), hashes.idHashes())
+            : hashes.normalizedIdHashes();
     LogIndex index = store.getIndex();
     BitSet absent =
         index.findAbsentBaskets(
             sequence, index.countRevisionsBefore(sequence, committedSequence + 1));
     LocalDate date = LocalDate.ofEpochDay(insert.epochDay());
     for (int basket = 0; basket < hashes.idHashes().length; basket++) {
+      if (!absent.get(basket)) {
+        reorderedIds.compareBasket(date, normalizedIdHashes[basket], hashes.itemHashes()[basket]);
+      }
       int receipt = firstIndexes.get(hashes.idHashes()[basket]);
       if (receipt >= 0
           && receipt < itemHashes.length
           && itemHashes[receipt] == hashes.itemHashes()[basket]) {
         offerMatch(receipt, new Match(date, absent.get(basket) ? Kind.OUTDATED : Kind.EQUAL));
       } else if (!absent.get(basket)) {
-        long normalizedHash = hashes.normalizedIdHashes()[basket];
+        long normalizedHash = normalizedIdHashes[basket];
         offerMatch(
             receipt >= 0
                 ? receipt
