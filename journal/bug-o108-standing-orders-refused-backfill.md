@@ -11,7 +11,7 @@ A date with an undated or an earlier release's batch of `ingest` keeps its rule.
 
 **Not chosen.** The sum or the largest of the date's batches: an unrelated batch would hide an undated part of the input, which would count twice.
 
-**Limit.** The refusal remains beside a possibly undated batch of at least 8 receipts and fewer than twice the standing orders. `--additional` loads the input.
+**Limit.** The refusal remains beside a possibly undated batch of at least 8 receipts and fewer than twice the standing orders, and [beside several smaller ones](bug-w124-small-undated-batches.md). `--additional` loads the input.
 
 **Cost.** No further request. Another client's undated receipts count twice if they are at most half of both sides, as before the fix of W92.
 

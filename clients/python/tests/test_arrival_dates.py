@@ -199,3 +199,12 @@ def test_refusal_of_reused_ids_names_the_day_of_arrival(client: Client) -> None:
     advised_date = datetime.date.fromisoformat(refusal.value.message[-10:])
     insert_frame(client, "next-night", create_receipts(2), str(advised_date), replace=True)
     assert count_baskets(client) == 40
+
+
+def test_receipts_of_small_undated_batches_are_refused(client: Client) -> None:
+    receipts = create_unique_receipts("till", 60)
+    for index, (receipt_id, items) in enumerate(list(receipts.items())[:10]):
+        insert_batch(client, f"small-till-{index}", {receipt_id: items}, ARRIVAL_DATE)
+    with pytest.raises(InvalidInputError, match="small-till-0"):
+        insert_frame(client, "beside-small-tills", receipts, SALES_DATE)
+    assert count_baskets(client) == 10

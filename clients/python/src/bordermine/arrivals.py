@@ -58,7 +58,7 @@ def check_arrival_dates(
             uncertain.add(date)
             if _EARLIER_INGEST_ID.fullmatch(batch["batchId"]):
                 earlier_release_dates.add(date)
-            elif batch["requestCount"] >= _MIN_DISTINCT_BASKETS:
+            else:
                 other_client_sizes[date].append(batch["requestCount"])
     for date, receipts in receipts_by_date.items():
         nearest = sorted(other for other in uncertain if other > date)[:_MAX_UNCERTAIN_DATES]
@@ -78,7 +78,8 @@ def check_arrival_dates(
             if (
                 later_date not in undated
                 and later_date not in earlier_release_dates
-                and 2 * len(equal_ids) <= min([compared_count, *other_client_sizes[later_date]])
+                and 2 * len(equal_ids)
+                <= _find_min_size(compared_count, other_client_sizes[later_date])
             ):
                 continue
             baskets = {frozenset(items) for key, items in new_receipts if key in equal_ids}
@@ -94,6 +95,13 @@ def check_arrival_dates(
                     " receipts, pass additional=True"
                     f"{' and replace=True instead of replace_dates' if replace_dates else ''}"
                 )
+
+
+def _find_min_size(compared_count: int, batch_sizes: list[int]) -> int:
+    """Return 0 if the matches may fill several small batches."""
+    if sum(size for size in batch_sizes if size < _MIN_DISTINCT_BASKETS) >= _MIN_DISTINCT_BASKETS:
+        return 0
+    return min([compared_count, *(size for size in batch_sizes if size >= _MIN_DISTINCT_BASKETS)])
 
 
 def _find_equal_ids(

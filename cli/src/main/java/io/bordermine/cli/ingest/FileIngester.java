@@ -617,7 +617,9 @@ final class FileIngester {
         batches.addAll(
             nameFileInErrors(
                 file,
-                () -> receipts.planBatches(input, sites, partition, skipped, settings.additional)));
+                () ->
+                    receipts.planBatches(
+                        input, sites, partition, skipped, settings.additional, settings.replace)));
       }
     }
     return batches;

@@ -159,6 +159,7 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
     NavigableSet<LocalDate> uncertainDates = new TreeSet<>();
     Set<LocalDate> earlierReleaseDates = new HashSet<>();
     Map<LocalDate, Integer> minBatchSizes = new HashMap<>();
+    Map<LocalDate, Integer> smallBatchTotals = new HashMap<>();
     // Without --replace-dates, FileIngester.findReceipts covers the earlier releases.
     Set<StoredBatch> misdatable =
         settings.replaceDates()
@@ -179,6 +180,10 @@ record OverlapCheck(SpooledInput input, FileIngester.Settings settings) {
           earlierReleaseDates.add(batch.entry().date());
         } else if (batch.size() >= SourceResolver.MIN_DISTINCT_BASKETS) {
           minBatchSizes.merge(batch.entry().date(), batch.size(), Math::min);
+        } else if (smallBatchTotals.merge(batch.entry().date(), batch.size(), Integer::sum)
+            >= SourceResolver.MIN_DISTINCT_BASKETS) {
+          // The matches may fill several small batches.
+          minBatchSizes.put(batch.entry().date(), 0);
         }
       }
     }

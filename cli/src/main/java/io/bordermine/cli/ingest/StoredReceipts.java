@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.client.ReceiptMatches;
 import io.bordermine.client.ReceiptMatches.Kind;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -104,7 +105,8 @@ final class StoredReceipts {
       List<String> sites,
       Partition partition,
       BitSet skipped,
-      boolean additional) {
+      boolean additional,
+      boolean replace) {
     Int2ObjectMap<Location> basketLocations = new Int2ObjectOpenHashMap<>();
     Map<String, Location> emptyLocations = new HashMap<>();
     for (Reply reply : repliesByPartition.getOrDefault(partition, List.of())) {
@@ -163,6 +165,16 @@ final class StoredReceipts {
     if (partition.site() != null && partition.date() != null) {
       // In one batch, a conflict also rejects the new ids, which may belong to another date.
       return new BatchPlanner(input, sites, skipped).planBatches(partition);
+    }
+    // The new ids get their own batches, which the site's conflict would not reject.
+    for (Location location : locations) {
+      if (location.kind == Kind.CHANGED && !replace) {
+        throw new BordermineException(
+            ErrorCode.BATCH_CONFLICT,
+            ("receipts of the input conflict with receipts that site %s has on %s with other items; to correct those, pass --replace with all items of each receipt,"
+                    + " unless the input is older than a loaded correction. That removes the stored ones, so give other receipts that reuse their ids another date")
+                .formatted(location.site, location.date));
+      }
     }
 
     Map<Target, BatchPlanner.Batch> located = new LinkedHashMap<>();

@@ -78,6 +78,25 @@ final class ArrivalDateTest {
     assertRefused("another date", createReceipts(2, receiptCount + 2), formatDateOption(-1));
   }
 
+  @Test
+  void conflictOfTwoUndatedNightsOnOneDayInsertsNothing() throws IOException {
+    runIngest("day.csv", createReceipts(1, 30));
+    assertRefused("another date", createReceipts(2, 34));
+    runIngest("day.csv", createReceipts(2, 34), formatDateOption(1));
+    assertEquals(64, sites.readBaskets().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void receiptsOfSmallUndatedBatchesAreRefused(int otherBatchSize) throws IOException {
+    List<Receipt> receipts = createReceipts(1, 60);
+    for (int index = 0; index < 12; index += 2) {
+      insertBatch("till-" + index, 0, receipts.subList(index, index + 2));
+    }
+    insertBatch("other", 0, createOverlappingReceipts(0, 2, otherBatchSize));
+    assertRefused("till-0", receipts, formatDateOption(-1));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void datedReloadOfACorrectedUndatedLoadIsRefused(boolean datedCorrection) throws IOException {
