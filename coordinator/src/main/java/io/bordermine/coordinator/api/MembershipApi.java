@@ -58,7 +58,12 @@ public record MembershipApi(
   private record NodeJson(String id, String url, int nodePort) {}
 
   private record ChangeJson(
-      long version, String time, String type, String site, String description) {}
+      long version,
+      String time,
+      String type,
+      String site,
+      String description,
+      List<String> retiredCopies) {}
 
   private interface Operation {
     CompletableFuture<MembershipService.Snapshot> start(Context context) throws IOException;
@@ -223,11 +228,15 @@ public record MembershipApi(
   }
 
   private static ChangeJson describeChange(MembershipEvent event) {
+    SiteAssignment retired = event.getRetiredAssignment();
     return new ChangeJson(
         event.getVersion(),
         Instant.ofEpochMilli(event.getTimeMillis()).toString(),
         event.getType(),
         event.getSite(),
-        event.getDescription());
+        event.getDescription(),
+        event.hasRetiredAssignment()
+            ? List.of(retired.getPrimary().getId(), retired.getReplica().getId())
+            : List.of());
   }
 }

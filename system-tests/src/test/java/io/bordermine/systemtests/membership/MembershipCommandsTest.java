@@ -247,6 +247,19 @@ class MembershipCommandsTest {
   }
 
   @Test
+  void packedSiteThatAnEarlierReleaseRetiredIsAddedAgain() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=2", "--site-processes=2")) {
+      insertBasket(cluster, "site-001", "first");
+      runCommand("retire-site", "site-001").assertSuccess();
+      // Earlier releases did not write this file.
+      Files.delete(directory.resolve("former-sites.json"));
+      runCommand("add-site", "site-001").assertSuccess();
+      insertBasket(cluster, "site-001", "second");
+      assertEquals(2, runQuery(cluster).basketCount());
+    }
+  }
+
+  @Test
   void concurrentAndRepeatedCommandsKeepTheFileAndTheProcessesComplete() throws Exception {
     try (var cluster = ClusterFixture.startCluster(directory, "--site-ids=north")) {
       runConcurrently("add-site", "east", "west");
