@@ -203,6 +203,15 @@ export async function initializeControls() {
       { capture: true },
     );
   }
+  // The same for tabs and checkboxes. At `click` they have toggled, which the blur would apply too.
+  form.addEventListener("mousedown", (event) => {
+    const control = /** @type {Element} */ (event.target).closest("label")?.control;
+    if (!control?.matches("[type=radio], [type=checkbox]") || event.button !== 0) return;
+    event.preventDefault();
+    window.addEventListener("mouseup", () => control.focus({ preventScroll: true }), {
+      once: true,
+    });
+  });
   getField("search").addEventListener("input", () =>
     scheduleApply(applySearch, SEARCH_DEBOUNCE_MS),
   );

@@ -7,6 +7,7 @@ import {
   enterText,
   getField,
   openConsole,
+  openExactAnswer,
   page,
   selectOption,
   waitForText,
@@ -218,3 +219,19 @@ test("goes back past a slowly typed search in one step", async () => {
   await waitForText("#page-summary", "of 6 itemsets");
   assert.equal(await getField("Search").inputValue(), "");
 });
+
+for (const name of ["Rules", "With cut and scope"]) {
+  test(`keeps a slow click on “${name}” that also applies a typed threshold`, async () => {
+    await openExactAnswer("threshold=10%");
+    // The hint for this threshold moves everything below it.
+    await getField("Threshold").fill("1");
+
+    await getField(name).click({ delay: 500 });
+
+    assert.ok(await getField(name).isChecked());
+    await waitForText("#answer-facts", "Minimum count 100");
+    await page.goBack();
+    assert.equal(await getField("Threshold").inputValue(), "1");
+    assert.equal(await getField(name).isChecked(), false);
+  });
+}
