@@ -20,23 +20,23 @@ The message says to expire what the option has loaded.
 **The first fix left** up to 3 padded baskets, and padded dates in a table that also has other times. Both moved in silence.
 
 **Second fix.** A refusal needs a way out for real sales, so `--midnight time|padding` (Python: `midnight`) states what 00:00 means. Without it, a table is refused if the options
-move a row at 00:00 and it has no other time. Beside other times it is refused if more than 3 baskets move, with more than 4 times the rows of the most frequent other second.
+move more than 3 baskets at 00:00, with more than 4 times the rows of the most frequent other second.
 That ratio accepts times truncated to the hour or minute, whose other values are about as frequent. It is a judgment, not a measured bound.
 [W111](bug-w111-time-zone-padded-dates.md) shares the check.
 
-Three rows of `receipt-cases.txt` asserted that up to 3 baskets at 00:00 move, while the expected-to-fail test demanded their refusal. Each now asserts the refusal, and its former result with `--midnight time`.
+That fix at first also refused 1 to 3 baskets without another time, and changed three rows of `receipt-cases.txt` to match. That refused real sales ([O123](bug-o123-sales-at-midnight-refused.md)), so the limit and the rows are restored.
 
 | Not chosen | Why |
 |---|---|
 | Refuse every 00:00 that moves | A shop that is open at midnight would be refused on many nights |
 | Refuse a site and date that has only 00:00 | That is also the last minute or hour of a shop that closes at midnight |
 
-**Cost.** A table whose only real sales are at exactly 00:00, such as one receipt sent alone, needs `--midnight time`. So does one with many orders that a job stamps 00:00:00.
+**Cost.** A table of more than 3 real sales, all at exactly 00:00, needs `--midnight time`. So does one with many orders that a job stamps 00:00:00.
 A map of at most 86,400 counters for each table.
 
 **What remains, and cannot be detected.** `2026-03-14 00:00` beside `2026-03-14 12:00` has the same bytes whether it is padding or a sale at midnight. The second reading is the documented use of
 `--day-start`, so no rule gives both files their right date. Padded rows below the limits above move, unless `--midnight padding` is passed.
 
 **Tests.** The `--day-start` rows of `receipt-cases.txt`, `InputOptionsTest.dayStartRefusesDatesThatArePaddedWithMidnightInUtc` and `test_dates_converted_to_timestamps_are_refused`.
-`dayStartAcceptsDirectoryWithPlainDatesAndMidnightFile` guards against false refusals. `test_few_or_mixed_padded_dates_are_refused` failed before the second fix.
-Expected to fail: `test_padded_date_among_times_is_refused`.
+`dayStartAcceptsDirectoryWithPlainDatesAndMidnightFile` guards against false refusals. The mixed case of `test_few_or_mixed_padded_dates_are_refused` failed before the second fix.
+Expected to fail: its case of 3 baskets, and `test_padded_date_among_times_is_refused`.

@@ -26,6 +26,29 @@ def test_padded_date_among_times_is_refused() -> None:
         read_dates(frame, day_start=datetime.time(4))
 
 
+@pytest.mark.xfail(reason="known bug W111: this equals sales at 20:00", strict=True)
+def test_padded_dates_at_another_offset_are_refused() -> None:
+    frame = create_frame(*["2026-03-13T20:00:00-04:00"] * 5)
+    with pytest.raises(InvalidInputError, match="time_zone"):
+        read_dates(frame, time_zone="America/Chicago")
+
+
+@pytest.mark.xfail(
+    reason="known bug O123: these equal padded dates", raises=InvalidInputError, strict=True
+)
+@pytest.mark.parametrize(
+    ("cell", "options"),
+    [
+        ("2026-03-05T00:00:00Z", {"time_zone": "America/Chicago"}),
+        ("2026-03-05 00:00", {"day_start": datetime.time(4)}),
+    ],
+)
+def test_minute_with_four_sales_at_midnight_needs_no_option(
+    cell: str, options: dict[str, Any]
+) -> None:
+    assert read_dates(create_frame(*[cell] * 4), **options) == ["2026-03-04"]
+
+
 def test_unknown_value_of_midnight_is_refused() -> None:
     with pytest.raises(InvalidInputError, match="midnight must be"):
         read_dates(create_frame("2026-03-14"), midnight="date")

@@ -47,7 +47,7 @@ class DateCell(NamedTuple):
     """Without a zone. A date without a time has 00:00."""
     has_time: bool
     padded_date: datetime.date | None
-    """The date at whose 00:00 the cell is: as written, or with a time zone there or in UTC."""
+    """The date at whose 00:00 the cell is: as written, in the time zone, or as padding in UTC."""
 
     def is_before(self, day_start: datetime.time) -> bool:
         return self.has_time and self.local_time.time() < day_start
@@ -121,7 +121,7 @@ def read_date_column(
         written_time = cell[min(orders)]
         local_time = _convert_time(written_time, zone)
         times = [written_time, local_time]
-        if zone and written_time.tzinfo:
+        if midnight == "padding" and zone and written_time.tzinfo:
             times.append(written_time.astimezone(datetime.UTC))
         padded_date = next((time.date() for time in times if time.time() == datetime.time()), None)
         has_time = _has_time(value)

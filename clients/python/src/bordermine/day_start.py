@@ -13,7 +13,7 @@ from bordermine.lookup import Receipt
 from bordermine.transport import NodeGroup
 from bordermine.writes import encode_batches
 
-# Beside other times, this many receipts at 00:00 are always taken for sales.
+# This many receipts at 00:00 are always taken for sales.
 _MAX_MIDNIGHT_RECEIPT_COUNT = 3
 # Sales at 00:00 have at most this multiple of the rows of the most frequent other time.
 _MAX_MIDNIGHT_ROW_RATIO = 4
@@ -75,19 +75,21 @@ def check_padded_dates(
             moved_keys.append(key)
     max_row_count = max(row_counts.values(), default=0)
     if len(moved_keys) > _MAX_MIDNIGHT_ROW_RATIO * max_row_count and (
-        not max_row_count or len(set(moved_keys)) > _MAX_MIDNIGHT_RECEIPT_COUNT
+        len(set(moved_keys)) > _MAX_MIDNIGHT_RECEIPT_COUNT
     ):
         cause = (
             "far more rows at 00:00 than at any other time"
             if max_row_count
             else "no time other than 00:00"
         )
+        if time_zone:
+            cause += " (as written or in the time zone)"
         names = ["time_zone"] * bool(time_zone) + ["day_start"] * (day_start != datetime.time())
         raise create_input_error(
             f"the date column {date_column!r} has {cause}, and {' with '.join(names)} would give"
-            " those rows another date. Pass midnight='padding' if 00:00 only pads a date, or"
-            " midnight='time' if it is the time of the sales. If the frame has been loaded without"
-            " midnight, expire its batches before passing midnight='padding'"
+            " those rows another date. Pass midnight='time' if 00:00 is the time of the sales, or"
+            " midnight='padding' if it only pads a date. If the frame has been loaded without"
+            " midnight='padding', expire its batches before passing that"
         )
 
 

@@ -81,7 +81,7 @@ final class DateParser {
   private boolean isLastTimeMidnight;
   private boolean isLastDateMoved;
   private boolean hasConvertedHour24;
-  private boolean assumesPadding;
+  private boolean isUnusedColumn;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
   DateParser(InputSettings.Dates settings, boolean datesUsed) {
@@ -97,7 +97,10 @@ final class DateParser {
     }
   }
 
-  /** Returns a parser for {@link #listAllowedDates}, to which 00:00 is padding by default. */
+  /**
+   * Returns a parser for {@link #listAllowedDates}. By default, 00:00 equals the stated date either
+   * as a time or as padding.
+   */
   static DateParser createForUnusedColumn(InputSettings.Dates settings) {
     var parser =
         new DateParser(
@@ -107,9 +110,9 @@ final class DateParser {
                 settings.zone(),
                 settings.dayStart(),
                 settings.midnight(),
-                null),
+                settings.statedDate()),
             false);
-    parser.assumesPadding = settings.midnight() == null;
+    parser.isUnusedColumn = true;
     return parser;
   }
 
@@ -221,10 +224,7 @@ final class DateParser {
     return lastTime;
   }
 
-  /**
-   * Returns whether {@link #getLastTime}, if not null, is 00:00 as written, or with a time zone in
-   * that zone or in UTC.
-   */
+  /** Returns whether {@link #getLastTime}, if not null, is 00:00 as written or in the time zone. */
   boolean isLastTimeMidnight() {
     return isLastTimeMidnight;
   }
@@ -335,6 +335,9 @@ final class DateParser {
         && zone != null
         && zone.normalized().equals(ZoneOffset.UTC)
         && !time.equals(LocalTime.MIDNIGHT)) {
+      if (isUnusedColumn) {
+        return candidates;
+      }
       throw new InputException(
           "a time in UTC does not determine the local date; pass --time-zone, such as America/Chicago or UTC");
     }
@@ -362,13 +365,14 @@ final class DateParser {
       lastTime = local.toLocalTime();
       boolean beforeStart = settings.dayStart() != null && lastTime.isBefore(settings.dayStart());
       LocalDate date = local.toLocalDate().minusDays(beforeStart ? 1 : 0);
-      LocalDateTime padded = isMidnight(written) ? written : isMidnight(local) ? local : utc;
+      // 19:00-05:00 is UTC midnight, but too common a time to take for padding by default.
+      LocalDateTime padded =
+          isMidnight(written) ? written : isMidnight(local) || !isPadding ? local : utc;
       isLastTimeMidnight = isMidnight(padded);
       isLastDateMoved = !date.equals(padded.toLocalDate());
-      // 19:00-05:00 is UTC midnight, but too common a time to take for padding by default.
-      if (isPadding
-          ? isLastTimeMidnight
-          : assumesPadding && (isMidnight(written) || isMidnight(local))) {
+      boolean assumesPadding =
+          isUnusedColumn && settings.midnight() == null && !date.equals(settings.statedDate());
+      if (isLastTimeMidnight && (isPadding || assumesPadding)) {
         lastTime = null;
         date = padded.toLocalDate();
       }

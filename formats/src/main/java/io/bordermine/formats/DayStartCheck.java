@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * rules.
  */
 final class DayStartCheck {
-  /** Beside other times, this many baskets at 00:00 are always taken for sales. */
+  /** This many baskets at 00:00 are always taken for sales. */
   private static final int MAX_MIDNIGHT_BASKET_COUNT = 3;
 
   /** Sales at 00:00 have at most this multiple of the rows of the most frequent other time. */
@@ -107,16 +107,17 @@ final class DayStartCheck {
     }
     if (settings.midnight() == null
         && movedRowCount > MAX_MIDNIGHT_ROW_RATIO * maxRowCount
-        && (maxRowCount == 0 || movedBasketKeys.size() > MAX_MIDNIGHT_BASKET_COUNT)) {
+        && movedBasketKeys.size() > MAX_MIDNIGHT_BASKET_COUNT) {
       throw new InputException(
-          ("the date column '%s' has %s, and %s would give those rows another date."
-                  + " Pass --midnight padding if 00:00 only pads a date, or --midnight time if it is the time of the sales."
-                  + " If the input has been loaded without --midnight, expire its source before passing --midnight padding")
+          ("the date column '%s' has %s%s, and %s would give those rows another date."
+                  + " Pass --midnight time if 00:00 is the time of the sales, or --midnight padding if it only pads a date."
+                  + " If the input has been loaded without --midnight padding, expire its source before passing that")
               .formatted(
                   dateName,
                   maxRowCount == 0
                       ? "no time other than 00:00"
                       : "far more rows at 00:00 than at any other time",
+                  settings.zone() == null ? "" : " (as written or in the time zone)",
                   settings.zone() == null
                       ? "--day-start"
                       : dayStartMinute == 0 ? "--time-zone" : "--time-zone with --day-start"));

@@ -357,7 +357,12 @@ final class InputOptionsTest {
           2026-03-04 04:00:00~2026-03-05 03:59:59 | --day-start 04:00 | true
           3/4/2026 2:00 PM~3/5/2026 2:00 AM | --day-start 04:00 | true
           2026-03-04~2026-03-04 00:00:00 | --day-start 04:00 | true
-          2026-03-05 00:00:00 | --day-start 04:00 | false
+          2026-03-05 00:00:00 | --day-start 04:00 --midnight padding | false
+          2026-03-04 00:00:00 | --day-start 04:00 --midnight time | false
+          2026-03-06 00:00:00 | --day-start 04:00 | false
+          2026-03-05 00:00:00~2026-03-04 12:00:00 | --day-start 04:00 | true
+          2026-03-04T12:00:00Z~2026-03-05T00:00:00Z | --time-zone America/Chicago | true
+          2026-03-05T02:00:00Z | --day-start 04:00 | false
           2026-03-05 00:00:00 | --day-start 04:00 --midnight time | true
           2026-03-04T02:00:00Z | --day-start 04:00 | true
           2026-03-04T00:00:00Z~2026-03-05T02:00:00Z | --time-zone America/Chicago | true
@@ -393,6 +398,7 @@ final class InputOptionsTest {
   @CsvSource({
     "20260304020000, 20260305000030, --day-start 04:00",
     "46085.1, 46086.1, --day-start 04:00",
+    "1772589600, 1772665200, --time-zone Europe/Berlin --day-start 04:00",
     "1772589600, 1772676000, --time-zone America/Chicago"
   })
   void dateOptionsApplyToUnusedNumbers(String previousDate, String sameDate, String options)
