@@ -55,6 +55,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | L60 | [An id of several columns depended on their order](bug-l60-basket-column-order.md) | Partly fixed | `CompositeIdTest.otherColumnOrderIsRefused`; expected to fail: `CompositeIdTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
+| L61 | [A staged part that was resent with another date replaced its first date](bug-l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
 | L49 | [Following the advice of two refusals deleted the previous night](bug-l49-advised-date-lost-previous-night.md) | Partly fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival`; expected to fail: `ArrivalDateTest.replacementWithNewSalesKeepsThePreviousNight` |
 | L54 | [One primary's old `cluster.json` expired batches](bug-l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
@@ -131,6 +132,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W97 | [Concurrent loads of two spellings of an id counted twice](bug-w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
 | W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | W122 | [A time in a receipt id had another text in each reader](bug-w122-time-in-receipt-id.md) | Partly fixed | `CompositeIdTest.otherSpellingOfATimeIsRefused`; expected to fail: `CompositeIdTest.durationInAnotherSpellingCountsOnce` |
+| W123 | [Expiring a superseded replacement let removed receipts return](bug-w123-superseded-replacement.md) | Fixed | `DateReplacementTest.lastReplacementKeepsTheOriginalOutdated` |
 | W124 | [Receipts of small undated batches counted twice](bug-w124-small-undated-batches.md) | Fixed | `ArrivalDateTest.receiptsOfSmallUndatedBatchesAreRefused` |
 | W125 | [A refused undated load inserted its new ids](bug-w125-refused-undated-night.md) | Fixed | `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |

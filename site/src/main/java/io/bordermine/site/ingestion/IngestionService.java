@@ -74,7 +74,7 @@ public final class IngestionService {
   public CompletableFuture<WriteResult> insertBatch(
       String batchId, @Nullable LocalDate date, EncodedBatch batch, InsertOptions options) {
     return submitWrite(
-        new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date), options));
+        new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date), date, options));
   }
 
   public CompletableFuture<WriteResult> expireBatch(String batchId) {

@@ -237,7 +237,7 @@ public final class LogIndex {
         .forEach((sequence, revision) -> {
           boolean holds =
               revision.kind() == Revision.Kind.CLEAR
-                  ? hasLivePart(getHeader(sequence), insert.epochDay(), Long.MAX_VALUE)
+                  ? hasLiveReplacement(sequence, insert.epochDay(), Long.MAX_VALUE)
                   : getExpirySequence(sequence) == 0;
           if (holds) {
             revision.applyTo(corrected, insert.summary().getStoredCount());
@@ -253,7 +253,7 @@ public final class LogIndex {
     return getRevisionMap(insert.getSequence()).headMap(sequence, true).entrySet().stream()
         .anyMatch(revision ->
             revision.getValue().kind() == Revision.Kind.CLEAR
-                && hasLivePart(getHeader(revision.getKey()), insert.epochDay(), sequence));
+                && hasLiveReplacement(revision.getKey(), insert.epochDay(), sequence));
   }
 
   /**
@@ -276,15 +276,35 @@ public final class LogIndex {
                 && getExpirySequence(revision.insertSequence()) == 0);
   }
 
-  /** Returns whether a replacement of dates still has an unexpired batch of {@code epochDay}. */
-  private boolean hasLivePart(RecordHeader replacement, int epochDay, long lastSequence) {
+  /**
+   * Returns whether a replacement of dates, or one that has replaced it in turn, still has an
+   * unexpired batch of {@code epochDay}.
+   */
+  private boolean hasLiveReplacement(long replacementSequence, int epochDay, long lastSequence) {
+    for (long replacement = replacementSequence; replacement != 0; ) {
+      long[] parts = findParts(getHeader(replacement), epochDay);
+      if (LongStream.of(parts).anyMatch(part -> !isExpiredAt(part, lastSequence))) {
+        return true;
+      }
+      replacement =
+          LongStream.of(parts)
+              .mapToObj(part -> getRevisionMap(part).floorEntry(lastSequence))
+              .filter(last -> last != null && last.getValue().kind() == Revision.Kind.CLEAR)
+              .mapToLong(Map.Entry::getKey)
+              .findFirst()
+              .orElse(0);
+    }
+    return false;
+  }
+
+  private long[] findParts(RecordHeader replacement, int epochDay) {
     LongStream parts =
         getRevisionsBy(replacement).stream()
             .filter(revision -> revision.kind() == Revision.Kind.ACTIVATE)
             .mapToLong(Revision::insertSequence);
     return LongStream.concat(LongStream.of(replacement.getSequence()), parts)
-        .anyMatch(sequence ->
-            !isExpiredAt(sequence, lastSequence) && getHeader(sequence).epochDay() == epochDay);
+        .filter(sequence -> getHeader(sequence).epochDay() == epochDay)
+        .toArray();
   }
 
   private NavigableMap<Long, Revision> getRevisionMap(long insertSequence) {

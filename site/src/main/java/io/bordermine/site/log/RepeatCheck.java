@@ -1,18 +1,21 @@
 package io.bordermine.site.log;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request repeats the committed insert that has its batch id. */
 public record RepeatCheck(LogIndex index, RecordHeader insert) {
   /**
    * Returns false if a reply of {@code duplicate} would drop baskets or an effect of the request.
    */
-  public boolean isRepeatedBy(BatchSummary request, InsertOptions options) {
+  public boolean isRepeatedBy(
+      BatchSummary request, @Nullable LocalDate date, InsertOptions options) {
     return request.hasSameContent(insert.summary())
         && hasSameEmptyReceipts(request, options.mode())
         && !addsIdsToReplace(request, options.mode())
-        && hasEffectOf(options);
+        && hasEffectOf(date, options);
   }
 
   /** A batch without ids has replaced no receipt. */
@@ -34,13 +37,17 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
     return storedHash == requestHash || omitsIds;
   }
 
-  private boolean hasEffectOf(InsertOptions options) {
+  private boolean hasEffectOf(@Nullable LocalDate date, InsertOptions options) {
     ReceiptSummary stored = insert.summary().receipts();
     // A relocation keeps neither the revisions nor that an activated batch was staged.
     boolean relocated = stored.relocation() != null;
     boolean waiting = index.awaitsActivationAt(insert, index.getCommitted().sequence());
     return switch (options.mode()) {
-      case STAGE -> stored.isStaged() || relocated;
+      // The activation would replace the stored date, which the client no longer names.
+      case STAGE ->
+          waiting
+              ? date == null || date.toEpochDay() == insert.epochDay()
+              : stored.isStaged() || relocated;
       case ADD -> !waiting;
       case REPLACE_RECEIPTS -> !waiting && stored.corrections().outdatedCount() == 0;
       case REPLACE_DATES ->

@@ -164,7 +164,7 @@ final class WriteQueue {
     if (write.duplicate
         && write.request instanceof WriteRequest.Insert insert
         && !new RepeatCheck(index, record)
-            .isRepeatedBy(insert.batch().summary(), insert.options())) {
+            .isRepeatedBy(insert.batch().summary(), insert.statedDate(), insert.options())) {
       String message =
           "batch %s was inserted at sequence %d with other content or parameters; use a new batch id"
               .formatted(record.batchId(), record.getFirstSequence());

@@ -2,8 +2,10 @@ package io.bordermine.site.replication;
 
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.InsertOptions;
+import java.time.LocalDate;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** An operation that has no sequence yet. */
 public sealed interface WriteRequest {
@@ -14,8 +16,14 @@ public sealed interface WriteRequest {
    *
    * @param epochDay returns the batch's date or throws to refuse the batch; it is called on the
    *     event loop, after the duplicate check
+   * @param statedDate the request's own date, if it has one
    */
-  record Insert(String batchId, EncodedBatch batch, IntSupplier epochDay, InsertOptions options)
+  record Insert(
+      String batchId,
+      EncodedBatch batch,
+      IntSupplier epochDay,
+      @Nullable LocalDate statedDate,
+      InsertOptions options)
       implements WriteRequest {}
 
   /**

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -45,6 +46,7 @@ class ReceiptIdentityTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, StoredReceipt> window = new HashMap<>();
   private final Map<String, Batch> batches = new LinkedHashMap<>();
+  private final Map<String, String> replacementsByClearedBatch = new HashMap<>();
   private final List<Call> acknowledged = new ArrayList<>();
 
   private record StoredReceipt(String item, String batchId) {}
@@ -324,8 +326,10 @@ class ReceiptIdentityTest {
           removedCount++;
         }
       }
-      for (Batch batch : batches.values()) {
+      for (Map.Entry<String, Batch> entry : batches.entrySet()) {
+        Batch batch = entry.getValue();
         if (batch.date.equals(date) && !batch.cleared) {
+          replacementsByClearedBatch.put(entry.getKey(), partId);
           batch.cleared = true;
           batch.versions.forEach(
               version -> batch.correctionsByVersion.put(version + "/cleared", partId));
@@ -368,8 +372,13 @@ class ReceiptIdentityTest {
 
   private boolean isOutdated(String version) {
     return batches.values().stream()
-        .flatMap(
-            batch -> Stream.of(version, version + "/cleared").map(batch.correctionsByVersion::get))
+        .flatMap(batch ->
+            Stream.concat(
+                Stream.of(batch.correctionsByVersion.get(version)),
+                Stream.iterate(
+                    batch.correctionsByVersion.get(version + "/cleared"),
+                    Objects::nonNull,
+                    replacementsByClearedBatch::get)))
         .anyMatch(batches::containsKey);
   }
 
