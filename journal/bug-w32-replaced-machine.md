@@ -45,7 +45,7 @@ The leader applies it before the publication completes. If the process is still 
 |---|---|
 | Only one follower has heard the peer, and the other confirms the cut. The next poll, every 100 ms, ends this. If that follower is cut off or paused first, it looks like one that is down. | `replacedMachineGivesNoOutdatedAnswerIfTheInformedFollowerPauses`, expected to fail |
 | The peer acknowledges a write and stops within 20 ms of the pairing, before its heartbeat. No coordinator has then heard it. | `replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport`, expected to fail |
-| By reading: the followers hear only the new process, which cannot name its predecessor, and not the peer | None |
+| The followers hear only the new process, which cannot name its predecessor, and not the peer | None yet. It reproduces in the simulation: cut both current copies off from the leader, and the replica from the followers too. |
 
 **Cost.** Up to 30 bytes in each heartbeat, and as many in each Raft reply for each process that was superseded in the last 60 s. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
 
