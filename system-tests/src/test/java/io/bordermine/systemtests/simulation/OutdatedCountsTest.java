@@ -230,6 +230,19 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
+  void limitAppliesToARestrictedResultOfAWiderTier() {
+    startSites(1);
+    client.insertBatch(0, "30000x tea / 30000x jam");
+    runQuery(60, ALL).getExactAnswer();
+    client.insertBatch(0, "70x " + createBundle(12));
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery(60, ALL));
+    var threshold = new Threshold.MinCount(60);
+    // The bundle has 1,585 subsets of up to 5 items, and 793 of up to 4.
+    assertError(ErrorCode.RESULT_TOO_LARGE, awaitEnd(sendQuery(threshold, ALL, AllowLag.SLOW, 5)));
+    assertNotNull(awaitEnd(sendQuery(threshold, ALL, AllowLag.SLOW, 4)).getExactAnswer());
+  }
+
+  @Test
   void refusalEndsWithTheExpiryOfADenseBatch() {
     startSites(1);
     client.insertBatch(0, "30000x tea / 30000x jam");

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.ResultLimit;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
+import io.bordermine.coordinator.engine.counts.SubspaceSearch;
 import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -150,26 +151,39 @@ record AnswerBasis(
   /**
    * Lists the exact result, or nothing if the query for {@code space} may not have one so large.
    * Throws if even the itemsets that reach {@code provenCount} exceed that limit.
+   *
+   * @param isTopKStep if so, a wider tier answers at any size, because only the top rows are sent
    */
   Optional<ItemsetListing> listExactResult(
-      SearchSpace space, EngineSettings settings, long provenCount) {
+      SearchSpace space, EngineSettings settings, long provenCount, boolean isTopKStep) {
     ItemsetListing listing = ItemsetListing.ofExact(snapshot.getCounts(), minCount());
-    // The limit refers to the restricted result, which is smaller than a wider tier's listing.
-    if (snapshot.getLayout().plan().size() > settings.maxResultItemsets()
-        && snapshot.getLayout().space().equals(space)
-        && listing.countRows() > settings.maxResultItemsets()) {
-      if (provenCount > minCount()
-          && ItemsetListing.ofExact(snapshot.getCounts(), provenCount).countRows()
-              <= settings.maxResultItemsets()) {
+    int maxSize = settings.maxResultItemsets();
+    if (snapshot.getLayout().plan().size() > maxSize
+        && (!isTopKStep || snapshot.getLayout().space().equals(space))
+        && listing.countRows() > maxSize
+        && countRows(space, minCount()) > maxSize) {
+      if (provenCount > minCount() && countRows(space, provenCount) <= maxSize) {
         return Optional.empty();
       }
       throw ResultLimit.createError(
           minCount(),
           ResultLimit.describeLimit(settings),
-          List.of(new SizeCurve(snapshot)),
+          List.of(new SizeCurve(snapshot, space)),
           settings);
     }
     return Optional.of(listing);
+  }
+
+  /** The limit refers to the restricted result, which is smaller than a wider tier's listing. */
+  private int countRows(SearchSpace space, long lowestCount) {
+    if (snapshot.getLayout().space().equals(space)) {
+      return ItemsetListing.ofExact(snapshot.getCounts(), lowestCount).countRows();
+    }
+    int[] rowCount = {0};
+    new SubspaceSearch(snapshot.getLayout(), space)
+        .visitItemsets(
+            (index, _) -> rowCount[0] += snapshot.getLowerBound(index) >= lowestCount ? 1 : 0);
+    return rowCount[0];
   }
 
   Answer createAnswer(

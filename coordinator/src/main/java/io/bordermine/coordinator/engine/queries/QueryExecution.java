@@ -461,7 +461,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     long provenCount = basis.computeProvenCount(sumUncountedChanges(basis, lag));
     continueWith(
         CompletableFuture.supplyAsync(
-                () -> basis.listExactResult(demand.space(), context.settings(), provenCount),
+                () ->
+                    basis.listExactResult(
+                        demand.space(), context.settings(), provenCount, query.expectsFewRows()),
                 getExecutor(basis))
             .thenCombine(durable, (result, _) -> result),
         result ->
