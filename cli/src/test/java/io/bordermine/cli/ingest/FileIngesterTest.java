@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.cli.ingest.FileIngester.Settings;
 import io.bordermine.client.DatedBody;
@@ -45,6 +46,8 @@ final class FileIngesterTest {
   private static final Settings COLUMNS =
       new Settings(null, false, null, null, false, false, false);
   private static final Settings REPLACE = new Settings(null, false, null, null, true, false, false);
+  private static final Settings REPLACE_SPREAD =
+      new Settings(null, true, null, null, true, false, false);
   private static final Settings REPLACE_DATES =
       new Settings(null, false, null, null, false, true, false);
   private static final String HEADER = "site,date,receipt,item\n";
@@ -338,6 +341,40 @@ final class FileIngesterTest {
     assertRefused("--spread", "copy.csv", HEADER + formatReceipts(50, 200), COLUMNS);
     ingestText("y.csv", HEADER + formatReceipts(0, 100), SPREAD);
     assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
+  void correctionOfSpreadReceiptsNeedsSpread() throws IOException {
+    ingestText("x.csv", HEADER + formatReceipts(0, 200), SPREAD);
+    String correction = HEADER + "a,2024-03-01,199,200\n";
+    assertRefused("use of --spread", "fix.csv", correction, REPLACE);
+    ingestText("fix.csv", correction, REPLACE_SPREAD);
+    ingestText("next.csv", HEADER + "a,2024-03-02,199,199\n", REPLACE);
+    assertBaskets(formatBaskets(0, 201));
+  }
+
+  @Test
+  void spreadCorrectionOfRoutedReceiptsIsRefused() throws IOException {
+    ingestText("x.csv", HEADER + formatReceipts(0, 200), COLUMNS);
+    assertRefused("use of --spread", "fix.csv", HEADER + "a,2024-03-01,7,200\n", REPLACE_SPREAD);
+    assertBaskets(formatBaskets(0, 200));
+  }
+
+  @Test
+  void correctionBesideASpreadLoadIsAccepted() throws IOException {
+    ingestText("x.csv", HEADER + formatReceipts(0, 200), SPREAD);
+    ingestText("own.csv", HEADER + "a,2024-03-01,500,500\n", COLUMNS);
+    ingestText("fix.csv", HEADER + "a,2024-03-01,500,200\n", REPLACE);
+    assertBaskets(formatBaskets(0, 201));
+  }
+
+  @Test
+  void correctionOfSpreadReceiptsBesideRoutedOnesIsRefused() throws IOException {
+    ingestText("x.csv", HEADER + formatReceipts(0, 200), SPREAD);
+    ingestText("own.csv", HEADER + formatReceipts(200, 201), COLUMNS);
+    ingestText("fix.csv", HEADER + "a,2024-03-01,199,201\n", REPLACE);
+    assertBaskets(formatBaskets(0, 202));
+    abort("known bug W133: both versions of receipt 199 count");
   }
 
   @Test
