@@ -33,6 +33,8 @@ public final class ExpireCommand implements Runnable {
   /** Keeps the request line below the server's limit of 8 KiB. */
   private static final int MAX_IGNORED_ID_CHARACTERS = 2000;
 
+  private static final int MAX_NAMED_BATCHES = 20;
+
   @Parameters(paramLabel = "BATCH_ID", description = "Batches of --site.")
   private List<String> batchIds = new ArrayList<>();
 
@@ -183,6 +185,32 @@ public final class ExpireCommand implements Runnable {
       throw Validation.createError(
           "several loads have given the source %s %d dates; pass --date with one of them, or --all-dates: %s"
               .formatted(source, dates.size(), dates));
+    }
+    // Two nights without dates can arrive on one day. Earlier releases named a run only with ids.
+    List<StoredBatch> counted =
+        loaded.stream().filter(batch -> batch.entry().basketCount() > 0).toList();
+    if (counted.stream()
+            .anyMatch(batch -> batch.isUndated() || (batch.earlierRelease() && batch.hasIds()))
+        && counted.stream().map(StoredBatch::runId).distinct().count() > 1) {
+      throw Validation.createError(
+          """
+          several loads of the source %s have the date %s, which may be only the day of their arrival.
+            To expire them all, pass --all-dates
+            To expire one, pass --site SITE and the ids of its batches; the %d batches include: %s\
+          """
+              .formatted(
+                  source,
+                  counted.getFirst().entry().date(),
+                  counted.size(),
+                  counted.stream()
+                      .limit(MAX_NAMED_BATCHES)
+                      .map(batch ->
+                          "%s (site %s, %d baskets)"
+                              .formatted(
+                                  batch.entry().batchId(),
+                                  batch.site(),
+                                  batch.entry().basketCount()))
+                      .collect(Collectors.joining(", "))));
     }
   }
 

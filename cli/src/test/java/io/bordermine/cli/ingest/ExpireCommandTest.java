@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,44 @@ final class ExpireCommandTest {
       assertEquals(List.of("tea"), sites.readBaskets());
       assertFalse(runRefusedExpiry(arguments).contains("batches expired"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoUndatedLoadsOfOneDayNeedAnOption(boolean earlierRelease) throws Exception {
+    try (var sites = new InProcessSites(directory, "a")) {
+      String format = earlierRelease ? "ingest.night.%08x00000000" : "ingest.night.80000000-%016x";
+      for (int run = 1; run <= 2; run++) {
+        var body = RequestBody.ofReceipts(List.of(new Receipt("" + run, List.of("tea"))));
+        sites.getClient().insertBatch("a", format.formatted(run), DATE, body);
+      }
+      String message =
+          assertThrows(BordermineException.class, () -> runExpire(sites, "--source=night"))
+              .toString();
+      assertTrue(message.contains("--all-dates") && message.contains(format.formatted(2)), message);
+      assertEquals(List.of("tea", "tea"), sites.readBaskets());
+      runExpire(sites, "--source=night --date=" + DATE);
+      assertEquals(List.of(), sites.readBaskets());
+    }
+  }
+
+  @Test
+  void repeatedUndatedLoadNeedsNoOption() throws Exception {
+    try (var sites = new InProcessSites(directory, "a")) {
+      var body = RequestBody.ofReceipts(List.of(new Receipt("1", List.of("tea"))));
+      for (int run = 1; run <= 2; run++) {
+        sites
+            .getClient()
+            .insertBatch("a", "ingest.night.80000000-%016x".formatted(run), DATE, body);
+      }
+      runExpire(sites, "--source=night");
+      assertEquals(List.of(), sites.readBaskets());
+    }
+  }
+
+  private static void runExpire(InProcessSites sites, String arguments) {
+    String[] words = (arguments + " --site=a --url=" + sites.getUrl()).split(" ", -1);
+    CommandLine.populateCommand(new ExpireCommand(), words).run();
   }
 
   /** Returns the message of the refusal. */
