@@ -236,7 +236,8 @@ final class FileIngesterTest {
         new Settings(null, false, null, "fix", false, true, false));
     ingestText("night.csv", night, COLUMNS);
     assertBaskets(formatBaskets(10, 19));
-    runExpire("--source=fix");
+    assertExpiryRefused("v1.night.csv", "--source=fix");
+    runExpire("--source=fix", "--force");
     ingestText("night.csv", night, COLUMNS);
     assertBaskets(formatBaskets(10, 20));
   }
