@@ -1,21 +1,24 @@
-# O109: another site's equal baskets refused a replacement
+# O109: another site's equal baskets refuse a replacement
 
-**Found by** the independent test of the fix of [W109](bug-w109-replacement-after-spread.md), which caused it.
+**Found by** the independent test of the fix of [W109](bug-w109-replacement-after-spread.md), which caused it. **Open;** one fix was undone. W109's fix stays, because W109 was a wrong answer.
 
 | How it shows, without ids or a token | Cause in `SourceResolver` |
 |---|---|
 | One store has 120 baskets `ticket`, and another's 150 are refused | Any contained batch of 100 baskets counts as a copy, however few differ. At one site, that rule is older than W109. |
 | Two stores with one path have `tea` and `bun`, and one's correction to both is refused | Equality with the batches of all sites has no minimum size |
 
-The refusal advised expiring a source that holds valid baskets.
+The refusal advises expiring a source that holds valid baskets. A new `--source` loads the file.
 
-**Fix.** In a replacement, a part of the input is a copy only with 4 different baskets. That minimum does not apply to a spread source, or to one that the input's own site may have loaded without a date:
-there, another site or date is no sign of other sales. An input below 100 baskets and 8 different ones equals several sites' batches only if one command wrote them, or they were spread.
+**Failed attempt.** 091357b0 took a part of a replacement for a copy only if it had 4 different baskets, and compared a tiny input with several sites only if one command had written them.
+The independent test of the fixes of loading showed that real copies then counted twice without a warning, which is worse than a refusal:
 
-**Not chosen.** A minimum for the whole input: a sorted export starts with equal baskets. No check of small inputs: W109 would return for a small file with a site column.
+| Replaced under another date or site | Baskets |
+|---|---|
+| A directory whose kiosk file, with 300 baskets of 3 products, had been loaded | 1,000 for 700 |
+| Such a file that had grown from 300 to 320 | 620 |
+| A tiny file with a site column, which two commands had loaded | 5 for 3 |
 
-**Cost.** A file with up to 3 different baskets that has grown, and is replaced at another site or date, is not recognized. It cannot be told from another day's sales.
-A file that equals another site's or date's baskets entirely is still refused, as the documents say, however few differ.
+It also still refused a kiosk whenever its count equalled an earlier night's: 11 of 28 nights, against 23 without it. A grown file of equal baskets has the bytes of another day's sales, so content cannot decide.
 
-**Tests.** In `OutdatedListingTest`: `uniformBasketsOfAnotherSiteOrDateAreNoCopy` and `singleBasketsOfTwoLoadsAreNoCopy`.
-For the remaining refusals: `copyWithFewDistinctBasketsRefusesAReplacement` and `singleBasketsOfOneLoadRefuseAReplacementAtOneSite`.
+**Tests.** `OutdatedListingTest.directoryWithALoadedFileOfThreeDistinctBasketsIsRefused` fails with that attempt.
+Expected to fail: `OutdatedListingTest.knownBugUniformBasketsOfAnotherSiteAreNoCopy` and `knownBugSingleBasketsOfTwoSitesAreNoCopy`.

@@ -313,7 +313,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](bug-o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
 | O107 | [`getBatch` with an empty id returned another batch](bug-o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
-| O109 | [Another site's equal baskets refused a replacement](bug-o109-unrelated-replacement-refused.md) | Fixed | `OutdatedListingTest.uniformBasketsOfAnotherSiteOrDateAreNoCopy`, `singleBasketsOfTwoLoadsAreNoCopy` |
+| O109 | [Another site's equal baskets refuse a replacement](bug-o109-unrelated-replacement-refused.md) | Open | Expected to fail: `OutdatedListingTest.knownBugUniformBasketsOfAnotherSiteAreNoCopy` |
 | O122 | [A restricted query exceeded the result limit](bug-o122-restricted-result-limit.md) | Fixed | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier` |
 | O108 | [Eight standing orders refused a dated backfill](bug-o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
 | O120 | [A packed site that an earlier release had retired could not return](bug-o120-retired-packed-site.md) | Fixed | `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |

@@ -602,8 +602,8 @@ final class SourceResolver {
   private void compareContent(String source, List<StoredBatch> batches) {
     Map<Partition, List<StoredBatch>> groups = groupByPartition(batches);
     boolean related =
-        source.equals(ownSource) || countEqualBaskets(groups, 1) >= MIN_IDENTIFYING_BASKETS;
-    checkOtherTargets(source, batches, related, 1);
+        source.equals(ownSource) || countEqualBaskets(groups) >= MIN_IDENTIFYING_BASKETS;
+    checkOtherTargets(source, batches, related);
     groups.forEach((partition, group) -> {
       boolean legacyTable =
           partition.date() != null && group.stream().anyMatch(StoredBatch::datedLegacy);
@@ -698,11 +698,6 @@ final class SourceResolver {
         .distinct()
         .limit(MIN_DISTINCT_BASKETS)
         .count();
-  }
-
-  /** A {@code minDistinctCount} of 1 is no condition, and reads no basket. */
-  private boolean hasDistinctBaskets(IntStream baskets, int minDistinctCount) {
-    return minDistinctCount <= 1 || countDistinctBaskets(baskets) >= minDistinctCount;
   }
 
   /** The new baskets of a file continue the source that has its other baskets. */
@@ -806,11 +801,8 @@ final class SourceResolver {
             .toList();
   }
 
-  /**
-   * Counts the baskets of the equal partitions and files, large batches and runs of batches. A part
-   * of a partition needs {@code minDistinctCount} different baskets.
-   */
-  private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups, int minDistinctCount) {
+  /** Counts the baskets of the equal partitions and files, large batches and runs of batches. */
+  private long countEqualBaskets(Map<Partition, List<StoredBatch>> groups) {
     long count = 0;
     for (Map.Entry<Partition, List<StoredBatch>> group : groups.entrySet()) {
       Partition partition = group.getKey();
@@ -823,12 +815,9 @@ final class SourceResolver {
               ? partition.size()
               : Math.max(
                   Math.max(
-                      countLargeBatches(large, partition, minDistinctCount),
-                      countAdjacentBatches(group.getValue(), partition, minDistinctCount)),
+                      countLargeBatches(large, partition),
+                      countAdjacentBatches(group.getValue(), partition)),
                   findEqualFiles(group.getValue(), partition).stream()
-                      .filter(file ->
-                          hasDistinctBaskets(
-                              IntStream.range(file.start(), file.end()), minDistinctCount))
                       .mapToInt(Partition::size)
                       .sum());
     }
@@ -836,8 +825,7 @@ final class SourceResolver {
   }
 
   /** Counts the baskets in runs of adjacent {@code batches} that are too long for a coincidence. */
-  private int countAdjacentBatches(
-      List<StoredBatch> batches, Partition partition, int minDistinctCount) {
+  private int countAdjacentBatches(List<StoredBatch> batches, Partition partition) {
     if (StoredBatch.countBaskets(batches) < MIN_IDENTIFYING_BASKETS) {
       return 0;
     }
@@ -846,10 +834,7 @@ final class SourceResolver {
     int count = 0;
     for (int start = baskets.nextSetBit(0); start >= 0; ) {
       int end = baskets.nextClearBit(start);
-      if (end - start >= MIN_IDENTIFYING_BASKETS
-          && hasDistinctBaskets(
-              IntStream.range(partition.start() + start, partition.start() + end),
-              minDistinctCount)) {
+      if (end - start >= MIN_IDENTIFYING_BASKETS) {
         count += end - start;
       }
       start = baskets.nextSetBit(end);
@@ -858,8 +843,7 @@ final class SourceResolver {
   }
 
   /** Counts the baskets of the {@code batches} that start where a run may have started one. */
-  private int countLargeBatches(
-      List<StoredBatch> batches, Partition partition, int minDistinctCount) {
+  private int countLargeBatches(List<StoredBatch> batches, Partition partition) {
     IntSet strides = new IntOpenHashSet(new int[] {partition.getBlockSize(siteCount)});
     // The blocks of --spread depend on the size of the earlier input, and on the sites of that
     // time.
@@ -876,37 +860,27 @@ final class SourceResolver {
     }
     return strides
         .intStream()
-        .mapToObj(stride -> contentMatcher.findBatches(batches, partition, stride).baskets())
-        .filter(offsets ->
-            hasDistinctBaskets(
-                offsets.stream().map(offset -> partition.start() + offset), minDistinctCount))
-        .mapToInt(BitSet::cardinality)
+        .map(stride ->
+            contentMatcher.findBatches(batches, partition, stride).baskets().cardinality())
         .max()
-        .orElse(0);
+        .orElseThrow();
   }
 
   /** Finds a batch in which an earlier release has joined the partition directories of a site. */
-  private boolean startsAtSomeDate(StoredBatch batch, int minDistinctCount) {
+  private boolean startsAtSomeDate(StoredBatch batch) {
     return !input.hasIds()
         && batch.earlierRelease()
         && batch.size() >= MIN_IDENTIFYING_BASKETS
         && partitions.values().stream()
-            .mapToInt(Partition::start)
-            .filter(start -> batch.size() <= wholeInput.size() - start)
+            .mapToLong(Partition::start)
+            .filter(start -> start + batch.size() <= wholeInput.size())
             .anyMatch(start ->
                 input.sumColumn(SpooledInput.CONTENT_HASH, start, start + batch.size())
-                        == batch.getHash(SpooledInput.CONTENT_HASH)
-                    && hasDistinctBaskets(
-                        IntStream.range(start, start + batch.size()), minDistinctCount));
+                    == batch.getHash(SpooledInput.CONTENT_HASH));
   }
 
-  /**
-   * Refuses an input that contains what {@code source} has at another site or date.
-   *
-   * @param minDistinctCount the different baskets that a match needs, unless it is the whole input
-   */
-  private void checkOtherTargets(
-      String source, List<StoredBatch> batches, boolean related, int minDistinctCount) {
+  /** Refuses an input that contains what {@code source} has at another site or date. */
+  private void checkOtherTargets(String source, List<StoredBatch> batches, boolean related) {
     List<StoredBatch> others =
         batches.stream().filter(batch -> findPartition(batch) == null).toList();
     List<List<StoredBatch>> groups =
@@ -918,8 +892,8 @@ final class SourceResolver {
             && !others.isEmpty()
             && batches.stream().anyMatch(batch -> batch.spread() && findPartition(batch) != null);
     if ((related && partlySpread)
-        || countEqualBaskets(Map.of(wholeInput, others), minDistinctCount) > 0
-        || others.stream().anyMatch(batch -> startsAtSomeDate(batch, minDistinctCount))
+        || countEqualBaskets(Map.of(wholeInput, others)) > 0
+        || others.stream().anyMatch(this::startsAtSomeDate)
         || groups.stream().anyMatch(group -> contentMatcher.equalsPartition(group, wholeInput))) {
       // --replace-dates is no remedy, because it leaves the other sites and dates unchanged.
       throw Validation.createError(
@@ -940,7 +914,10 @@ final class SourceResolver {
    * Refuses a replacement whose baskets would also stay at another site or date of {@code stored}.
    */
   void checkReplacement(List<StoredBatch> stored) {
-    boolean identifiable = isInputIdentifiable();
+    // The few baskets of two dated days can be equal.
+    boolean identifiable =
+        wholeInput.size() >= MIN_IDENTIFYING_BASKETS
+            || countDistinctBaskets(IntStream.range(0, wholeInput.size())) >= MIN_DISTINCT_BASKETS;
     List<StoredBatch> compared =
         stored.stream()
             .filter(batch ->
@@ -951,26 +928,7 @@ final class SourceResolver {
     groupBatches(compared, StoredBatch::source).stream()
         .filter(
             batches -> settings.source() == null || batches.getFirst().source().equals(ownSource))
-        .forEach(batches ->
-            checkOtherTargets(
-                batches.getFirst().source(),
-                batches,
-                false,
-                // With so few different baskets, any longer day may start with a shorter one.
-                batches.stream().anyMatch(this::mayLackTarget) ? 1 : MIN_REFUSED_DISTINCT_BASKETS));
-  }
-
-  /** The few baskets of two dated days can be equal. */
-  private boolean isInputIdentifiable() {
-    return wholeInput.size() >= MIN_IDENTIFYING_BASKETS
-        || hasDistinctBaskets(IntStream.range(0, wholeInput.size()), MIN_DISTINCT_BASKETS);
-  }
-
-  /** Returns whether {@code batch} was spread, or may be an undated load of a site of the input. */
-  private boolean mayLackTarget(StoredBatch batch) {
-    return batch.spread()
-        || (batch.mayLackDate()
-            && partitions.keySet().stream().anyMatch(target -> batch.site().equals(target.site())));
+        .forEach(batches -> checkOtherTargets(batches.getFirst().source(), batches, false));
   }
 
   /**
@@ -1023,12 +981,7 @@ final class SourceResolver {
           throw createSpreadError(batch);
         }
       }
-      // Stores may load one path independently, so a small input must equal a single command.
-      if (retained.size() < batches.size()
-          && contentMatcher.equalsPartition(batches, wholeInput)
-          && (isInputIdentifiable()
-              || batches.stream().anyMatch(StoredBatch::spread)
-              || groupBatches(batches, StoredBatch::runId).size() == 1)) {
+      if (retained.size() < batches.size() && contentMatcher.equalsPartition(batches, wholeInput)) {
         throw createConflictError(
             "other sites would keep baskets of the input under", source, false);
       }
