@@ -235,6 +235,8 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
 | C47 | [A default query waited if most of its sites were slow](bug-c47-most-sites-slow.md) | Fixed | `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](bug-c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
+| C52 | [A removed node kept the inquiry about the epoch open](bug-c52-removed-spare-count.md) | Fixed | `RemovedSpareTest` |
+| C53 | [The upgrade steps stopped a site whose spare was off](bug-c53-upgrade-with-stopped-spare.md) | Fixed in the upgrade steps | `RemovedSpareTest.removalEndsTheInquiryAfterAReboot` |
 | C54 | [A site process halted when it could not open a socket](bug-c54-socket-cannot-be-opened.md) | Fixed | `TcpNetworkTest.closesAConnectionWhoseSocketCannotBeOpened` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](bug-o2-readded-site.md) | Fixed | `ClusterInitTest` |

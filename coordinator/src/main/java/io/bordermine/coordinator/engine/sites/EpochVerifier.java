@@ -99,9 +99,14 @@ public final class EpochVerifier {
     return inquiries.get(site);
   }
 
-  /** An old disk may lack a spare both in its membership and in its configuration. */
+  /**
+   * An old disk may lack a spare both in its membership and in its configuration. A report of an
+   * earlier epoch, or the last one of a former member, may count a spare that has been removed.
+   */
   private int countPossibleNodes(Membership.Member member) {
     return copiesBySite.apply(member.site()).stream()
+        .filter(copy -> copy.status().getEpoch() >= member.epoch())
+        .filter(copy -> copy.isConnected() || member.nodes().contains(copy.getNode()))
         .mapToInt(copy -> 2 + copy.status().getSpareCount())
         .reduce(member.nodes().size(), Math::max);
   }

@@ -1,0 +1,75 @@
+package io.bordermine.systemtests.simulation;
+
+import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site serves again once its dead spare has been removed. */
+class RemovedSpareTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(2), true);
+  private final RecordingClient client = new RecordingClient(cluster);
+  private final SimulatedCluster.Site site = cluster.sites.getFirst();
+
+  @BeforeEach
+  void stopSpare() {
+    client.insertBatch(0, "tea");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    site.nodes().getLast().machine.losePower();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void removalEndsTheInquiryAfterAReboot(int rebootedCopyCount) {
+    List<SimulatedNode> machines =
+        List.of(cluster.getLeader().machine, site.primary().machine, site.replica().machine)
+            .subList(0, 1 + rebootedCopyCount);
+    machines.forEach(SimulatedNode::losePower);
+    machines.forEach(cluster::startIfStopped);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    removeSpare();
+    assertServing();
+  }
+
+  @Test
+  void siteIsAddedAgainWithoutItsRemovedSpare() {
+    SiteNodes nodes = SiteNodes.fromRecord(removeSpare().sites().getFirst());
+    runCommand(service -> service.retireSite(site.id()));
+    for (SimulatedNode machine : List.of(site.primary().machine, site.replica().machine)) {
+      machine.crash();
+      cluster.startIfStopped(machine);
+    }
+    runCommand(service -> service.addSite(nodes));
+    assertServing();
+  }
+
+  private MembershipService.Snapshot removeSpare() {
+    return runCommand(service -> service.replaceNode(site.id(), site.id() + "-spare", null));
+  }
+
+  private MembershipService.Snapshot runCommand(
+      Function<MembershipService, CompletableFuture<MembershipService.Snapshot>> command) {
+    MembershipService.Snapshot snapshot =
+        cluster.simulation.waitFor(command.apply(cluster.getLeader().getMembership()), TIMEOUT);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return snapshot;
+  }
+
+  private void assertServing() {
+    client.insertBatch(0, "tea");
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  }
+}
