@@ -137,6 +137,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W123 | [Expiring a superseded replacement let removed receipts return](bug-w123-superseded-replacement.md) | Fixed | `DateReplacementTest.lastReplacementKeepsTheOriginalOutdated` |
 | W124 | [Receipts of small undated batches counted twice](bug-w124-small-undated-batches.md) | Fixed | `ArrivalDateTest.receiptsOfSmallUndatedBatchesAreRefused` |
 | W125 | [A refused undated load inserted its new ids](bug-w125-refused-undated-night.md) | Fixed | `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing` |
+| W131 | [An old primary that reported first paired with its replaced replica](bug-w131-primary-reports-first.md) | Fixed | `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |

@@ -453,6 +453,25 @@ class NodeMoveTest {
     assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void primaryThatReportsFirstDoesNotVouchForTheReplacedCopy(boolean empty) throws IOException {
+    var test = new Fixture(FLAT, false);
+    SimulatedNode primary = test.getMachine(PRIMARY);
+    var oldDisk = primary.getDisk().takeSnapshot();
+    restoreMachineWhileTheReplicaIsIsolated(test, "coordinator-0");
+    primary.getDisk().restoreSnapshot(oldDisk);
+    if (empty) {
+      primary.getDisk().wipe();
+    }
+    List.of(test.getMachine("coordinator-0"), primary).forEach(test.cluster::startIfStopped);
+    test.runForSeconds(10);
+    test.simulation.getNetwork().clearFaults();
+    test.runForSeconds(30);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+    assertFalse(test.site.nodes().getFirst().getIngestion().getLog().isReplicating());
+  }
+
   @Test
   void oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf() throws IOException {
     var test = new Fixture(FLAT, false);
@@ -475,6 +494,14 @@ class NodeMoveTest {
   /** Afterwards only {@code host} runs, and the replica, which has missed its replacement. */
   private static void restoreMachineFromBeforeTheSpare(Fixture test, String host)
       throws IOException {
+    restoreMachineWhileTheReplicaIsIsolated(test, host);
+    test.simulation.getNetwork().clearFaults();
+    test.cluster.startIfStopped(test.getMachine(host));
+    test.runForSeconds(30);
+  }
+
+  private static void restoreMachineWhileTheReplicaIsIsolated(Fixture test, String host)
+      throws IOException {
     var oldDisk = test.getMachine(host).getDisk().takeSnapshot();
     test.configureNode(SPARE, "new-host");
     test.configureSite(PRIMARY, REPLICA, SPARE);
@@ -489,9 +516,6 @@ class NodeMoveTest {
     List.of("coordinator-0", PRIMARY, "new-host")
         .forEach(name -> test.getMachine(name).losePower());
     test.getMachine(host).getDisk().restoreSnapshot(oldDisk);
-    test.simulation.getNetwork().clearFaults();
-    test.cluster.startIfStopped(test.getMachine(host));
-    test.runForSeconds(30);
   }
 
   @Test

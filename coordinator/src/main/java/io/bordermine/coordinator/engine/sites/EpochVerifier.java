@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * an outdated answer or acknowledge writes together with an old disk.
  */
 public final class EpochVerifier {
+  /** Even, unlike the id of an inquiry whose answers count. */
+  private static final long PAIR_INQUIRY_ID = 2;
+
   private final RandomGenerator random;
   private final Function<String, Collection<SiteCopy>> copiesBySite;
   private Map<String, Inquiry> inquiries = new HashMap<>();
@@ -30,6 +33,9 @@ public final class EpochVerifier {
    * serves.
    */
   private Map<String, Membership.Member> unreportedPairs = new HashMap<>();
+
+  /** The epoch of each uncertain pair before any command of this term. */
+  private final Map<String, Long> uncertainPairEpochs = new HashMap<>();
 
   private Set<String> knownSites = Set.of();
   private boolean diskProven;
@@ -47,6 +53,9 @@ public final class EpochVerifier {
     Map<String, Inquiry> next = new HashMap<>();
     Map<String, Membership.Member> nextPairs = new HashMap<>();
     boolean reassessed = knownSites.isEmpty() || (state.diskProven() && !diskProven);
+    if (reassessed) {
+      uncertainPairEpochs.clear();
+    }
     for (Membership.Member member : state.membership().members()) {
       String site = member.site();
       boolean unverified =
@@ -59,6 +68,9 @@ public final class EpochVerifier {
       } else if (member.nodes().size() <= 2
           && (unverified || (!reassessed && unreportedPairs.containsKey(site)))) {
         nextPairs.put(site, member);
+        if (reassessed) {
+          uncertainPairEpochs.put(site, member.epoch());
+        }
       }
     }
     inquiries = next;
@@ -75,6 +87,10 @@ public final class EpochVerifier {
   public Optional<SiteAssignment> findAnnouncement(SiteAssignment assignment) {
     String site = assignment.getSite();
     Inquiry inquiry = findInquiry(site);
+    if (awaitsSecondNode(assignment)) {
+      // A node stores the leadership and the mark of an inquiry, but not its roles.
+      return Optional.of(assignment.toBuilder().setInquiryId(PAIR_INQUIRY_ID).build());
+    }
     if (inquiry == null || isVerified(site)) {
       // The store knows of an added site before this class does.
       return Optional.of(assignment).filter(_ -> knownSites.contains(site));
@@ -85,6 +101,16 @@ public final class EpochVerifier {
             .setEpoch(inquiry.member.epoch())
             .setInquiryId(inquiry.id)
             .build());
+  }
+
+  /**
+   * Only the other node may know of a spare. A restarted node that meets it first asks it directly.
+   */
+  private boolean awaitsSecondNode(SiteAssignment assignment) {
+    String site = assignment.getSite();
+    return unreportedPairs.containsKey(site)
+        && uncertainPairEpochs.getOrDefault(site, -1L) == assignment.getEpoch()
+        && copiesBySite.apply(site).size() < 2;
   }
 
   private @Nullable Inquiry findInquiry(String site) {
