@@ -41,15 +41,18 @@ The leader applies it before the publication completes. If the process is still 
 | Ask both followers for each answer | It needs a timeout, because one may be down (P46), and a report can be later than any timeout |
 | Hold back a new pair's first acknowledgement for seconds | It delays the writes after every power loss |
 
+**The peer's report came 20 ms late.** It waited for the heartbeat that commits share, so the peer could acknowledge a write and stop before any coordinator had heard it.
+A copy now sends a heartbeat as soon as it pairs with another process. In the simulation, with writes 0 to 19 ms after the pairing and three coordinators, 3 of 6 runs gave an outdated answer before, and none after.
+Behind aggregators, with 0 to 100 ms, 3 of 5 did before, and none after. The write does not wait for the heartbeat's delivery, so a lost or delayed one is the case that is not covered.
+
 | What remains | Test |
 |---|---|
 | Only one follower has heard the peer, and the other confirms the cut. The next poll, every 100 ms, ends this. If that follower is cut off or paused first, it looks like one that is down. | `replacedMachineGivesNoOutdatedAnswerIfTheInformedFollowerPauses`, expected to fail |
-| The peer acknowledges a write and stops within 20 ms of the pairing, before its heartbeat. No coordinator has then heard it. | `replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport`, expected to fail |
-| The followers hear only the new process, which cannot name its predecessor, and not the peer | None yet. It reproduces in the simulation: cut both current copies off from the leader, and the replica from the followers too. |
+| The followers hear only the new process, which cannot name its predecessor, and not the peer | `replacedMachineGivesNoOutdatedAnswerIfTheFollowersHearOnlyTheNewProcess`, expected to fail |
 
-**Cost.** Up to 30 bytes in each heartbeat, and as many in each Raft reply for each process that was superseded in the last 60 s. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
+**Cost.** One more heartbeat for each pairing with another process. Up to 30 bytes in each heartbeat, and as many in each Raft reply for each process that was superseded in the last 60 s. A primary that restarts after a power loss may wait until its old connection has been silent for 2.5 s.
 
 **Tests.** `NodeMoveTest`: `replacedMachineThatBootsDoesNotBecomeASecondPrimary`, `replacedMachineThatResumesGivesNoOutdatedAnswer`,
 `replacedMachineGivesNoOutdatedAnswerIfOnlyTheFollowersHearACurrentCopy`, `replacedMachineBehindTheSameAggregatorGivesNoOutdatedAnswer`,
-`followersWithdrawAReplacedMachineBeforeTheNextAnswer`, `pollOfTheOnlyInformedFollowerWithdrawsAReplacedMachine`; `RaftTransportTest.supersessionInAReplyIsReportedBeforeRatisGetsTheReply`.
+`replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport`, `followersWithdrawAReplacedMachineBeforeTheNextAnswer`, `pollOfTheOnlyInformedFollowerWithdrawsAReplacedMachine`; `RaftTransportTest.supersessionInAReplyIsReportedBeforeRatisGetsTheReply`.
 The case that is not covered reproduces in `replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy`, which is expected to fail: the old process answers although its only batch has expired.

@@ -48,6 +48,7 @@ public final class BorderService {
   /** The highest position that the state of {@link #runner} may depend on. */
   private SitePosition observedPosition = SitePosition.ORIGIN;
 
+  private long reportedPeerProcessId;
   private boolean heartbeatScheduled;
   private boolean maintenanceScheduled;
   private boolean closed;
@@ -161,10 +162,20 @@ public final class BorderService {
       runtime.loop().execute(this::resumePolls);
     }
     scheduleMaintenance();
+    if (hasUnreportedPeer()) {
+      // The report of a superseded process must leave before the new pair acknowledges a write.
+      uplink.sendHeartbeat();
+    }
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;
       runtime.loop().schedule(HEARTBEAT_DELAY, this::sendScheduledHeartbeat);
     }
+  }
+
+  private boolean hasUnreportedPeer() {
+    CopyStatus.Builder status = CopyStatus.newBuilder();
+    log.describeAssignment(status);
+    return status.getPeerProcessId() != reportedPeerProcessId;
   }
 
   private void resumePolls() {
@@ -314,6 +325,7 @@ public final class BorderService {
         status.setCommitted(Positions.encode(state.committed()));
       }
       log.describeAssignment(status);
+      reportedPeerProcessId = status.getPeerProcessId();
       return Heartbeat.newBuilder().addCopies(status).build();
     }
   }

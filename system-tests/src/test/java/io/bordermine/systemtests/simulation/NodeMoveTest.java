@@ -644,6 +644,29 @@ class NodeMoveTest {
   void replacedMachineGivesNoOutdatedAnswerBeforeTheFollowersReport() throws IOException {
     var test = new Fixture(FLAT.withThreeCoordinators(), false);
     expireBatchUnknownToLeader(test, List.of(), Duration.ZERO);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+  }
+
+  /** The new process cannot name its predecessor. */
+  @Test
+  void replacedMachineGivesNoOutdatedAnswerIfTheFollowersHearOnlyTheNewProcess()
+      throws IOException {
+    var test = new Fixture(FLAT.withThreeCoordinators(), false);
+    assertEquals(Map.of("tea", 1L), test.client.queryCounts("0.1"));
+    test.getMachine(PRIMARY).pause();
+    SimulatedNode machine = test.simulation.addNode("new-machine");
+    var network = test.simulation.getNetwork();
+    String leaderHost = test.cluster.getLeader().machine.getHost();
+    List.of(machine.getHost(), REPLICA).forEach(host -> network.cutLink(host, leaderHost));
+    listFollowerHosts(test).forEach(follower -> network.cutLink(REPLICA, follower));
+    SiteNode successor = test.startNodeWithoutWaiting(PRIMARY, machine);
+    test.simulation.waitUntil(successor.getIngestion().getLog()::isReplicating, TIMEOUT);
+    test.simulation.waitFor(successor.getIngestion().expireBatch(test.firstBatchId), TIMEOUT);
+    test.runForSeconds(1);
+    List.of(machine, test.getMachine(REPLICA)).forEach(SimulatedNode::pause);
+    test.getMachine(PRIMARY).resume();
+    test.runForSeconds(3);
+    assertEquals(leaderHost, test.cluster.getLeader().machine.getHost());
     expectFailure(
         "W32", () -> assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1")));
   }
