@@ -306,13 +306,16 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
-  void silenceOfEverySiteDoesNotBlockTheExactAnswer() {
+  void leaderThatHearsNoSiteHoldsNone() {
     startSites(2);
     insertAtEverySite("1000x tea jam");
     runQuery("10%", ALL).getExactAnswer();
     cluster.sites.forEach(site -> site.nodes().forEach(copy -> copy.machine.pause()));
-    assertEquals(
-        List.of("site-000", "site-001"), runQuery("10%", ALL).getExactAnswer().laggingSites());
+    AnswerStream stream =
+        sendQuery(Threshold.parseSupport("10%"), ALL, AllowLag.SLOW, Integer.MAX_VALUE);
+    runSeconds(7);
+    cluster.sites.forEach(site -> site.nodes().forEach(copy -> copy.machine.resume()));
+    assertEquals(List.of(), awaitEnd(stream).getExactAnswer().laggingSites());
   }
 
   /** Each site answers its probes, but its counts of {@code basketCount} baskets are lost. */

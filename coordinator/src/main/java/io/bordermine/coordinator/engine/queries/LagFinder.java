@@ -103,7 +103,9 @@ final class LagFinder {
   private boolean mayHoldMajority(Tier tier, List<Site> lateSites, int unreachableCount) {
     if (!query.context.hasElapsed(
             updateStall(tier, lateSites.size()).startNanos, Execution.SLOW_SITE_DELAY)
-        || !lateSites.stream().allMatch(site -> isSlow(site, tier))) {
+        || !lateSites.stream().allMatch(site -> isSlow(site, tier))
+        // This coordinator, or its aggregator, may be cut off.
+        || query.sites.stream().noneMatch(query::hasAnsweredProbe)) {
       return false;
     }
     List<Site> countingSites = lateSites.stream().filter(query::hasAnsweredProbe).toList();
