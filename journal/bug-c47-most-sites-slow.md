@@ -26,3 +26,6 @@ list them as lagging instead of waiting for the other aggregator. A watch has no
 
 **Tests.** In `OutdatedCountsTest`, these failed before: `twoSlowSitesOfThreeDoNotBlockTheExactAnswer`, `leaderThatHearsNoSiteHoldsNone` (before the correction) and
 `uniformlySlowSitesAreHeldBeforeTheTimeout`. `uniformlySlowQueryIncludesEveryWrite` (warm and cold) and `pauseOfTheLeaderMakesNoSiteLag` pass before and after.
+
+The fault of `uniformlySlowQueryIncludesEveryWrite` first ended after exactly 7 s. A later change of timing put that within a round of repeats: two sites answered after 58 ms, and the third,
+which the rule for one slow site then listed, after 2.8 s. The fault now lasts until that round is over, with the same assertions.

@@ -138,8 +138,14 @@ final class FaultInjector {
     network.setDropFilter(message -> message.source().startsWith(site.id()) && hasCounts(message));
   }
 
-  void dropCountsOfAllSites() {
-    network.setDropFilter(message -> message.source().startsWith("site-") && hasCounts(message));
+  void dropCountsOfAllSites(Runnable onDrop) {
+    network.setDropFilter(message -> {
+      boolean dropped = message.source().startsWith("site-") && hasCounts(message);
+      if (dropped) {
+        onDrop.run();
+      }
+      return dropped;
+    });
   }
 
   private static boolean hasCounts(SimulatedNetwork.Message message) {

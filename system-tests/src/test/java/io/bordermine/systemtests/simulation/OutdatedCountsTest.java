@@ -36,6 +36,7 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   private static final QueryEngine.Scope DATES = new QueryEngine.Scope(Set.of(), DATE_RANGE);
   private static final QueryEngine.Scope ALL = QueryEngine.Scope.ALL;
   private static final List<String> SECOND_SITE = List.of("site-001");
+  private long lastDropNanos;
 
   /** The subsets of {@link #BUNDLE} exceed the result limit, and 100 baskets are a bulk load. */
   private void startSites(int siteCount) {
@@ -323,7 +324,8 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     startSites(3);
     insertAtEverySite("1000x tea jam / 10x rye");
     runQuery("10%", ALL).getExactAnswer();
-    new FaultInjector(cluster).dropCountsOfAllSites();
+    new FaultInjector(cluster)
+        .dropCountsOfAllSites(() -> lastDropNanos = cluster.simulation.getNanoTime());
     insertAtEverySite(basketCount + "x tea jam");
     return sendQuery(Threshold.parseSupport(support), ALL, AllowLag.SLOW, Integer.MAX_VALUE);
   }
@@ -333,6 +335,10 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   void uniformlySlowQueryIncludesEveryWrite(int basketCount, String support) {
     AnswerStream stream = sendQueryWhileEverySiteCounts(basketCount, support);
     runSeconds(7);
+    // If the fault ended within a round of repeats, one site would rightly lag until the next.
+    cluster.simulation.waitUntil(
+        () -> cluster.simulation.getNanoTime() - lastDropNanos > 1_000_000_000L,
+        SimulatedCluster.TIMEOUT);
     cluster.simulation.getNetwork().clearFaults();
     assertEquals(3 * (1000L + basketCount), awaitEnd(stream).getCounts().get("tea"));
     assertEquals(List.of(), stream.getExactAnswer().laggingSites());
