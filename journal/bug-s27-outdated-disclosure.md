@@ -11,7 +11,7 @@
 | Gap | Remedy |
 |---|---|
 | A request begins before the sites have reported, and waits for their counts | It keeps one value throughout. If the value has risen when counts arrive, an analyst gets `UNAVAILABLE`, which clients repeat. |
-| A saved result needs no site | In the first 5 s of a coordinator, analysts wait until two nodes of each site have reported |
+| A saved result needs no site | In the first 5 s of a coordinator, analysts' requests for saved results wait until two nodes of each site have reported |
 
 | Rejected | Why |
 |---|---|
@@ -22,7 +22,7 @@
 
 **Still open.** A leader that hears no node with the current bundle is in the same state as one whose cluster never raised the value. It serves saved results, and the counts of sites with its own bundle, by the former value.
 
-**Cost.** A lowering takes effect only once the leader and every site node that it has heard have restarted. One node with a higher value restricts all analysts. While a copy is down, analysts' requests wait until 5 s after
+**Cost.** A lowering takes effect only once the leader and every site node that it has heard have restarted. One node with a higher value restricts all analysts. While a copy is down, analysts' requests for saved results wait until 5 s after
 the leader's start. A heartbeat has 3 more bytes for values below 128.
 
 **Tests.** `OutdatedBundleTest`, on real processes, includes a rolling restart in each direction. Expected to fail: `savedResultStaysDeniedWhileNoSiteReports`.

@@ -79,6 +79,17 @@ final class OutdatedBundleTest {
   }
 
   @Test
+  void queryAfterARestartDoesNotWaitForAStoppedCopy() throws Exception {
+    cluster.killProcess(COPIES.getLast());
+    restartProcess(COORDINATOR);
+    assertEquals(23, runQuery(administrator, 5).basketCount());
+    long startNanos = System.nanoTime();
+    assertEquals(23, runQuery(analyst, 5).basketCount());
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    assertTrue(duration.compareTo(Duration.ofSeconds(2)) < 0, duration::toString);
+  }
+
+  @Test
   void savedResultStaysDeniedWhileNoSiteReports() throws Exception {
     String resultId = saveSmallCounts();
     restartOutdatedCoordinatorWithoutSites();

@@ -80,11 +80,8 @@ final class DisclosurePolicy {
   private Disclosure getRestrictedDisclosure(Context context) {
     Disclosure disclosure = context.attribute(DISCLOSURE_ATTRIBUTE);
     if (disclosure == null) {
-      // A follower gets no reports, and has a retained result only if it has led.
-      String resultId = context.pathParamMap().get("resultId");
-      if (agreement != null
-          && hasRestrictedToken(context)
-          && (resultId == null || SavedResults.isSavedId(resultId))) {
+      // Other requests get a site's report before its counts; see Permit.listUncheckedSites.
+      if (agreement != null && hasRestrictedToken(context) && readsSavedResults(context)) {
         ClientConnection connection = ClientConnection.of(context);
         connection.awaitEngine(agreement.awaitFirstReports(), connection::checkConnected);
       }
@@ -92,6 +89,11 @@ final class DisclosurePolicy {
       context.attribute(DISCLOSURE_ATTRIBUTE, disclosure);
     }
     return disclosure;
+  }
+
+  private static boolean readsSavedResults(Context context) {
+    return context.endpoint().path.startsWith("/v1/saved-results")
+        || SavedResults.isSavedId(context.pathParamMap().getOrDefault("resultId", ""));
   }
 
   private int getMinDisclosedCount() {
