@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator used only its own setting, and no message had it.
 
-**Partly fixed.** Every site node reports its value in its heartbeat. The leader applies the highest among its own and those of the members' nodes, also of disconnected ones, and `status` warns while that is not its own.
+**Partly fixed.** Every site node reports its value in its heartbeat. The leader applies the highest among its own and those of the members' nodes, also of disconnected ones, and `status` warns while that is not its own. Followers read the reports too ([S28](bug-s28-former-leader-old-value.md)).
 
 | Gap | Remedy |
 |---|---|

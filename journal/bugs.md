@@ -189,6 +189,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | S25 | [An administrator's result id opened a refused scope](bug-s25-retained-result-scope.md) | Fixed | `DisclosureTest.resultIdOfAnAdministratorOpensOnlyAPermittedScope` |
 | S26 | [A restored or empty list undid revocations at clients](bug-s26-client-revocation-list.md) | Fixed; a restore needs a manual step | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
 | S27 | [An old bundle lowered `minDisclosedCount`](bug-s27-outdated-disclosure.md) | Partly fixed | `OutdatedBundleTest`; expected to fail: `OutdatedBundleTest.savedResultStaysDeniedWhileNoSiteReports` |
+| S28 | [A former leader kept the `minDisclosedCount` of its last term](bug-s28-former-leader-old-value.md) | Fixed | `OutdatedBundleTest.formerLeaderAppliesALaterRaiseToItsRetainedResult` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](bug-c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](bug-c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](bug-c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The highest {@code minDisclosedCount} of this coordinator and the members' nodes, because an old
@@ -64,6 +66,16 @@ public final class DisclosureAgreement {
     if (reportingSites.size() == membership.members().size()) {
       allReporting.complete(true);
     }
+  }
+
+  /** Replaces the reports of all sites, on a follower. */
+  public void replaceReports(Stream<CopyStatus> reports) {
+    higherReportsBySite.clear();
+    reports
+        .filter(report -> report.getMinDisclosedCount() > configuredCount)
+        .forEach(report ->
+            higherReportsBySite.merge(report.getSite(), report, BinaryOperator.maxBy(BY_COUNT)));
+    highestReport = higherReportsBySite.values().stream().max(BY_COUNT);
   }
 
   public int getMinDisclosedCount() {

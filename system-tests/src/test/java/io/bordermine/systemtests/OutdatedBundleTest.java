@@ -4,6 +4,7 @@ import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,7 +22,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A coordinator starts with another {@code cluster.json} than the running sites have read. */
 @Timeout(240)
 final class OutdatedBundleTest {
-  private static final String HOST_LIST = "coordinator 127.0.0.1\nsite north 127.0.0.1 127.0.0.1\n";
+  private static final String THREE_COORDINATORS = "three-coordinators";
   private static final String COORDINATOR = "coordinator-0";
   private static final List<String> COPIES = List.of("north-primary", "north-replica");
 
@@ -40,8 +43,11 @@ final class OutdatedBundleTest {
   private BordermineClient administrator;
 
   @BeforeEach
-  void startCluster(@TempDir Path directory) throws Exception {
-    cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+  void startCluster(@TempDir Path directory, TestInfo test) throws Exception {
+    String hosts = "127.0.0.1 ".repeat(test.getTags().contains(THREE_COORDINATORS) ? 3 : 1);
+    cluster =
+        ClusterFixture.startDeployment(
+            directory, "coordinator " + hosts + "\nsite north 127.0.0.1 127.0.0.1\n");
     analyst = SecurityTest.createClient(directory, "analyst");
     administrator = SecurityTest.createClient(directory, "administrator");
     String baskets = "milk\n".repeat(20) + "tea\n".repeat(3);
@@ -87,6 +93,23 @@ final class OutdatedBundleTest {
     assertEquals(23, runQuery(analyst, 5).basketCount());
     Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
     assertTrue(duration.compareTo(Duration.ofSeconds(2)) < 0, duration::toString);
+  }
+
+  @Test
+  @Tag(THREE_COORDINATORS)
+  void formerLeaderAppliesALaterRaiseToItsRetainedResult() throws Exception {
+    String formerLeader = getStatus().path("coordinator").asString();
+    String resultId = runQuery(administrator, 5).resultId();
+    analyst.readResult(resultId);
+    cluster.pauseProcess(formerLeader);
+    assertNotEquals(formerLeader, getStatus().path("coordinator").asString());
+    cluster.resumeProcess(formerLeader);
+    writeMinDisclosedCount(8);
+    restartProcess(COPIES.getLast());
+    ClusterFixture.waitUntil("the report", this::hasWarning);
+    // A follower reads the reports once a second.
+    Thread.sleep(Duration.ofSeconds(5));
+    assertDenied(() -> analyst.readResult(resultId));
   }
 
   @Test
@@ -140,9 +163,12 @@ final class OutdatedBundleTest {
     return administrator.saveResult("small", resultId, false).path("resultId").asString();
   }
 
+  private JsonNode getStatus() {
+    return administrator.callCoordinator(ApiRequest.createGet("/v1/status"));
+  }
+
   private boolean hasWarning() {
-    JsonNode status = administrator.callCoordinator(ApiRequest.createGet("/v1/status"));
-    return status.path("warnings").toString().contains("minDisclosedCount");
+    return getStatus().path("warnings").toString().contains("minDisclosedCount");
   }
 
   private void assertLowestThreshold(int minCount) {

@@ -24,6 +24,7 @@ import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Cancellable;
@@ -132,7 +133,23 @@ public final class MiningEngine implements QueryEngine {
             .filter(copy -> copy.isConnected() && copy.heardNanos() >= oldestNanos)
             .map(SiteCopy::status)
             .toList());
+    if (session == null) {
+      // A follower serves its retained results, and gets requests before its session starts.
+      settings
+          .disclosure()
+          .replaceReports(children.streamCopies().map(SiteCopy::status).filter(this::isFromMember));
+    }
     runtime.loop().schedule(Duration.ofSeconds(1), this::reportCopies);
+  }
+
+  private boolean isFromMember(CopyStatus report) {
+    return store
+        .findAssignment(report.getSite())
+        .map(SiteAssignment::getMemberNodesList)
+        .filter(nodes ->
+            nodes.isEmpty()
+                || nodes.stream().anyMatch(node -> node.getId().equals(report.getNode())))
+        .isPresent();
   }
 
   /** Returns why this coordinator cannot answer or take over yet. Any thread may call it. */
