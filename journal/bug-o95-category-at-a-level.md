@@ -14,3 +14,4 @@
 rejected: one that is created after the save would be accepted, and silently match nothing. So a result that 0.3.0 saved knows only its values' categories, until the query is repeated and saved again.
 
 **Cost.** The names of the categories in each saved result of a level. **Tests.** `ItemCatalogTest`, `ResultLabelsTest.savedResultOfALevelKeepsACategoryWithoutValues` and `ResultLabelsTest.savedViewOfALevelKeepsACategoryWithoutValues`.
+Expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues`.

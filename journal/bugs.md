@@ -311,7 +311,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](bug-w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`, `PartialOverlapTest.changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease` |
 | O92 | [A leader with a full disk ended watches with a permanent error](bug-o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
 | O94 | [An unused date that equalled `--date` was refused](bug-o94-equal-unused-date.md) | Fixed | `InputOptionsTest.unusedDateEqualsTheStatedDateInAnySpelling` |
-| O95 | [At a level, an existing category was refused as unknown](bug-o95-category-at-a-level.md) | Fixed | `ItemCatalogTest`, `ResultLabelsTest` |
+| O95 | [At a level, an existing category was refused as unknown](bug-o95-category-at-a-level.md) | Partly fixed | `ItemCatalogTest`, `ResultLabelsTest`; expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` |
 | O96 | [A retired site that keeps running acknowledges writes](bug-o96-retired-site-accepts-writes.md) | No bug; now documented | None |
 | O99 | [A paused copy of another site delayed each plan of `ingest`](bug-o99-paused-site-delays-each-plan.md) | Fixed | `OutdatedListingTest.onlyTheFirstPlanWaitsForASiteWithoutACurrentListing` |
 | O102 | [An appended file of a loaded directory is refused when it is listed](bug-o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |

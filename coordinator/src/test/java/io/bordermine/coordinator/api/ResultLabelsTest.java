@@ -3,6 +3,8 @@ package io.bordermine.coordinator.api;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
@@ -15,6 +17,10 @@ import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.security.Token;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -30,11 +36,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A reply's status and description agree with the rows that the client gets. */
 @Timeout(120)
 final class ResultLabelsTest {
   private static final List<String> SOUTH = List.of("south");
+  private static final String BRAND_CATALOG =
+      """
+      {'items': [{'code': 'tea', 'category': 'Food', 'levels': {'brand': 'i000000'}},
+        {'code': 'gin', 'category': 'Alcohol', 'levels': {'brand': 'i000000'}}]}
+      """;
 
   @AutoClose private final ApiFixture api;
 
@@ -246,37 +259,66 @@ final class ResultLabelsTest {
     assertEquals(2, parseLines(api.sendGet(getPath(saved) + "?includeCategory=Food")).size());
   }
 
+  private JsonNode saveBrandResult(String view) throws Exception {
+    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", BRAND_CATALOG).statusCode());
+    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5, 'scope': {'level': 'brand'}}");
+    return saveResult("brands", answer, view);
+  }
+
   @Test
   void savedViewOfALevelKeepsACategoryWithoutValues() throws Exception {
-    String catalog =
-        """
-        {'items': [{'code': 'tea', 'category': 'Food', 'levels': {'brand': 'i000000'}},
-          {'code': 'gin', 'category': 'Alcohol', 'levels': {'brand': 'i000000'}}]}
-        """;
-    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", catalog).statusCode());
     String view = "{'excludeCategory': 'Alcohol'}";
-    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5, 'scope': {'level': 'brand'}}");
-    JsonNode saved = saveResult("brands", answer, view);
+    JsonNode saved = saveBrandResult(view);
     assertEquals(2, parseLines(api.sendRequest("POST", getPath(saved), view)).size());
   }
 
   @Test
   void savedResultOfALevelKeepsACategoryWithoutValues() throws Exception {
-    String catalog =
-        """
-        {'items': [{'code': 'tea', 'category': 'Food', 'levels': {'brand': 'i000000'}},
-          {'code': 'gin', 'category': 'Alcohol', 'levels': {'brand': 'i000000'}}]}
-        """;
-    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", catalog).statusCode());
-    JsonNode answer = sendPost("/v1/queries", "{'minCount': 5, 'scope': {'level': 'brand'}}");
-    String path = getPath(saveResult("brands", answer, "{}"));
-    String laterCatalog = catalog.replace("Alcohol", "Spirits");
+    String path = getPath(saveBrandResult("{}"));
+    String laterCatalog = BRAND_CATALOG.replace("Alcohol", "Spirits");
     assertEquals(200, api.sendRequest("PUT", "/v1/catalog", laterCatalog).statusCode());
     var response = api.sendGet(path + "?excludeCategory=Alcohol");
     assertEquals(200, response.statusCode());
     assertEquals(2, parseLines(response).size());
     assertEquals(0, parseLines(api.sendGet(path + "?includeCategory=Alcohol")).size());
     assertEquals(400, api.sendGet(path + "?excludeCategory=Spirits").statusCode());
+  }
+
+  @Test
+  void version2ResultOfALevelKeepsACategoryWithoutValues() throws Exception {
+    saveBrandResult("{}");
+    String path = "/v1/results/" + rewriteAsVersion2("brands");
+    assertEquals(2, parseLines(api.sendGet(path)).size());
+    var response = api.sendGet(path + "?excludeCategory=Alcohol");
+    assertEquals(
+        400,
+        response.statusCode(),
+        "O95 no longer shows: expect 200, and remove the README's known issue");
+    assertTrue(response.body().contains("Alcohol"), response.body());
+    abort("known bug O95: a result that 0.3.0 saved lacks the categories without values");
+  }
+
+  /** Gives a saved result the archive header of 0.3.0, and returns its new resultId. */
+  private String rewriteAsVersion2(String name) throws Exception {
+    var document = api.documents.findDocument(SavedResults.DOCUMENT_PREFIX + name).orElseThrow();
+    var archive = new ByteArrayOutputStream();
+    try (var input = new DataInputStream(api.documents.openAttachment(document).join());
+        var output = new DataOutputStream(archive)) {
+      var header = (ObjectNode) JsonMapper.shared().readTree(input.readNBytes(input.readInt()));
+      header.put("version", 2).remove("levelCategories");
+      header.withObjectProperty("filter").remove("foldsCase");
+      byte[] headerBytes = JsonMapper.shared().writeValueAsBytes(header);
+      output.writeInt(headerBytes.length);
+      output.write(headerBytes);
+      input.transferTo(output);
+    }
+    return SavedResults.getResultId(
+        api.documents
+            .saveDocument(
+                document.name(),
+                document.content().toByteArray(),
+                new ByteArrayInputStream(archive.toByteArray()))
+            .join());
   }
 
   @Test
