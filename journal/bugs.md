@@ -163,6 +163,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W127 | [A `date=` or `store=` directory was ignored unless the given path had it](bug-w127-partition-relative-path.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite` |
 | W128 | [Python ignored dates and sites in a frame's index](bug-w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
 | W129 | [`ingest` ignored an unused column of pandas periods](bug-w129-parquet-period.md) | Fixed | `test_period_states_a_date` |
+| W135 | [The advice of three refusals counted receipts twice](bug-w135-advice-counted-twice.md) | Fixed | `test_period_is_not_both_date_and_basket_column`, `test_time_zone_does_not_move_periods_of_seconds`, `test_unnamed_level_of_dates_is_refused` |
 | W130 | [A `float32` return did not cancel its sales](bug-w130-float32-quantities.md) | Fixed | `test_float32_return_cancels_its_sales` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](bug-s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |

@@ -37,3 +37,19 @@ def test_period_states_a_date(frequency: str, tmp_path: Path) -> None:
     options = ("--from-date=2025-06-02", "--time-zone=UTC")
     assert "'sold' has dates" in run_mine(frame, path, *options)
     assert "in 1 baskets" in run_mine(frame, path, *options, "--date-column=sold")
+
+
+def test_period_is_not_both_date_and_basket_column(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"Bill": ["1"], "SKU": "egg", "Date": pd.Period("2025-06-01", "D")})
+    path = tmp_path / "sales.parquet"
+    options = ("--from-date=2025-06-01", "--date-column=Date")
+    assert "also a basket column" in run_mine(frame, path, *options, "--basket-column=Date,Bill")
+    assert "in 1 baskets" in run_mine(frame, path, *options, "--basket-column=Bill")
+
+
+def test_time_zone_does_not_move_periods_of_seconds(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"Bill": ["1"], "SKU": "egg", "Date": pd.Period("2025-06-01 18:30", "s")})
+    path = tmp_path / "sales.parquet"
+    options = ("--from-date=2025-06-01", "--to-date=2025-06-01")
+    assert "pass --time-zone UTC" in run_mine(frame, path, *options, "--time-zone=Asia/Tokyo")
+    assert "in 1 baskets" in run_mine(frame, path, *options, "--time-zone=UTC")

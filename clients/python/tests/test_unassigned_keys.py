@@ -74,7 +74,7 @@ def test_basket_column_can_also_be_the_date_or_site() -> None:
 def test_unnamed_level_of_dates_is_refused(keys: Any) -> None:
     frame = pd.concat([ROWS, ROWS], keys=keys)
     for dated in (frame, frame.droplevel(1), frame.set_index("Bill", append=True)):
-        with pytest.raises(InvalidInputError, match=f"date_column='{LEVEL}'"):
+        with pytest.raises(InvalidInputError, match=f"date_column='{LEVEL}'.*expire"):
             count_receipts(dated)
         assert count_receipts(dated, date_column=LEVEL) == [2, 2]
         assert count_receipts(dated, ignore_columns=[LEVEL]) == [2]
@@ -83,8 +83,9 @@ def test_unnamed_level_of_dates_is_refused(keys: Any) -> None:
 @pytest.mark.parametrize("keys", [["left", "right"], [1, 2]])
 def test_unnamed_level_that_separates_receipts_is_refused(keys: list[Any]) -> None:
     frame = pd.concat([ROWS, ROWS.assign(SKU=ROWS["SKU"].to_numpy()[::-1])], keys=keys)
-    with pytest.raises(InvalidInputError, match="separates rows"):
+    with pytest.raises(InvalidInputError, match=r"separates rows.*ignore_columns"):
         count_receipts(frame)
+    assert count_receipts(frame, ignore_columns=[LEVEL]) == [2]
     assert count_receipts(frame, f"{LEVEL},Bill") == [4]
 
 

@@ -15,6 +15,7 @@ from bordermine.errors import InvalidInputError, create_input_error
 from bordermine.quantities import is_negative
 
 NO_COLUMN = "none"
+_EXPIRY_ADVICE = "(if the frame has been loaded, expire its batches first)"
 DATE_ADVICE = (
     "If it is not the date of the sales, pass date_column='none'; otherwise pass a date_column"
     " (if the frame has been loaded, expire its batches first)"
@@ -149,7 +150,7 @@ class UnusedColumn:
 
     def check_not_dates(self) -> None:
         if is_date(self._cells[0]):
-            raise self._create_error("has dates", f"date_column={self._name!r}")
+            raise self._create_error("has dates", f"date_column={self._name!r} {_EXPIRY_ADVICE}")
 
     def check_not_quantities(self) -> None:
         counts: Counter[str] = Counter()
@@ -259,7 +260,7 @@ class UnusedColumn:
             raise self._create_error(
                 "separates rows that have the same basket id",
                 f"basket_column={[self._name, *basket_columns]} if they are different receipts"
-                " (if the frame has been loaded, expire its batches first)",
+                f" {_EXPIRY_ADVICE}",
             )
 
     def check_not_flag(self) -> None:

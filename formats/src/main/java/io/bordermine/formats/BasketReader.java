@@ -486,7 +486,7 @@ public final class BasketReader {
       case PARQUET -> {
         try (ParquetTable parquet = new ParquetTable(file)) {
           TableReader table = tableFactory.apply(parquet.getHeader());
-          parquet.readRows(table);
+          parquet.readRows(table, settings.dates().zone());
           yield finishTable(table);
         }
       }

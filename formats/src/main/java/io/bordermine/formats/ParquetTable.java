@@ -22,6 +22,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
@@ -87,7 +89,7 @@ final class ParquetTable implements Closeable {
     return reader.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
   }
 
-  void readRows(TableReader table) throws IOException {
+  void readRows(TableReader table, @Nullable ZoneId zone) throws IOException {
     List<String> header = getHeader();
     if (header.contains("_hoodie_commit_time")) {
       throw DataSet.createVersionedError("the column _hoodie_commit_time shows a Hudi table");
@@ -117,6 +119,9 @@ final class ParquetTable implements Closeable {
       throw new InputException(
           "the date column '%s' has durations; pass --date-column with another name, or --date-column none"
               .formatted(header.get(dateColumn)));
+    }
+    if (dateColumn >= 0) {
+      checkDatePeriods(table.getLayout(), periodUnits, zone);
     }
     long rowNumber = 1;
     try (RowReader rows = reader.buildRowReader().projection(projection).build()) {
@@ -220,6 +225,27 @@ final class ParquetTable implements Closeable {
       case "s", "S" -> ChronoUnit.SECONDS;
       default -> null;
     };
+  }
+
+  private static void checkDatePeriods(
+      TableLayout layout, Map<String, ChronoUnit> periodUnits, @Nullable ZoneId zone) {
+    String name = layout.header().get(layout.dateColumn());
+    ChronoUnit unit = periodUnits.get(name);
+    if (unit == ChronoUnit.SECONDS) {
+      if (zone != null && !zone.normalized().equals(ZoneOffset.UTC)) {
+        throw new InputException(
+            ("the date column '%s' has pandas periods of seconds, which are local times; pass --time-zone UTC"
+                    + " to take them as written (if they have been loaded with another zone, expire their source first)")
+                .formatted(name));
+      }
+    } else if (unit != null
+        && IntStream.of(layout.basketColumns()).anyMatch(index -> index == layout.dateColumn())) {
+      // The conversion to a date would change the ids that earlier loads stored as integers.
+      throw new InputException(
+          ("the date column '%s' has pandas periods, and is also a basket column; export it as dates or timestamps"
+                  + " (if the input has been loaded, expire its source first), or pass --date-column none")
+              .formatted(name));
+    }
   }
 
   private static Temporal convertPeriod(long ordinal, ChronoUnit unit) {
