@@ -325,6 +325,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O121 | [A click on a tab was lost after a typed threshold](bug-o121-lost-tab-click.md) | Fixed | `input.test.js` |
 | O123 | [Real sales at 00:00 or at UTC midnight were refused](bug-o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](bug-o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
+| O126 | [The checks of directories and indexes refused valid loads](bug-o126-valid-loads-refused.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](bug-o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |

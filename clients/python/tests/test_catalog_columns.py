@@ -9,7 +9,7 @@ from bordermine import InvalidInputError
 from bordermine.catalog import read_catalog_items
 
 
-def read_item(columns: dict[str, str], *levels: str) -> dict[str, Any]:
+def read_item(columns: dict[str, Any], *levels: str) -> dict[str, Any]:
     (item,) = read_catalog_items(pd.DataFrame([{"code": "1", **columns}]), levels, None, False)
     return item
 
@@ -34,3 +34,8 @@ def test_level_stays_a_level() -> None:
 def test_two_candidates_are_refused() -> None:
     with pytest.raises(InvalidInputError, match="rename one to 'name'"):
         read_item({"description": "Large", "product_name": "Egg"})
+
+
+def test_refusal_of_lists_names_their_column() -> None:
+    with pytest.raises(InvalidInputError, match="'Category' has lists"):
+        read_item({"Category": ["Dairy", "Food"]})

@@ -53,3 +53,16 @@ def test_time_zone_does_not_move_periods_of_seconds(tmp_path: Path) -> None:
     options = ("--from-date=2025-06-01", "--to-date=2025-06-01")
     assert "pass --time-zone UTC" in run_mine(frame, path, *options, "--time-zone=Asia/Tokyo")
     assert "in 1 baskets" in run_mine(frame, path, *options, "--time-zone=UTC")
+
+
+def test_ambiguous_float32_quantity_loads_as_text(tmp_path: Path) -> None:
+    quantities = pd.Series([1.234, -2, 1], dtype="Float32")
+    frame = pd.DataFrame({"Bill": "1", "SKU": ["egg", "egg", "ham"], "Qty": quantities})
+    path = tmp_path / "sales.parquet"
+    assert "as text" in run_mine(frame, path)
+    with pytest.raises(InvalidInputError, match="as text"):
+        read_receipts(frame, ["Bill"], "SKU", {"site": "east"})
+    frame["Qty"] = quantities.map("{:.4f}".format)
+    assert "first baskets: ['ham']" in run_mine(frame, path)
+    receipts = read_receipts(frame, ["Bill"], "SKU", {"site": "east"})
+    assert receipts == {("east", None): [("1", ["ham"])]}

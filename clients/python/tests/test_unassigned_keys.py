@@ -2,12 +2,18 @@
 
 import datetime
 import io
+import subprocess
+import tempfile
+from pathlib import Path
 from typing import Any
 
 import pandas as pd
+import pyarrow as pa
 import pytest
+from conftest import ROOT
 
 from bordermine import Client, InvalidInputError
+from bordermine.keys import check_index
 from bordermine.receipts import read_receipts
 
 SITES = ("east", "west")
@@ -131,3 +137,22 @@ def test_index_of_baskets_must_agree_with_site_and_date(client: Client, is_one_h
     selected = baskets.loc[[site], DATES[:1], :]
     (reply,) = client.insert_baskets(selected, site=site, batch_id=batch_id, date=DATES[0])
     assert reply.basket_count == 2
+
+
+@pytest.mark.parametrize("name", [None, "key"])
+@pytest.mark.parametrize("arrow_type", [pa.uuid(), pa.binary()])
+def test_index_of_bytes_needs_no_parameter(arrow_type: Any, name: str | None) -> None:
+    values = [bytes([200 + int(bill)] * 16) for bill in ROWS["Bill"]]
+    index = pd.Index(pd.array(values, dtype=pd.ArrowDtype(arrow_type)), name=name)
+    check_index(index, "east", None, SITES)
+    assert count_receipts(ROWS.set_axis(index)) == [2]
+
+
+def test_ingest_reads_an_unlinked_file(client: Client, cluster_directory: Path) -> None:
+    options = [f"--site={client.sites[0]}", f"--cluster={cluster_directory}"]
+    with tempfile.TemporaryFile() as file:
+        ROWS.to_csv(file, index=False)
+        file.seek(0)
+        command = [str(ROOT / "bin/bordermine"), "ingest", "/dev/stdin", *options]
+        subprocess.run(command, stdin=file, timeout=900, check=True)
+    assert client.run_query(min_support="50%", allow_lag="none").basket_count == 2

@@ -69,6 +69,10 @@ def _find_fields(frame: pd.DataFrame, levels: Collection[str]) -> dict[str, str]
             raise create_input_error(
                 f"the {field} may be any of the columns {matches}; rename one to {field!r}"
             )
+        if matches and any(map(pd.api.types.is_list_like, frame[matches[0]])):
+            raise create_input_error(
+                f"the {field} column {matches[0]!r} has lists; convert them to text, or drop it"
+            )
         if matches:
             fields[field] = matches[0]
     return fields

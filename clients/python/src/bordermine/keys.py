@@ -30,14 +30,7 @@ def check_index(
         _UNNAMED_LEVEL.format(i) if name is None else str(name): index.get_level_values(i)
         for i, name in enumerate(index.names)
     }
-    # A level of tuples has no text.
-    frame = pd.DataFrame(
-        {
-            name: level
-            for name, level in levels.items()
-            if level.dtype != object or all(map(has_text, level))
-        }
-    )
+    frame = pd.DataFrame({name: level for name, level in levels.items() if has_only_text(level)})
     names = list(frame.columns)
     is_whole_id = index.nlevels == 1 and index.name is not None
     if evidence := find_other_date(frame, names, is_whole_id, date) or find_other_site(
@@ -53,6 +46,15 @@ def check_index(
 
 def has_text(value: Any) -> bool:
     return pd.api.types.is_scalar(value) and not isinstance(value, bytes)
+
+
+def has_only_text(level: "pd.Index[Any]") -> bool:
+    """Return false for tuples and bytes, and for an Arrow extension type such as UUID."""
+    if isinstance(level.dtype, pd.ArrowDtype) and hasattr(
+        level.dtype.pyarrow_dtype, "storage_type"
+    ):
+        return False
+    return level.dtype.kind in "biufmM" or all(map(has_text, level))
 
 
 def find_other_date(

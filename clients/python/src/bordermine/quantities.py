@@ -44,7 +44,7 @@ class QuantityParser:
         if (sum_with_point > 0) != (sum_with_comma > 0) and len(self._decimal_marks) != 1:
             raise create_input_error(
                 f"the quantities of {item!r} in one receipt cancel or not, depending on the decimal"
-                " mark of a number such as 1,200 or 1.200; export quantities without digit"
-                " grouping, and fractions with 4 digits"
+                " mark of a number such as 1,200 or 1.200; export quantities as text, without"
+                " digit grouping and with 4 decimals"
             )
         return (sum_with_comma if "," in self._decimal_marks else sum_with_point) > 0

@@ -37,7 +37,13 @@ from bordermine.columns import (
 from bordermine.dates import DateCell, Midnight, read_date_column
 from bordermine.day_start import check_day_start, check_padded_dates
 from bordermine.errors import create_input_error
-from bordermine.keys import find_other_date, find_other_site, get_unnamed_levels, has_text
+from bordermine.keys import (
+    find_other_date,
+    find_other_site,
+    get_unnamed_levels,
+    has_only_text,
+    has_text,
+)
 from bordermine.lists import parse_list
 from bordermine.quantities import QuantityParser
 
@@ -216,8 +222,7 @@ def _read_unused_levels(index: "pd.Index[Any]", levels: Mapping[str, int]) -> di
             pd.api.types.is_numeric_dtype(values) or all(str(value).isdigit() for value in values)
         )
         if not numbers_rows:
-            is_scalar = values.dtype != object or all(map(has_text, values))
-            columns[name] = values if is_scalar else list(map(str, values))
+            columns[name] = values if has_only_text(values) else list(map(str, values))
     return columns
 
 

@@ -117,8 +117,9 @@ final class DataSet {
     Path absolute = file.toAbsolutePath().normalize();
     try {
       return Files.isRegularFile(file) ? List.of(absolute, file.toRealPath()) : List.of(absolute);
-    } catch (IOException e) {
-      throw new InputException("cannot resolve " + file + ": " + e);
+    } catch (IOException _) {
+      // /dev/stdin can be an unlinked file, which has no real path.
+      return List.of(absolute);
     }
   }
 }

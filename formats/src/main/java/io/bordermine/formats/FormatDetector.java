@@ -13,6 +13,8 @@ final class FormatDetector {
   private final InputSettings settings;
   private final TextSample sample;
   private final String extension;
+
+  /** Includes directories that add no column, because a refusal can require an option for them. */
   private final List<String> partitionNames;
 
   /** The plausible separators, the most likely first. */
@@ -23,7 +25,8 @@ final class FormatDetector {
     sample = new TextSample(file);
     extension = file.getExtension();
     partitionNames =
-        DataSet.parsePartition(file.getPath()).keySet().stream()
+        DataSet.listAbsolutePaths(file.getPath()).stream()
+            .flatMap(path -> DataSet.parseAncestors(path).keySet().stream())
             .map(ColumnRole::normalizeName)
             .toList();
     Character stated =

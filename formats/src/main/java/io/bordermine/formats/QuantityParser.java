@@ -65,7 +65,7 @@ final class QuantityParser {
     if ((sumWithPoint > 0) != (sumWithComma > 0) && hasDecimalPoint == hasDecimalComma) {
       throw new InputException(
           ("the quantities of %s in one basket cancel or not, depending on the decimal mark of a number such as"
-                  + " 1,200 or 1.200; export quantities without digit grouping, and fractions with 4 digits")
+                  + " 1,200 or 1.200; export quantities as text, without digit grouping and with 4 decimals")
               .formatted(CellValues.quoteValue(item)));
     }
     return (hasDecimalComma ? sumWithComma : sumWithPoint) > 0;

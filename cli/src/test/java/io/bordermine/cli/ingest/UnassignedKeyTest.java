@@ -90,6 +90,9 @@ final class UnassignedKeyTest {
           date=2025-06-01/a.csv | date=2025-06-01/. | --date-column none | | 1 on null
           date=2025-06-01/a.csv | date=2025-06-01/. | --ignore-column date | | 1 on null
           date=2025-06-01/a.dat | date=2025-06-01/. | | | refused: directories 'date'
+          date=2025-06-01/a.dat | date=2025-06-01/. | --date-column none | 2025-06-02 | 1 on 2025-06-02
+          date=2025-06-01/a.dat | latest/a.dat | --ignore-column date | | 1 on null
+          store=west/sales/a.dat | store=west | --site-column none | | 1 on null
           date=2025-06-01/a.csv | latest/a.csv | | | refused: directories 'date'
           fecha=2025-06-01/a.csv | latest | | | refused: directories 'fecha'
           dt=20250601/sales/a.csv | dt=20250601 | | | refused: directories 'dt'
