@@ -8,6 +8,7 @@
 
 **Fix.** Periods of days, hours, minutes and seconds become dates in unused columns, so the usual check refuses them. They also work as the date column,
 where seconds remain Unix times. Basket ids and items keep the integers that earlier releases stored.
+[W135](bug-w135-advice-counted-twice.md) refuses two uses of such a date column, and [W134](bug-w134-unrecognized-keys.md) has the remaining cases.
 
 **Cost.** Such a file needs `--date-column`.
 

@@ -163,6 +163,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W127 | [A `date=` or `store=` directory was ignored unless the given path had it](bug-w127-partition-relative-path.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite` |
 | W128 | [Python ignored dates and sites in a frame's index](bug-w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
 | W129 | [`ingest` ignored an unused column of pandas periods](bug-w129-parquet-period.md) | Fixed | `test_period_states_a_date` |
+| W134 | [Dates and sites in a basket column or index are not always recognized](bug-w134-unrecognized-keys.md) | Open | Expected to fail: `test_date_or_site_under_an_unknown_name_is_refused` |
 | W135 | [The advice of three refusals counted receipts twice](bug-w135-advice-counted-twice.md) | Fixed | `test_period_is_not_both_date_and_basket_column`, `test_time_zone_does_not_move_periods_of_seconds`, `test_unnamed_level_of_dates_is_refused` |
 | W130 | [A `float32` return did not cancel its sales](bug-w130-float32-quantities.md) | Fixed | `test_float32_return_cancels_its_sales` |
 | S1 | [Idle connections without a token ended a site](bug-s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
@@ -325,6 +326,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O121 | [A click on a tab was lost after a typed threshold](bug-o121-lost-tab-click.md) | Fixed | `input.test.js` |
 | O123 | [Real sales at 00:00 or at UTC midnight were refused](bug-o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](bug-o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
+| O125 | [Three spellings of `--date` in an unused column are refused](bug-o125-unused-date-spellings.md) | Open | Expected to fail: `InputOptionsTest.unusedDateInAnotherSpellingEqualsStatedDate` |
 | O126 | [The checks of directories and indexes refused valid loads](bug-o126-valid-loads-refused.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](bug-o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](bug-o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |

@@ -156,3 +156,17 @@ def test_ingest_reads_an_unlinked_file(client: Client, cluster_directory: Path) 
         command = [str(ROOT / "bin/bordermine"), "ingest", "/dev/stdin", *options]
         subprocess.run(command, stdin=file, timeout=900, check=True)
     assert client.run_query(min_support="50%", allow_lag="none").basket_count == 2
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="known bug W134")
+@pytest.mark.parametrize(
+    ("frame", "columns"),
+    [
+        read_frame("Tag,Bill,SKU~20250601,1,egg~20250602,1,ham"),
+        read_frame("Outpost,Bill,SKU~east,1,egg~west,1,ham"),
+        (pd.concat({20250601: ROWS[:3], 20250602: ROWS[3:]}), "Bill"),
+    ],
+)
+def test_date_or_site_under_an_unknown_name_is_refused(frame: pd.DataFrame, columns: str) -> None:
+    with pytest.raises(InvalidInputError):
+        count_receipts(frame, columns)

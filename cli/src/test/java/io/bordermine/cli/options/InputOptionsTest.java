@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
@@ -392,6 +393,22 @@ final class InputOptionsTest {
         assertRefused(options, "--date-column", file);
       }
     }
+  }
+
+  /** Expected to fail; see the README's known issues. */
+  @ParameterizedTest
+  @CsvSource({
+    "26.03.04,",
+    "03.04.2026, --date-format MM.dd.yyyy",
+    "2026-03-05 02:00:00:123, --day-start 04:00"
+  })
+  void unusedDateInAnotherSpellingEqualsStatedDate(String cell, @Nullable String options)
+      throws IOException {
+    statedDate = LocalDate.of(2026, 3, 4);
+    Path file = writeFile("a.csv", "Bill,SKU,Booked~1,egg," + cell);
+    assertRefused(options, "--date-column", file);
+    assertEquals("egg", readBaskets("--date-column none", file));
+    abort("known bug O125: " + cell + " is refused beside its own date");
   }
 
   @ParameterizedTest
