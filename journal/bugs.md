@@ -155,7 +155,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W93 | [A correction of every receipt hid an undated load](bug-w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
 | W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](bug-w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`; expected to fail: `OutdatedListingTest.loadIsRefusedIfAReplacementWithABatchIdOvertakesIt` |
 | W109 | [After `--spread`, the advised replacement counted baskets twice](bug-w109-replacement-after-spread.md) | Partly fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets`; expected to fail: `OutdatedListingTest.loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets` |
-| W133 | [A correction of spread receipts added copies](bug-w133-correction-of-spread-receipts.md) | Partly fixed | `FileIngesterTest.correctionOfSpreadReceiptsBesideRoutedOnesIsRefused` |
+| W133 | [A correction of spread receipts added copies](bug-w133-correction-of-spread-receipts.md) | Open | Expected to fail: `FileIngesterTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
 | W110 | [A Parquet duration named `timestamp` became the date column](bug-w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
 | W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](bug-w111-time-zone-padded-dates.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `test_time_zone_refuses_padded_dates`; expected to fail: `test_padded_dates_at_another_offset_are_refused` |
 | W112 | [The date options were ignored when an unused column was compared with `--date`](bug-w112-options-for-unused-dates.md) | Fixed | `InputOptionsTest.dateOptionsApplyToUnusedDates`, `dateOptionsApplyToUnusedNumbers` |

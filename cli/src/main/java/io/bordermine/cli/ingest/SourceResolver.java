@@ -173,9 +173,6 @@ final class SourceResolver {
             compared.stream().filter(batch -> input.hasIds() && batch.hasIds()).toList(),
             StoredBatch::source)
         .forEach(batches -> compareReceipts(batches.getFirst().source(), batches));
-    if (settings.replace() && siteCount > 1) {
-      checkCorrectionRouting(compared);
-    }
     List<StoredBatch> withoutIds =
         compared.stream().filter(batch -> !(input.hasIds() && batch.hasIds())).toList();
     List<StoredBatch> replaced =
@@ -263,29 +260,6 @@ final class SourceResolver {
           String source = FileIngester.derivePathSource(path);
           if (sources.contains(source)) {
             throw createConflictError(path + " differs from", source);
-          }
-        }
-      }
-    }
-  }
-
-  /**
-   * Refuses a correction of a date whose receipts were all loaded with the other use of {@code
-   * --spread}. They may be at other sites, where the correction would not replace them.
-   */
-  private void checkCorrectionRouting(List<StoredBatch> stored) {
-    List<StoredBatch> receipts = stored.stream().filter(StoredBatch::hasIds).toList();
-    for (List<StoredBatch> batches : groupByPartition(receipts).values()) {
-      if (batches.stream().allMatch(batch -> batch.spread() != settings.spread())) {
-        for (StoredBatch batch : batches) {
-          if (batch.entry().basketCount() > 0) {
-            throw Validation.createError(
-                """
-                the use of --spread differs from that for the source %s, so --replace would add copies.
-                  To correct its receipts, %s
-                  If the input has other receipts, pass --source with a new name, for one file or directory\
-                """
-                    .formatted(batch.source(), batch.spread() ? "pass --spread" : "omit --spread"));
           }
         }
       }

@@ -345,20 +345,11 @@ final class FileIngesterTest {
   }
 
   @Test
-  void correctionOfSpreadReceiptsNeedsSpread() throws IOException {
+  void spreadCorrectionReplacesASpreadReceipt() throws IOException {
     ingestText("x.csv", HEADER + formatReceipts(0, 200), SPREAD);
-    String correction = HEADER + "a,2024-03-01,199,200\n";
-    assertRefused("use of --spread", "fix.csv", correction, REPLACE);
-    ingestText("fix.csv", correction, REPLACE_SPREAD);
+    ingestText("fix.csv", HEADER + "a,2024-03-01,199,200\n", REPLACE_SPREAD);
     ingestText("next.csv", HEADER + "a,2024-03-02,199,199\n", REPLACE);
     assertBaskets(formatBaskets(0, 201));
-  }
-
-  @Test
-  void spreadCorrectionOfRoutedReceiptsIsRefused() throws IOException {
-    ingestText("x.csv", HEADER + formatReceipts(0, 200), COLUMNS);
-    assertRefused("use of --spread", "fix.csv", HEADER + "a,2024-03-01,7,200\n", REPLACE_SPREAD);
-    assertBaskets(formatBaskets(0, 200));
   }
 
   @Test
@@ -370,11 +361,10 @@ final class FileIngesterTest {
   }
 
   @Test
-  void correctionOfSpreadReceiptsBesideRoutedOnesIsRefused() throws IOException {
+  void correctionOfSpreadReceiptsWithoutSpreadIsRefused() throws IOException {
     ingestText("x.csv", HEADER + formatReceipts(0, 200), SPREAD);
-    ingestText("own.csv", HEADER + formatReceipts(200, 201), COLUMNS);
-    ingestText("fix.csv", HEADER + "a,2024-03-01,199,201\n", REPLACE);
-    assertBaskets(formatBaskets(0, 202));
+    ingestText("fix.csv", HEADER + "a,2024-03-01,199,200\n", REPLACE);
+    assertBaskets(formatBaskets(0, 201));
     abort("known bug W133: both versions of receipt 199 count");
   }
 
