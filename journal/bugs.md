@@ -7,7 +7,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 |---|---|---|---|
 | L1 | [`--replace-dates` with several files kept only the last](bug-l1-replace-dates-files.md) | Fixed | `IngestCommandTest.replaceDatesKeepsAllFilesInOneSequence` |
 | L2 | [`expire --source` removed two nights](bug-l2-expire-source.md) | Fixed | `IngestCommandTest.expiryRefusesTwoLoadsOfWhichOneHasEveryDate` |
-| L62 | [`expire --source` removed two undated nights of one day](bug-l62-two-nights-of-one-day.md) | Fixed | `ExpireCommandTest.twoUndatedLoadsOfOneDayNeedAnOption` |
+| L62 | [`expire --source` removed two undated nights of one day](bug-l62-two-nights-of-one-day.md) | Partly fixed | `ExpireCommandTest.twoUndatedLoadsOfOneDayNeedAnOption`; expected to fail: `ExpireCommandTest.twoNightsOfAnEarlierReleaseWithoutIdsNeedAnOption` |
 | L3 | [Removed baskets were "already present"](bug-l3-replaced-baskets.md) | Fixed | `IngestCommandTest.replacedBasketsAreSkippedOnlyWhileTheReplacementIsUnexpired` |
 | L4 | [Separate tables shared receipt ids](bug-l4-separate-tables.md) | Fixed | `IngestCommandTest.separateTablesKeepReceiptsWithOneId` |
 | L5 | [Listings and refusals rested on uncommitted operations](bug-l5-uncommitted-listings.md) | Fixed | `SiteRoutesTest.listingsShowNoUncommittedOperation` |

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,10 @@ public final class ExpireCommand implements Runnable {
   private static final int MAX_IGNORED_ID_CHARACTERS = 2000;
 
   private static final int MAX_NAMED_BATCHES = 20;
+
+  /** Release 0.3.0 wrote a run and a batch number, where 0.2.0 wrote 16 random digits. */
+  private static final Pattern NUMBERED_EARLIER_ID =
+      Pattern.compile(".+\\.[0-9a-f]{8}0000[0-9a-f]{4}(\\.\\d+)?");
 
   @Parameters(paramLabel = "BATCH_ID", description = "Batches of --site.")
   private List<String> batchIds = new ArrayList<>();
@@ -186,12 +191,11 @@ public final class ExpireCommand implements Runnable {
           "several loads have given the source %s %d dates; pass --date with one of them, or --all-dates: %s"
               .formatted(source, dates.size(), dates));
     }
-    // Two nights without dates can arrive on one day. Earlier releases named a run only with ids.
+    // Two nights without dates can arrive on one day.
     List<StoredBatch> counted =
         loaded.stream().filter(batch -> batch.entry().basketCount() > 0).toList();
-    if (counted.stream()
-            .anyMatch(batch -> batch.isUndated() || (batch.earlierRelease() && batch.hasIds()))
-        && counted.stream().map(StoredBatch::runId).distinct().count() > 1) {
+    if (counted.stream().collect(Collectors.groupingBy(StoredBatch::site)).values().stream()
+        .anyMatch(ExpireCommand::mayHaveSeveralNights)) {
       throw Validation.createError(
           """
           several loads of the source %s have the date %s, which may be only the day of their arrival.
@@ -212,6 +216,15 @@ public final class ExpireCommand implements Runnable {
                                   batch.entry().basketCount()))
                       .collect(Collectors.joining(", "))));
     }
+  }
+
+  private static boolean mayHaveSeveralNights(List<StoredBatch> siteBatches) {
+    return siteBatches.stream()
+            .anyMatch(batch ->
+                batch.isUndated()
+                    || (batch.hasIds()
+                        && NUMBERED_EARLIER_ID.matcher(batch.entry().batchId()).matches()))
+        && siteBatches.stream().map(StoredBatch::runId).distinct().count() > 1;
   }
 
   /** Tells a repeated expiry, which succeeds, from a misspelled source. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.DatedBody;
 import io.bordermine.client.Receipt;
@@ -72,6 +73,45 @@ final class ExpireCommandTest {
       assertEquals(List.of("tea", "tea"), sites.readBaskets());
       runExpire(sites, "--source=night --date=" + DATE);
       assertEquals(List.of(), sites.readBaskets());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1c07e29b5d3f6a81, 73a9f0c2e48b1d56", "b, 0000000100000000, 0000000200000000"})
+  void oneNightOfAnEarlierReleaseNeedsNoOption(String site, String firstRun, String secondRun)
+      throws Exception {
+    try (var sites = new InProcessSites(directory, "a", "b")) {
+      for (String run : List.of(firstRun, secondRun)) {
+        var body = RequestBody.ofReceipts(List.of(new Receipt(run, List.of("tea"))));
+        sites
+            .getClient()
+            .insertBatch(run.equals(firstRun) ? "a" : site, "ingest.night." + run, DATE, body);
+      }
+      Path clusterFile = directory.resolve("cluster.json");
+      Files.writeString(
+          clusterFile,
+          """
+          {"queryUrls": ["%1$s"], "processes": [{"id": "host", "url": "%1$s"}], "sites": [
+            {"id": "a", "primary": "host", "replica": "host"},
+            {"id": "b", "primary": "host", "replica": "host"}]}
+          """
+              .formatted(sites.getUrl()));
+      CommandLine.populateCommand(new ExpireCommand(), "--source=night", "--cluster=" + clusterFile)
+          .run();
+      assertEquals(List.of(), sites.readBaskets());
+    }
+  }
+
+  @Test
+  void twoNightsOfAnEarlierReleaseWithoutIdsNeedAnOption() throws Exception {
+    try (var sites = new InProcessSites(directory, "a")) {
+      for (String hash : List.of("1c07e29b5d3f6a81", "73a9f0c2e48b1d56")) {
+        var body = RequestBody.ofText(hash.getBytes(UTF_8));
+        sites.getClient().insertBatch("a", "ingest.night." + hash, DATE, body);
+      }
+      runExpire(sites, "--source=night");
+      assertEquals(List.of(), sites.readBaskets());
+      abort("known bug L62: both nights are expired");
     }
   }
 
