@@ -21,6 +21,6 @@
 Likewise, without `--time-zone` a time in UTC is compared as written, and a Unix time in any zone.
 
 **Cost.** The cells of such a column are parsed like those of a date column; not timed. A column that joins the business date and the time of day needs `--date-column none`, or no `--day-start`.
-Without `--midnight`, 00:00 may equal `--date` as a time or as padding ([O123](bug-o123-sales-at-midnight-refused.md)).
+00:00 is taken for padding unless `--midnight time` is passed, so a sale at exactly midnight after `--date` is refused without it ([O123](bug-o123-sales-at-midnight-refused.md)).
 
 **Tests.** `InputOptionsTest.dateOptionsApplyToUnusedDates` and `dateOptionsApplyToUnusedNumbers`.

@@ -324,7 +324,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O108 | [Eight standing orders refused a dated backfill](bug-o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
 | O120 | [A packed site that an earlier release had retired could not return](bug-o120-retired-packed-site.md) | Fixed | `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
 | O121 | [A click on a tab was lost after a typed threshold](bug-o121-lost-tab-click.md) | Fixed | `input.test.js` |
-| O123 | [Real sales at 00:00 or at UTC midnight were refused](bug-o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option` |
+| O123 | [Real sales at 00:00 or at UTC midnight were refused](bug-o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option`, `InputOptionsTest.unusedMidnightBesideOtherTimesEqualsStatedDate` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](bug-o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
 | O125 | [Three spellings of `--date` in an unused column are refused](bug-o125-unused-date-spellings.md) | Open | Expected to fail: `InputOptionsTest.unusedDateInAnotherSpellingEqualsStatedDate` |
 | O126 | [The checks of directories and indexes refused valid loads](bug-o126-valid-loads-refused.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter` |

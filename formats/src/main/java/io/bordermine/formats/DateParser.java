@@ -97,10 +97,7 @@ final class DateParser {
     }
   }
 
-  /**
-   * Returns a parser for {@link #listAllowedDates}. By default, 00:00 equals the stated date either
-   * as a time or as padding.
-   */
+  /** Returns a parser for {@link #listAllowedDates}, to which 00:00 is padding by default. */
   static DateParser createForUnusedColumn(InputSettings.Dates settings) {
     var parser =
         new DateParser(
@@ -110,7 +107,7 @@ final class DateParser {
                 settings.zone(),
                 settings.dayStart(),
                 settings.midnight(),
-                settings.statedDate()),
+                null),
             false);
     parser.isUnusedColumn = true;
     return parser;
@@ -370,8 +367,7 @@ final class DateParser {
           isMidnight(written) ? written : isMidnight(local) || !isPadding ? local : utc;
       isLastTimeMidnight = isMidnight(padded);
       isLastDateMoved = !date.equals(padded.toLocalDate());
-      boolean assumesPadding =
-          isUnusedColumn && settings.midnight() == null && !date.equals(settings.statedDate());
+      boolean assumesPadding = isUnusedColumn && settings.midnight() == null;
       if (isLastTimeMidnight && (isPadding || assumesPadding)) {
         lastTime = null;
         date = padded.toLocalDate();

@@ -108,25 +108,37 @@ final class NumericDateCheck {
 
   /** A date that differs from the stated one, and the columns that it is in. */
   record OtherDate(String text, List<String> columns) {
-    InputException createError(@Nullable LocalDate statedDate) {
+    InputException createError(InputSettings.Dates settings) {
+      LocalDate statedDate = settings.statedDate();
       return new InputException(
           ("the date %s is in '%s', but the baskets would get %s. If it is not the date of the sales,"
                   + " pass --date-column none or --ignore-column '%2$s'; otherwise pass --date-column '%2$s'%s."
-                  + " To date a loaded input, expire its source first")
+                  + " To date a loaded input, expire its source first%s")
               .formatted(
                   text,
                   String.join(",", columns),
                   statedDate == null ? "none" : statedDate,
                   columns.size() == 1
                       ? ""
-                      : " if these are three directories, or else export one date column"));
+                      : " if these are three directories, or else export one date column",
+                  formatMidnightHint(settings)));
     }
+  }
+
+  /** Returns the suffix of an error message, which is empty unless --midnight can matter. */
+  static String formatMidnightHint(InputSettings.Dates settings) {
+    return settings.statedDate() != null
+            && settings.midnight() == null
+            && (settings.zone() != null || settings.dayStart() != null)
+        ? ". A cell at 00:00 is compared with --date as a date without a time;"
+            + " pass --midnight time only if 00:00 is the real time of a sale"
+        : "";
   }
 
   void checkRow(List<?> cells) {
     OtherDate date = findOtherDate(cells);
     if (date != null) {
-      throw date.createError(statedDate);
+      throw date.createError(settings);
     }
   }
 

@@ -196,6 +196,6 @@ final class UnassignedKeyCheck {
   }
 
   private InputException createDateError(String name, String date) {
-    return new OtherDate(date, List.of(name)).createError(settings.dates().statedDate());
+    return new OtherDate(date, List.of(name)).createError(settings.dates());
   }
 }

@@ -58,6 +58,7 @@ final class UnusedColumnCheck {
   private final @Nullable NumericDateCheck numericDateCheck;
   private final @Nullable DayStartCheck dayStartCheck;
   private final @Nullable LocalDate statedDate;
+  private final String midnightHint;
 
   /** Stays small, because a column is parsed only until its first other date. */
   private final Map<String, List<LocalDate>> datesByText = new HashMap<>();
@@ -136,6 +137,7 @@ final class UnusedColumnCheck {
     quantityMissing =
         layout.quantityColumn() < 0 && !settings.columns().containsKey(ColumnRole.QUANTITY);
     statedDate = settings.dates().statedDate();
+    midnightHint = NumericDateCheck.formatMidnightHint(settings.dates());
     LocalTime dayStart = settings.dates().dayStart();
     dayStartCheck =
         (dayStart != null || settings.dates().zone() != null) && layout.dateColumn() >= 0
@@ -417,8 +419,10 @@ final class UnusedColumnCheck {
     return false;
   }
 
-  private static InputException createDateError(Column column) {
-    return createError(column, "has dates", "--date-column '" + column.name + "'");
+  private InputException createDateError(Column column) {
+    return new InputException(
+        createError(column, "has dates", "--date-column '" + column.name + "'").getMessage()
+            + midnightHint);
   }
 
   private static InputException createError(Column column, String evidence, String option) {
