@@ -1,4 +1,4 @@
-# C47: a default query waited if most of its sites were slow
+# C47: a default query waits if most of its sites are slow (open)
 
 **Found by** seed 1194 of `QueryTerminationTest.everyQueryGetsThePromisedLastLine`, one of 300.
 
@@ -7,7 +7,7 @@
 **Cause.** The previous round had dropped the counts of another site. The repeats of that refresh had backed off, so that site stayed slow for 15 s after its fault had ended.
 `LagFinder` held no site while at least two, and more than half of the query's sites, were late. By the time only one was, the paused site counted as unreachable.
 
-**Fix.** The rule stood for four causes that are not the sites' fault, and each now has a check of its own. Otherwise the query holds the majority.
+**Undone attempt** (248f79f0, e1b1fdd9). The rule stands for causes that are not the sites' fault. Each got a check of its own, and otherwise the query held the majority.
 
 | Cause | Check |
 |---|---|
@@ -18,14 +18,10 @@
 
 Removing the rule was rejected, because a default query after a pause of the leader, or after a large load at all sites, would omit the writes of healthy sites.
 
-**Regression of the first version**, from its independent test. It lacked the check for a cut-off leader, which then listed every healthy site as lagging, and answered with 3,000 of 6,000 baskets.
-A test that demanded this for sites that are all paused now demands the wait.
+**Why it was undone.** The first version lacked the check for a cut-off leader. In its independent test, such a leader listed every healthy site as lagging, and answered with 3,000 of 6,000 baskets.
+A second test then cut the leader off from only three of four sites, with the same effect, where the former code fails over and has every write. From the leader, most sites that are silent look like its own broken link.
+A wait is better than an answer that omits the writes of healthy sites.
 
-**Cost.** Such an answer takes at least 3.6 s, so a shorter `timeoutMs` still ends in `TIMEOUT`. While an aggregator with most sites is paused, a default query can
-list them as lagging instead of waiting for the other aggregator. A watch has no timeout, and still waits in the last case.
+One of its tests also depended on timing: a fault that ended within a round of repeats left one site slow for 2.8 s more, which was rightly listed.
 
-**Tests.** In `OutdatedCountsTest`, these failed before: `twoSlowSitesOfThreeDoNotBlockTheExactAnswer`, `leaderThatHearsNoSiteHoldsNone` (before the correction) and
-`uniformlySlowSitesAreHeldBeforeTheTimeout`. `uniformlySlowQueryIncludesEveryWrite` (warm and cold) and `pauseOfTheLeaderMakesNoSiteLag` pass before and after.
-
-The fault of `uniformlySlowQueryIncludesEveryWrite` first ended after exactly 7 s. A later change of timing put that within a round of repeats: two sites answered after 58 ms, and the third,
-which the rule for one slow site then listed, after 2.8 s. The fault now lasts until that round is over, with the same assertions.
+**Test.** `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` is expected to fail.

@@ -237,7 +237,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C44 | [A coordinator never rejoined after a pause of a minute](bug-c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
 | C45 | [A copy's own delayed heartbeat withdrew it](bug-c45-delayed-heartbeat-of-a-former-process.md) | Partly fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`; expected to fail: `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` |
 | C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
-| C47 | [A default query waited if most of its sites were slow](bug-c47-most-sites-slow.md) | Fixed | `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
+| C47 | [A default query waits if most of its sites are slow](bug-c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](bug-c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
 | C52 | [A removed node kept the inquiry about the epoch open](bug-c52-removed-spare-count.md) | Fixed | `RemovedSpareTest` |
 | C53 | [The upgrade steps stopped a site whose spare was off](bug-c53-upgrade-with-stopped-spare.md) | Fixed in the upgrade steps | `RemovedSpareTest.removalEndsTheInquiryAfterAReboot` |

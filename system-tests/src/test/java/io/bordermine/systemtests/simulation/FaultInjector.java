@@ -138,16 +138,6 @@ final class FaultInjector {
     network.setDropFilter(message -> message.source().startsWith(site.id()) && hasCounts(message));
   }
 
-  void dropCountsOfAllSites(Runnable onDrop) {
-    network.setDropFilter(message -> {
-      boolean dropped = message.source().startsWith("site-") && hasCounts(message);
-      if (dropped) {
-        onDrop.run();
-      }
-      return dropped;
-    });
-  }
-
   private static boolean hasCounts(SimulatedNetwork.Message message) {
     try {
       return message.service().equals(Uplink.SERVICE)

@@ -7,9 +7,7 @@ import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierCounts;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Finds the {@link Lag} of the tiers for one query. */
@@ -19,10 +17,6 @@ final class LagFinder {
    */
   private static final Duration FULL_SEARCH_INTERVAL = Duration.ofMillis(40);
 
-  /** A longer interval between two searches shows a pause or an overload of this coordinator. */
-  private static final Duration MAX_SEARCH_INTERVAL = Duration.ofMillis(500);
-
-  private final Map<Long, Stall> stallsByTier = new HashMap<>();
   private final Execution query;
   private final QueryEngine.AllowLag allowLag;
 
@@ -30,9 +24,6 @@ final class LagFinder {
   private int awaitedIndex;
 
   private long nextFullSearchNanos;
-
-  /** A period in which regular searches have found the same number of late sites. */
-  private record Stall(int lateSiteCount, long startNanos, long lastSearchNanos) {}
 
   LagFinder(Execution query, QueryEngine.AllowLag allowLag) {
     this.query = query;
@@ -58,7 +49,6 @@ final class LagFinder {
     TierCounts counts = tier.getCounts();
     List<String> sites = new ArrayList<>();
     List<String> unreachableSites = new ArrayList<>();
-    List<Site> lateSites = new ArrayList<>();
     boolean permitsExact = true;
     // Starting at that site, all passes of a waiting query together visit each site about once.
     for (int offset = 0; offset < query.sites.size(); offset++) {
@@ -74,61 +64,22 @@ final class LagFinder {
         permitsExact &= allowLag == QueryEngine.AllowLag.UNREACHABLE;
       } else if (mayHoldSlowSites) {
         permitsExact = permitsExact && isSlow(site, tier);
-        lateSites.add(site);
       } else {
         awaitedIndex = index;
         return Optional.empty();
       }
       sites.add(site.getName());
     }
-    boolean awaitsMajority =
-        isMajority(lateSites.size()) && !mayHoldMajority(tier, lateSites, unreachableSites.size());
-    return awaitsMajority || (!permitsExact && unreachableSites.isEmpty())
+    // If most sites are late, the cause is on this side, such as a pause of the coordinator.
+    boolean areMostLate =
+        sites.size() - unreachableSites.size() > Math.max(1, query.sites.size() / 2);
+    return areMostLate || (!permitsExact && unreachableSites.isEmpty())
         ? Optional.empty()
         : Optional.of(
             new Lag(
                 sites.stream().sorted().toList(),
                 unreachableSites.stream().sorted().toList(),
                 permitsExact));
-  }
-
-  private boolean isMajority(long siteCount) {
-    return siteCount > Math.max(1, query.sites.size() / 2);
-  }
-
-  /**
-   * Most sites also look late after a pause or an overload of this coordinator, or when the work
-   * itself is long. A query waits for such work until shortly before its timeout.
-   */
-  private boolean mayHoldMajority(Tier tier, List<Site> lateSites, int unreachableCount) {
-    if (!query.context.hasElapsed(
-            updateStall(tier, lateSites.size()).startNanos, Execution.SLOW_SITE_DELAY)
-        || !lateSites.stream().allMatch(site -> isSlow(site, tier))
-        // This coordinator, or its aggregator, may be cut off.
-        || query.sites.stream().noneMatch(query::hasAnsweredProbe)) {
-      return false;
-    }
-    List<Site> countingSites = lateSites.stream().filter(query::hasAnsweredProbe).toList();
-    boolean isWorkLong =
-        countingSites.size() == query.sites.size() - unreachableCount
-            || isMajority(countingSites.stream().filter(tier::hasBulkRefresh).count());
-    return !isWorkLong
-        || query.request.hasTimedOut(
-            query.context.nanoTime() + Execution.SLOW_SITE_DELAY.toNanos());
-  }
-
-  private Stall updateStall(Tier tier, int lateSiteCount) {
-    long now = query.context.nanoTime();
-    Stall last = stallsByTier.get(tier.getId());
-    long startNanos =
-        last != null
-                && last.lateSiteCount == lateSiteCount
-                && !query.context.hasElapsed(last.lastSearchNanos, MAX_SEARCH_INTERVAL)
-            ? last.startNanos
-            : now;
-    var stall = new Stall(lateSiteCount, startNanos, now);
-    stallsByTier.put(tier.getId(), stall);
-    return stall;
   }
 
   /** A site that has just returned is busy and not slow. */

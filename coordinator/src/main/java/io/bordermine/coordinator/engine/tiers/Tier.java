@@ -255,10 +255,6 @@ public final class Tier {
     return advancer.isOverdue(site);
   }
 
-  public boolean hasBulkRefresh(Site site) {
-    return advancer.hasBulkAdvance(site);
-  }
-
   /** Returns whether {@code site} has yet to do its part of the next or the current step. */
   public boolean isStepWaitingFor(Site site) {
     return growth.isWaitingFor(site);
