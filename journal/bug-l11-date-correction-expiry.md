@@ -11,7 +11,7 @@ listed as unexpired. With `replace=true` the same steps gave the promised 409.
 **Fix.** Only a batch that still waits for its activation is left out. This covers the parts of a replacement too. The model has lost its exception, which makes it
 stricter, and it fails on the earlier code.
 
-Batches without ids followed in [L63](bug-l63-replacement-without-ids.md).
+A batch without ids has brought no receipt, so it [blocks no expiry](bug-l63-replacement-without-ids.md).
 
 **Cost.** To expire a replacement of dates, expire the batches that it replaced, or pass `ignore` or `force`.
 

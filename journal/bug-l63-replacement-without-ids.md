@@ -5,12 +5,7 @@
 
 **Cause.** The fix of [L11](bug-l11-date-correction-expiry.md) compared only receipt ids.
 
-**Fix.** Unless both have ids, `SharedReceipts` compares a replacement, or its part, with the cleared batches of its date by the items of their baskets. One equal basket gives 409.
+**Why it is no bug.** The expiry removes the baskets of the batch that it names, and the original is listed with none. The promised 409 concerns receipts, which have ids. Only the changelog of this release said more, and is corrected.
 
-**Not chosen.** Refusing whenever a cleared batch is unexpired. A replacement by an unrelated file is undone by expiring it and loading the original again, with ids too
-(`IngestCommandTest.replacedBasketsAreSkippedOnlyWhileTheReplacementIsUnexpired`). Such an expiry removes nothing that the original has brought. The changelog's row now states this condition.
-
-**Cost.** The expiry reads those batches. Unrelated files that have one basket in common need `ignore` or `force`.
-
-**Test.** `ExpireCommandTest.replacementWithoutIdsExpiresOnlyWithItsOriginal`.
-`FileIngesterTest.rerunOfAFileOfTheFirstReleaseDoesNotUndoTheReplacementOfItsDate` made this very expiry as one of its steps. It now asserts the refusal, passes `--force`, and keeps its other assertions.
+**Undone attempt** (e7ac2187). A replacement was compared with the cleared batches by the items of its baskets, and one equal basket gave 409. Its independent tests found that two unrelated slices of real data always
+share a basket, so undoing a wrong file was refused. So were 18 of 771 expiries of a checked history, and a replacement of several dates could expire only in part.

@@ -17,7 +17,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L9 | [Another number of coordinators hid the documents](bug-l9-coordinator-count.md) | Fixed | `StoreLayoutTest` |
 | L10 | [A changed request was taken for a repeat](bug-l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
 | L11 | [Expiring a replacement of a date emptied that date](bug-l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
-| L63 | [Expiring a replacement without ids emptied its date](bug-l63-replacement-without-ids.md) | Fixed | `ExpireCommandTest.replacementWithoutIdsExpiresOnlyWithItsOriginal` |
+| L63 | [Expiring a replacement without ids empties its date](bug-l63-replacement-without-ids.md) | No bug; the changelog was wrong | None |
 | L13, O18 | [Wrong clocks misdated and expired batches](bug-l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
 | L14 | [Lost coordinator disks undid changes in silence](bug-l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt`, `LostChangesTest.lostCatalogStopsAnswersWhileTheOnlySiteWithItsMarkIsOff` |
 | L15 | [A corrupt last record was dropped as torn](bug-l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |

@@ -1,13 +1,11 @@
 package io.bordermine.cli.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.bordermine.client.DatedBody;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
@@ -20,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -127,39 +124,6 @@ final class ExpireCommandTest {
       runExpire(sites, "--source=night");
       assertEquals(List.of(), sites.readBaskets());
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false"})
-  void replacementWithoutIdsExpiresOnlyWithItsOriginal(
-      boolean originalHasIds, boolean replacementHasIds) throws Exception {
-    try (var sites = new InProcessSites(directory, "a")) {
-      LocalDate nextDate = DATE.plusDays(1);
-      sites.getClient().insertBatch("a", "day", DATE, createBody(originalHasIds));
-      sites.getClient().insertBatch("a", "next", nextDate, createBody(originalHasIds));
-      // One of the two dates is a staged part.
-      sites
-          .getClient()
-          .replaceDates(
-              "a",
-              "fix",
-              List.of(
-                  new DatedBody(DATE, () -> createBody(replacementHasIds)),
-                  new DatedBody(nextDate, () -> createBody(replacementHasIds))));
-      for (String batchId : List.of("fix", "fix.1")) {
-        var failure = assertThrows(BordermineException.class, () -> runExpire(sites, batchId));
-        assertEquals(ErrorCode.BATCH_CONFLICT, failure.getCode());
-      }
-      assertEquals(List.of("tea", "tea"), sites.readBaskets());
-      runExpire(sites, "fix fix.1 day next");
-      assertEquals(List.of(), sites.readBaskets());
-    }
-  }
-
-  private static RequestBody createBody(boolean hasIds) {
-    return hasIds
-        ? RequestBody.ofReceipts(List.of(new Receipt("1", List.of("tea"))))
-        : RequestBody.ofText("tea\n".getBytes(UTF_8));
   }
 
   private static void runExpire(InProcessSites sites, String arguments) {

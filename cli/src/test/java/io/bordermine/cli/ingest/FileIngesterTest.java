@@ -236,8 +236,7 @@ final class FileIngesterTest {
         new Settings(null, false, null, "fix", false, true, false));
     ingestText("night.csv", night, COLUMNS);
     assertBaskets(formatBaskets(10, 19));
-    assertExpiryRefused("v1.night.csv", "--source=fix");
-    runExpire("--source=fix", "--force");
+    runExpire("--source=fix");
     ingestText("night.csv", night, COLUMNS);
     assertBaskets(formatBaskets(10, 20));
   }

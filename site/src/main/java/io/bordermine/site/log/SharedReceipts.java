@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,14 +18,11 @@ public record SharedReceipts(LogStore store) {
 
   /**
    * Throws if another batch, other than an {@code ignored} one, has skipped a receipt of {@code
-   * insert} or has had it replaced, or if a batch that must be compared is corrupt. Unless both
-   * have ids, a replacement of a date and a cleared batch are compared by their items.
+   * insert} or has had it replaced, or if a batch that must be compared is corrupt.
    */
   public void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
     LogIndex index = store.getIndex();
-    boolean hasIds = insert.summary().receipts().hasIds();
-    boolean replacesDate = isDateReplacement(insert);
-    if (!(hasIds || replacesDate) || index.countRemainingBaskets(insert) == 0) {
+    if (!insert.summary().receipts().hasIds() || index.countRemainingBaskets(insert) == 0) {
       return;
     }
     List<RecordHeader> candidates =
@@ -34,27 +30,20 @@ public record SharedReceipts(LogStore store) {
             .filter(sequence -> sequence != insert.getSequence())
             .mapToObj(index::getHeader)
             .filter(other -> index.countRemainingBaskets(other) < other.summary().getRequestCount())
-            .filter(other -> !index.awaitsActivation(other))
-            .filter(other ->
-                (hasIds && other.summary().receipts().hasIds())
-                    || (replacesDate && !index.isActive(other)))
+            .filter(other -> other.summary().receipts().hasIds() && !index.awaitsActivation(other))
             .filter(ignored.negate())
             .toList();
     if (candidates.isEmpty()) {
       return;
     }
     BasketHashes hashes = requireHashes(insert);
-    BitSet absentBaskets = index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE);
-    LongSet idHashes = collectPresentHashes(hashes.idHashes(), absentBaskets);
+    LongSet idHashes = new LongOpenHashSet(hashes.idHashes());
+    index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream()
+        .forEach(basket -> idHashes.remove(hashes.idHashes()[basket]));
     idHashes.remove(BasketHashes.NO_ID);
-    LongSet itemHashes =
-        replacesDate ? collectPresentHashes(hashes.itemHashes(), absentBaskets) : LongSet.of();
     List<String> batchIds = new ArrayList<>();
     for (RecordHeader other : candidates) {
-      boolean bothHaveIds = hasIds && other.summary().receipts().hasIds();
-      if (bothHaveIds
-          ? hasBrought(other, insert, idHashes)
-          : Arrays.stream(requireHashes(other).itemHashes()).anyMatch(itemHashes::contains)) {
+      if (hasBrought(other, insert, idHashes)) {
         batchIds.add(other.batchId());
       }
     }
@@ -69,22 +58,6 @@ public record SharedReceipts(LogStore store) {
                   batchIds.size(),
                   batchIds.stream().limit(MAX_NAMED_BATCHES).collect(Collectors.joining(", "))));
     }
-  }
-
-  private static boolean isDateReplacement(RecordHeader insert) {
-    return insert.summary().receipts().isStaged()
-        || insert.summary().receipts().revisions().stream()
-            .anyMatch(revision -> revision.kind() == Revision.Kind.CLEAR);
-  }
-
-  private static LongSet collectPresentHashes(long[] hashes, BitSet absentBaskets) {
-    LongSet present = new LongOpenHashSet();
-    for (int basket = absentBaskets.nextClearBit(0);
-        basket < hashes.length;
-        basket = absentBaskets.nextClearBit(basket + 1)) {
-      present.add(hashes[basket]);
-    }
-    return present;
   }
 
   private BasketHashes requireHashes(RecordHeader insert) throws IOException {
