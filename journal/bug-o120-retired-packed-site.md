@@ -7,7 +7,7 @@
 
 **Cause.** Earlier releases wrote no `former-sites.json`, so the command made up the default ids. Only the coordinator's log had the real ones, and no reply showed them.
 
-**Fix.** A retirement in the reply of `/v1/membership` has `retiredCopies`. `add-site` uses them if no file has the site and the default ids lack one of them.
-The retirement does not record spares, so such a site gets a new spare process if the others have a spare. Advice to edit `cluster.json` was rejected, because P92 promises that the command works.
+**Undone attempt** (ef03f4a7). Each entry of `changes` in `/v1/membership` got the retired copies, from which `add-site` took the ids. It passed its independent test with four layouts of 0.3.0.
+But `UpgradeTest` requires that reply to equal the earlier release's, and nine of its cases failed. The bug affects only local clusters and loses nothing, so that test was kept as it is.
 
-**Cost.** One more field in each entry of `changes`. **Test.** `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain`.
+**Test.** `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` is expected to fail.

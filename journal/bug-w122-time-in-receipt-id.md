@@ -6,12 +6,10 @@
 
 **Cause.** Each reader formats a typed value with its own library, and ids are exact text.
 
-**Fix.** Neither spelling can change, because both are stored. The lookup compares the fields that are ISO times by their value (`IdTimes`), and reports another spelling as `unnormalized`, which both clients refuse.
-That covers the separator, omitted seconds, fractions, offsets, and a midnight that is written as a date. It needs no equal items, so a correction is refused too.
+**Undone attempt** (4aea553f). Neither spelling can change, because both are stored. The lookup parsed the ISO times in stored and requested ids, and both clients refused another spelling of one value.
+Its independent test found two regressions. Beside 90 days of such ids, 50 undated receipts took 41 s instead of 2.3 s, so a job that runs each minute fell behind. And such a match needs no equal items,
+so a backfill of another day was refused, with advice to expire a valid one.
 
-**Still open.** Parquet's duration becomes an integer without its unit, and pandas writes `0 days 08:00:37`. The site cannot tell that integer from a number. Refusing durations would stop jobs that
-use one reader and are right today. Two concurrent loads both pass their lookup, because the insert's own check ([W97](bug-w87-plain-ids-beside-marked-ids.md)) parses no times.
+**Not tried.** Hashing the other spellings of the request's ids would cost no time for stored ones, but cannot know their offset or unit. Refusing typed times would stop jobs that use one reader and are right today.
 
-**Cost.** A lookup decodes the ids of each batch that has a colon in one; not timed.
-
-**Tests.** `CompositeIdTest.otherSpellingOfATimeIsRefused` and `otherTimeIsAnotherReceipt`. Expected to fail: `durationInAnotherSpellingCountsOnce`.
+**Test.** `CompositeIdTest.otherSpellingOfATimeCountsOnce` is expected to fail.

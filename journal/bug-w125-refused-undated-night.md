@@ -7,10 +7,10 @@
 **Cause.** Receipts that the lookup has found get a batch with their stored date, and the others an undated one. The site's conflict rejected only the first.
 [L49](bug-l49-advised-date-lost-previous-night.md) had corrected this only for dated input.
 
-**Fix.** Without `--replace`, `ingest` refuses such a plan before it sends anything. That also covers `--spread`. Python puts both kinds into one batch, and was not affected.
+**Fix.** If the lookup shows a conflict and `--replace` is not set, the new ids join the batch with today's date, which the site rejects whole. Python puts both kinds into one batch, and was not affected.
 
-**Not chosen.** One undated batch for both kinds: if it arrived just after midnight, the known receipts would count twice.
+**Failed attempt.** Refusing the plan in `ingest`. One late line at one site then stopped the export at every site, and the message named no receipt.
 
-**Cost.** The message does not name the first id.
+**Limit.** As documented, only the batch with the conflict is rejected: a `--spread` load, or one of over 50,000 receipts a site, may still insert others.
 
 **Test.** `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing`.

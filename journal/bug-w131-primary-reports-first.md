@@ -9,9 +9,7 @@ If the primary reported before the replica's link returned, an exact cut went fr
 
 **Failed attempt.** Counting only those denials as confirmed that know of the spare, as the finder proposed. The test and the script still failed; a primary that already has its assignment can pair with the replica without the leader.
 
-**Fix.** While only one node of an uncertain pair has reported, and it does not serve, it gets an inquiry instead of its roles. It still stores the leadership and the mark. A lone restarted copy cannot serve anyway,
-and two that reach each other confirm each other. A command that raises the epoch ends the wait.
+**Undone attempt** (3d973950). While only one node of an uncertain pair had reported, it got an inquiry instead of its roles. That passed the finder's script and the simulation, but its independent test found two outages.
+The documented recovery from a backup onto a new host was refused without end, and two running copies stayed down while one was cut off from the coordinator. Adopting the old primary's epoch also still ended the wait.
 
-**Cost.** After a reboot of the coordinators, the first copy of a site may get its assignment one heartbeat later; not timed.
-
-**Test.** `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy`.
+**Test.** `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` is expected to fail.

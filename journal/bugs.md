@@ -133,11 +133,11 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | W87 | [Plain ids counted again beside ids with marks](bug-w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
 | W97 | [Concurrent loads of two spellings of an id counted twice](bug-w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
 | W107 | [A coordinator's old configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
-| W122 | [A time in a receipt id had another text in each reader](bug-w122-time-in-receipt-id.md) | Partly fixed | `CompositeIdTest.otherSpellingOfATimeIsRefused`; expected to fail: `CompositeIdTest.durationInAnotherSpellingCountsOnce` |
+| W122 | [A time in a receipt id has another text in each reader](bug-w122-time-in-receipt-id.md) | Open | Expected to fail: `CompositeIdTest.otherSpellingOfATimeCountsOnce` |
 | W123 | [Expiring a superseded replacement let removed receipts return](bug-w123-superseded-replacement.md) | Fixed | `DateReplacementTest.lastReplacementKeepsTheOriginalOutdated` |
 | W124 | [Receipts of small undated batches counted twice](bug-w124-small-undated-batches.md) | Fixed | `ArrivalDateTest.receiptsOfSmallUndatedBatchesAreRefused` |
 | W125 | [A refused undated load inserted its new ids](bug-w125-refused-undated-night.md) | Fixed | `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing` |
-| W131 | [An old primary that reported first paired with its replaced replica](bug-w131-primary-reports-first.md) | Fixed | `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` |
+| W131 | [An old primary that reported first paired with its replaced replica](bug-w131-primary-reports-first.md) | Open | Expected to fail: `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` |
 | W76 | [A view whose type was in capitals was ignored](bug-w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](bug-w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](bug-w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
@@ -239,7 +239,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | C46 | [The old counts of a slow site refused a query whose result fits](bug-c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
 | C47 | [A default query waits if most of its sites are slow](bug-c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](bug-c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
-| C52 | [A removed node kept the inquiry about the epoch open](bug-c52-removed-spare-count.md) | Fixed | `RemovedSpareTest` |
+| C52 | [A removed node kept the inquiry about the epoch open](bug-c52-removed-spare-count.md) | Partly fixed | `RemovedSpareTest`; expected to fail: `RemovedSpareTest.copyThatMissedTheRemovalDoesNotKeepTheInquiryOpen` |
 | C53 | [The upgrade steps stopped a site whose spare was off](bug-c53-upgrade-with-stopped-spare.md) | Fixed in the upgrade steps | `RemovedSpareTest.removalEndsTheInquiryAfterAReboot` |
 | C54 | [A site process halted when it could not open a socket](bug-c54-socket-cannot-be-opened.md) | Fixed | `TcpNetworkTest.closesAConnectionWhoseSocketCannotBeOpened` |
 | O1 | [An added spare never took over](bug-o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
@@ -322,7 +322,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | O109 | [Another site's equal baskets refuse a replacement](bug-o109-unrelated-replacement-refused.md) | Open | Expected to fail: `OutdatedListingTest.knownBugUniformBasketsOfAnotherSiteAreNoCopy` |
 | O122 | [A restricted query exceeded the result limit](bug-o122-restricted-result-limit.md) | Fixed | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier` |
 | O108 | [Eight standing orders refused a dated backfill](bug-o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
-| O120 | [A packed site that an earlier release had retired could not return](bug-o120-retired-packed-site.md) | Fixed | `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
+| O120 | [A packed site that an earlier release had retired could not return](bug-o120-retired-packed-site.md) | Open | Expected to fail: `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
 | O121 | [A click on a tab was lost after a typed threshold](bug-o121-lost-tab-click.md) | Fixed | `input.test.js` |
 | O123 | [Real sales at 00:00 or at UTC midnight were refused](bug-o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option`, `InputOptionsTest.unusedMidnightBesideOtherTimesEqualsStatedDate` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](bug-o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |

@@ -75,7 +75,7 @@ def assign_dates(
         if kind == "unnormalized":
             raise create_input_error(
                 f"{site} has the receipt {ids[0]!r} of {stored_date} under an id with invisible"
-                " differences, another order of its columns or another format of a time. List"
+                " differences or another order of its columns. List"
                 " basket_column as that load did; ingest uses the order of the file. Pass"
                 " item_formatting='keep' if the stored id has direction marks or control"
                 " characters, or 'remove' if it has none. If the frame cannot have the stored"

@@ -99,13 +99,6 @@ final class MembershipCommands {
         }
         topology.recordMember(member.path("site").asString(), httpPorts);
       }
-      for (JsonNode change : membership.path("changes")) {
-        if (!change.path("retiredCopies").isEmpty()) {
-          topology.recordRetirement(
-              change.path("site").asString(),
-              change.path("retiredCopies").valueStream().map(JsonNode::asString).toList());
-        }
-      }
     }
   }
 

@@ -39,7 +39,6 @@ final class TopologyFile implements Closeable {
   private final Map<String, ProcessConfiguration> knownProcesses = new HashMap<>();
 
   private final Map<String, SiteConfiguration> knownSites = new HashMap<>();
-  private final Map<String, List<String>> retiredCopyIdsBySite = new HashMap<>();
   private final Map<String, SiteConfiguration> sites = new LinkedHashMap<>();
 
   /** In a local cluster, excludes other commands until {@link #applyLocally} has saved the file. */
@@ -82,11 +81,6 @@ final class TopologyFile implements Closeable {
             site, List.copyOf(httpPortsByNode.keySet()), known == null ? null : known.link()));
   }
 
-  /** Releases before 0.4.0 wrote no {@link FormerSites}, so only the coordinator has these ids. */
-  void recordRetirement(String site, List<String> copyIds) {
-    retiredCopyIdsBySite.put(site, copyIds);
-  }
-
   /** Returns the processes of {@code site}. A new local site gets as many as the others have. */
   List<ProcessConfiguration> ensureSite(String site) {
     return sites.computeIfAbsent(site, this::createSite).getProcessIds().stream()
@@ -96,21 +90,16 @@ final class TopologyFile implements Closeable {
 
   private SiteConfiguration createSite(String site) {
     requireLocal("site " + site);
+    int nodeCount = original.sites().getFirst().getProcessIds().size();
     return knownSites.computeIfAbsent(
-        site, _ -> SiteConfiguration.fromProcessIds(site, selectProcessIds(site), null));
-  }
-
-  private List<String> selectProcessIds(String site) {
-    List<String> defaultIds =
-        IntStream.range(0, original.sites().getFirst().getProcessIds().size())
-            .mapToObj(index -> SiteConfiguration.formatProcessId(site, index))
-            .toList();
-    List<String> copyIds = retiredCopyIdsBySite.getOrDefault(site, List.of());
-    return defaultIds.containsAll(copyIds)
-        ? defaultIds
-        : Stream.concat(copyIds.stream(), defaultIds.stream().skip(copyIds.size()))
-            .distinct()
-            .toList();
+        site,
+        _ ->
+            SiteConfiguration.fromProcessIds(
+                site,
+                IntStream.range(0, nodeCount)
+                    .mapToObj(index -> SiteConfiguration.formatProcessId(site, index))
+                    .toList(),
+                null));
   }
 
   private ProcessConfiguration ensureProcess(String id) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.client.ReceiptMatches;
 import io.bordermine.client.ReceiptMatches.Kind;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -166,21 +165,21 @@ final class StoredReceipts {
       // In one batch, a conflict also rejects the new ids, which may belong to another date.
       return new BatchPlanner(input, sites, skipped).planBatches(partition);
     }
-    // The new ids get their own batches, which the site's conflict would not reject.
-    for (Location location : locations) {
-      if (location.kind == Kind.CHANGED && !replace) {
-        throw new BordermineException(
-            ErrorCode.BATCH_CONFLICT,
-            ("receipts of the input conflict with receipts that site %s has on %s with other items; to correct those, pass --replace with all items of each receipt,"
-                    + " unless the input is older than a loaded correction. That removes the stored ones, so give other receipts that reuse their ids another date")
-                .formatted(location.site, location.date));
-      }
-    }
+    // A conflict must also reject the new ids, so they join the batch of today.
+    boolean conflicts =
+        !replace
+            && partition.site() != null
+            && locations.stream().anyMatch(location -> location.kind == Kind.CHANGED);
+    Location newLocation =
+        conflicts
+            ? new Location(requireNonNull(partition.site()), today, true, Kind.CHANGED)
+            : null;
 
     Map<Target, BatchPlanner.Batch> located = new LinkedHashMap<>();
     BitSet excluded = (BitSet) skipped.clone();
     for (int basket = partition.start(); basket < partition.end(); basket++) {
-      Location location = basketLocations.get(basket);
+      Location location =
+          basketLocations.containsKey(basket) ? basketLocations.get(basket) : newLocation;
       if (location != null && !skipped.get(basket)) {
         getBatch(located, location).baskets().add(basket);
         excluded.set(basket);
@@ -218,9 +217,9 @@ final class StoredReceipts {
   static BordermineException createSpellingError(String site, LocalDate date) {
     return Validation.createError(
         """
-        site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces, in the order of their columns, or in the format of a time.
+        site %s has receipts of %s whose ids differ from the input's only in invisible characters, such as no-break spaces, or in the order of their columns.
           If they were loaded with another --item-formatting, pass that value
-          If they came from another export or from Python, give the file's basket columns the order and the text of that load
+          If they came from another export or from Python, give the file's basket columns the order of that load
           If the input replaces them and is the whole content of its sites and dates, pass --replace-dates; otherwise first expire their source
           If they are other receipts, pass --additional\
         """

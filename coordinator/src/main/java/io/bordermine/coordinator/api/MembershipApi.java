@@ -58,12 +58,7 @@ public record MembershipApi(
   private record NodeJson(String id, String url, int nodePort) {}
 
   private record ChangeJson(
-      long version,
-      String time,
-      String type,
-      String site,
-      String description,
-      List<String> retiredCopies) {}
+      long version, String time, String type, String site, String description) {}
 
   private interface Operation {
     CompletableFuture<MembershipService.Snapshot> start(Context context) throws IOException;
@@ -228,15 +223,11 @@ public record MembershipApi(
   }
 
   private static ChangeJson describeChange(MembershipEvent event) {
-    SiteAssignment retired = event.getRetiredAssignment();
     return new ChangeJson(
         event.getVersion(),
         Instant.ofEpochMilli(event.getTimeMillis()).toString(),
         event.getType(),
         event.getSite(),
-        event.getDescription(),
-        event.hasRetiredAssignment()
-            ? List.of(retired.getPrimary().getId(), retired.getReplica().getId())
-            : List.of());
+        event.getDescription());
   }
 }

@@ -8,7 +8,6 @@ import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -71,14 +70,11 @@ public record BasketHashes(
     return hashes;
   }
 
-  static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
-    return ids == null || isPrintableAscii(ids.getBytes())
-        ? idHashes
-        : hashMappedIds(ids, idHashes, TextNormalization::removeFormatting);
-  }
-
   /** Decodes one id at a time, because the strings of a whole request may exceed the heap. */
-  static long[] hashMappedIds(PackedNames ids, long[] idHashes, UnaryOperator<String> mapField) {
+  static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
+    if (ids == null || isPrintableAscii(ids.getBytes())) {
+      return idHashes;
+    }
     int[] offsets = ids.getOffsets();
     long[] hashes = idHashes.clone();
     for (int index = 0; index < hashes.length; index++) {
@@ -86,7 +82,7 @@ public record BasketHashes(
           new String(ids.getBytes(), offsets[index], offsets[index + 1] - offsets[index], UTF_8);
       String normalizedId =
           Arrays.stream(id.split(ID_FIELD_SEPARATOR, -1))
-              .map(mapField)
+              .map(TextNormalization::removeFormatting)
               .collect(Collectors.joining(ID_FIELD_SEPARATOR));
       if (!normalizedId.equals(id)) {
         hashes[index] = hashIds(PackedNames.of(new String[] {normalizedId}))[0];

@@ -2,8 +2,6 @@ package io.bordermine.site.log;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.TextNormalization;
-import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
@@ -72,9 +70,10 @@ public final class ReceiptLookup {
     matches = new Match[idHashes.length];
     firstIndexes.defaultReturnValue(-1);
     indexesByNormalizedId.defaultReturnValue(-1);
-    addNormalizedIds(hashNormalizedIds(content.ids(), request.idHashes()), 0);
+    addNormalizedIds(request.normalizedIdHashes(), 0);
     addNormalizedIds(
-        hashNormalizedIds(content.absentIds(), request.absentIdHashes()), itemHashes.length);
+        BasketHashes.hashNormalizedIds(content.absentIds(), request.absentIdHashes()),
+        itemHashes.length);
     reorderedIds = new ReorderedIds(content.ids(), itemHashes);
     preference =
         Comparator.comparing(Match::kind)
@@ -115,20 +114,6 @@ public final class ReceiptLookup {
     return indexesByMatch;
   }
 
-  static String normalizeField(String field) {
-    return IdTimes.normalizeTime(TextNormalization.removeFormatting(field));
-  }
-
-  private static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
-    return ids != null && hasTimes(ids)
-        ? BasketHashes.hashMappedIds(ids, idHashes, ReceiptLookup::normalizeField)
-        : BasketHashes.hashNormalizedIds(ids, idHashes);
-  }
-
-  private static boolean hasTimes(@Nullable PackedNames ids) {
-    return ids != null && ids.containsAny(":");
-  }
-
   private void addNormalizedIds(long[] normalizedIdHashes, int firstReceipt) {
     for (int index = 0; index < normalizedIdHashes.length; index++) {
       if (normalizedIdHashes[index] != idHashes[firstReceipt + index]
@@ -151,12 +136,7 @@ public final class ReceiptLookup {
 
   private void compareBatch(RecordHeader insert) throws IOException {
     long sequence = insert.getSequence();
-    BatchContent content = readContent(store, sequence);
-    BasketHashes hashes = BasketHashes.of(content);
-    long[] normalizedIdHashes =
-        hasTimes(content.ids())
-            ? hashNormalizedIds(content.ids(), hashes.idHashes())
-            : hashes.normalizedIdHashes();
+    BasketHashes hashes = BasketHashes.of(readContent(store, sequence));
     LogIndex index = store.getIndex();
     BitSet absent =
         index.findAbsentBaskets(
@@ -164,7 +144,8 @@ public final class ReceiptLookup {
     LocalDate date = LocalDate.ofEpochDay(insert.epochDay());
     for (int basket = 0; basket < hashes.idHashes().length; basket++) {
       if (!absent.get(basket)) {
-        reorderedIds.compareBasket(date, normalizedIdHashes[basket], hashes.itemHashes()[basket]);
+        reorderedIds.compareBasket(
+            date, hashes.normalizedIdHashes()[basket], hashes.itemHashes()[basket]);
       }
       int receipt = firstIndexes.get(hashes.idHashes()[basket]);
       if (receipt >= 0
@@ -172,7 +153,7 @@ public final class ReceiptLookup {
           && itemHashes[receipt] == hashes.itemHashes()[basket]) {
         offerMatch(receipt, new Match(date, absent.get(basket) ? Kind.OUTDATED : Kind.EQUAL));
       } else if (!absent.get(basket)) {
-        long normalizedHash = normalizedIdHashes[basket];
+        long normalizedHash = hashes.normalizedIdHashes()[basket];
         offerMatch(
             receipt >= 0
                 ? receipt

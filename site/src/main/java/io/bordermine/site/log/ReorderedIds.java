@@ -2,6 +2,7 @@ package io.bordermine.site.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.bordermine.core.TextNormalization;
 import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.LocalDate;
@@ -51,7 +52,7 @@ final class ReorderedIds {
   private void addReorderedIds(String id, int receipt) {
     String[] fields =
         Arrays.stream(id.split(BasketHashes.ID_FIELD_SEPARATOR, -1))
-            .map(ReceiptLookup::normalizeField)
+            .map(TextNormalization::removeFormatting)
             .toArray(String[]::new);
     String normalizedId = String.join(BasketHashes.ID_FIELD_SEPARATOR, fields);
     String[] reorderedIds =

@@ -1,7 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.model.SiteNodes;
@@ -54,6 +56,27 @@ class RemovedSpareTest {
     }
     runCommand(service -> service.addSite(nodes));
     assertServing();
+  }
+
+  @Test
+  void copyThatMissedTheRemovalDoesNotKeepTheInquiryOpen() {
+    SimulatedNode leader = cluster.getLeader().machine;
+    cluster.simulation.getNetwork().cutLink(leader.getHost(), site.replica().machine.getHost());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    removeSpare();
+    List<SimulatedNode> machines = List.of(leader, site.primary().machine);
+    machines.forEach(SimulatedNode::losePower);
+    cluster.simulation.getNetwork().clearFaults();
+    cluster.startIfStopped(leader);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    cluster.startIfStopped(site.primary().machine);
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    boolean acceptsWrites = site.primary().getIngestion().getLog().isReplicating();
+    site.replica().machine.crash();
+    cluster.startIfStopped(site.replica().machine);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    assertServing();
+    expectFailure("C52", () -> assertTrue(acceptsWrites));
   }
 
   private MembershipService.Snapshot removeSpare() {

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * an outdated answer or acknowledge writes together with an old disk.
  */
 public final class EpochVerifier {
-  /** Even, unlike the id of an inquiry whose answers count. */
-  private static final long PAIR_INQUIRY_ID = 2;
-
   private final RandomGenerator random;
   private final Function<String, Collection<SiteCopy>> copiesBySite;
   private Map<String, Inquiry> inquiries = new HashMap<>();
@@ -34,8 +31,8 @@ public final class EpochVerifier {
    */
   private Map<String, Membership.Member> unreportedPairs = new HashMap<>();
 
-  /** The epoch of each uncertain pair before any command of this term. */
-  private final Map<String, Long> uncertainPairEpochs = new HashMap<>();
+  /** The number of each site's nodes when this term first had the site. */
+  private final Map<String, Integer> initialNodeCounts = new HashMap<>();
 
   private Set<String> knownSites = Set.of();
   private boolean diskProven;
@@ -53,11 +50,9 @@ public final class EpochVerifier {
     Map<String, Inquiry> next = new HashMap<>();
     Map<String, Membership.Member> nextPairs = new HashMap<>();
     boolean reassessed = knownSites.isEmpty() || (state.diskProven() && !diskProven);
-    if (reassessed) {
-      uncertainPairEpochs.clear();
-    }
     for (Membership.Member member : state.membership().members()) {
       String site = member.site();
+      initialNodeCounts.putIfAbsent(site, member.nodes().size());
       boolean unverified =
           reassessed
               ? state.uncertainSites().contains(site)
@@ -68,9 +63,6 @@ public final class EpochVerifier {
       } else if (member.nodes().size() <= 2
           && (unverified || (!reassessed && unreportedPairs.containsKey(site)))) {
         nextPairs.put(site, member);
-        if (reassessed) {
-          uncertainPairEpochs.put(site, member.epoch());
-        }
       }
     }
     inquiries = next;
@@ -81,16 +73,13 @@ public final class EpochVerifier {
 
   public void endTerm() {
     knownSites = Set.of();
+    initialNodeCounts.clear();
   }
 
   /** Returns what the nodes may be told: {@code assignment}, or an inquiry about its epoch. */
   public Optional<SiteAssignment> findAnnouncement(SiteAssignment assignment) {
     String site = assignment.getSite();
     Inquiry inquiry = findInquiry(site);
-    if (awaitsSecondNode(assignment)) {
-      // A node stores the leadership and the mark of an inquiry, but not its roles.
-      return Optional.of(assignment.toBuilder().setInquiryId(PAIR_INQUIRY_ID).build());
-    }
     if (inquiry == null || isVerified(site)) {
       // The store knows of an added site before this class does.
       return Optional.of(assignment).filter(_ -> knownSites.contains(site));
@@ -101,16 +90,6 @@ public final class EpochVerifier {
             .setEpoch(inquiry.member.epoch())
             .setInquiryId(inquiry.id)
             .build());
-  }
-
-  /**
-   * Only the other node may know of a spare. A restarted node that meets it first asks it directly.
-   */
-  private boolean awaitsSecondNode(SiteAssignment assignment) {
-    String site = assignment.getSite();
-    return unreportedPairs.containsKey(site)
-        && uncertainPairEpochs.getOrDefault(site, -1L) == assignment.getEpoch()
-        && copiesBySite.apply(site).size() < 2;
   }
 
   private @Nullable Inquiry findInquiry(String site) {
@@ -126,14 +105,15 @@ public final class EpochVerifier {
   }
 
   /**
-   * An old disk may lack a spare both in its membership and in its configuration. A report of an
-   * earlier epoch, or the last one of a former member, may count a spare that has been removed.
+   * An old disk may lack a spare both in its membership and in its configuration. A report may
+   * still count the nodes that this term has removed, and the last one of a former member does.
    */
   private int countPossibleNodes(Membership.Member member) {
+    int removedCount =
+        Math.max(0, initialNodeCounts.getOrDefault(member.site(), 0) - member.nodes().size());
     return copiesBySite.apply(member.site()).stream()
-        .filter(copy -> copy.status().getEpoch() >= member.epoch())
         .filter(copy -> copy.isConnected() || member.nodes().contains(copy.getNode()))
-        .mapToInt(copy -> 2 + copy.status().getSpareCount())
+        .mapToInt(copy -> 2 + copy.status().getSpareCount() - removedCount)
         .reduce(member.nodes().size(), Math::max);
   }
 
