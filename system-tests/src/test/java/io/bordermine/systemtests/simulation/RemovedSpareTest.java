@@ -7,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +67,15 @@ class RemovedSpareTest {
     cluster.simulation.getNetwork().cutLink(leader.getHost(), site.replica().machine.getHost());
     cluster.simulation.runFor(Duration.ofSeconds(1));
     removeSpare();
+    // A single coordinator would add a listed spare again.
+    ClusterConfiguration configuration = cluster.getConfiguration();
+    List<SiteConfiguration> sites = new ArrayList<>(configuration.sites());
+    sites.set(
+        0,
+        SiteConfiguration.fromProcessIds(
+            site.id(), sites.getFirst().getProcessIds().subList(0, 2), null));
+    cluster.configurationsByHost.put(
+        leader.getHost(), configuration.withTopology(configuration.processes(), sites));
     List<SimulatedNode> machines = List.of(leader, site.primary().machine);
     machines.forEach(SimulatedNode::losePower);
     cluster.simulation.getNetwork().clearFaults();
