@@ -15,3 +15,6 @@ and [W130](bug-w130-float32-quantities.md) caused it; 0.3.0 loads this input.
 
 **Tests.** `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter`,
 `test_ambiguous_float32_quantity_loads_as_text` and `test_refusal_of_lists_names_their_column`.
+
+**Regression of the first version**, from its independent test. Below any `NAME=VALUE` ancestor, `--date-column none` no longer marked a one-column table of lists as a table, so its header could count as a basket.
+With `--item-separator`, only the file's own partition is considered again (`UnassignedKeyTest.listTableBelowAPartitionKeepsItsHeader`).

@@ -25,8 +25,10 @@ final class FormatDetector {
     sample = new TextSample(file);
     extension = file.getExtension();
     partitionNames =
-        DataSet.listAbsolutePaths(file.getPath()).stream()
-            .flatMap(path -> DataSet.parseAncestors(path).keySet().stream())
+        (settings.itemSeparator() == null
+                ? DataSet.listAbsolutePaths(file.getPath()).stream().map(DataSet::parseAncestors)
+                : Stream.of(DataSet.parsePartition(file.getPath())))
+            .flatMap(columns -> columns.keySet().stream())
             .map(ColumnRole::normalizeName)
             .toList();
     Character stated =

@@ -114,6 +114,12 @@ final class UnassignedKeyTest {
     assertRouted(expected, directory.resolve(path), options, date);
   }
 
+  @Test
+  void listTableBelowAPartitionKeepsItsHeader() throws IOException {
+    Path file = writeFile("env=prod/out/a.csv", "products~\"egg,ham\"~\"egg,tea\"");
+    assertRouted("2 on null", file, "--date-column none --item-separator ,", null);
+  }
+
   private Path writeFile(String name, String lines) throws IOException {
     Files.createDirectories(directory.resolve(name).resolveSibling(""));
     return Files.writeString(directory.resolve(name), lines.replace('~', '\n') + "\n");
