@@ -56,6 +56,7 @@ fix and all tests. What is not fixed is in the README's [known issues](../README
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](bug-l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](bug-l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](bug-l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
+| L64 | [Removing a former spare abandons the writes of its successor](bug-l64-removal-of-a-former-spare.md) | Open | Expected to fail: `NodeMoveTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
 | L60 | [An id of several columns depended on their order](bug-l60-basket-column-order.md) | Partly fixed | `CompositeIdTest.otherColumnOrderIsRefused`; expected to fail: `CompositeIdTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
 | L61 | [A staged part that was resent with another date replaced its first date](bug-l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
 | L48 | [A correction overwrote the previous day after an upgrade](bug-l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |

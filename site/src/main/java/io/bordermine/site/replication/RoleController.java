@@ -248,6 +248,9 @@ final class RoleController {
     }
     if (inquiryId != 0 && phase != Phase.UPDATING_DISK) {
       status.setInquiryId(inquiryId).setEpochConfirmed(announced.getEpoch() >= 0);
+      if (memberNodes.size() > 2) {
+        memberNodes.forEach(node -> status.addMemberNodeIds(node.getId()));
+      }
     }
   }
 

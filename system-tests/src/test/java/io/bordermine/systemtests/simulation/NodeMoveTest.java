@@ -485,6 +485,43 @@ class NodeMoveTest {
   }
 
   @Test
+  void removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor() throws IOException {
+    var test = new Fixture(FLAT, true);
+    List<SimulatedNode> machines =
+        List.of(test.getMachine("coordinator-0"), test.getMachine(PRIMARY));
+    var oldDisks = machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    test.getMachine(SPARE).losePower();
+    test.runForSeconds(10);
+    test.replaceNode(SPARE, null);
+    test.configureNode("other", "other-host");
+    test.configureSite(PRIMARY, REPLICA, "other");
+    test.startNode("other", "other-host");
+    test.waitFor(
+        test.getService()
+            .addSite(test.configuration.createSiteNodes(test.configuration.sites().getFirst())));
+    test.simulation.getNetwork().isolateHost(REPLICA);
+    test.runForSeconds(30);
+    test.client.insertBatch(0, "tea");
+
+    test.getMachine("other-host").losePower();
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).losePower();
+      machines.get(index).getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    test.simulation.getNetwork().clearFaults();
+    machines.forEach(test.cluster::startIfStopped);
+    test.runForSeconds(30);
+    var _ = test.getService().replaceNode(SITE, SPARE, null);
+    test.runForSeconds(30);
+    assertThrows(BordermineException.class, () -> test.client.queryCounts("0.1"));
+
+    test.startNode("other", test.getMachine("other-host"));
+    test.runForSeconds(30);
+    Map<String, Long> counts = test.client.queryCounts("0.1");
+    expectFailure("L64", () -> assertEquals(Map.of("tea", 2L), counts));
+  }
+
+  @Test
   void oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf() throws IOException {
     var test = new Fixture(FLAT, false);
     test.simulation.getNetwork().isolateHost(REPLICA);

@@ -31,8 +31,8 @@ public final class EpochVerifier {
    */
   private Map<String, Membership.Member> unreportedPairs = new HashMap<>();
 
-  /** The number of each site's nodes when this term first had the site. */
-  private final Map<String, Integer> initialNodeCounts = new HashMap<>();
+  /** Each site's nodes when this term first had the site. */
+  private final Map<String, List<String>> initialNodes = new HashMap<>();
 
   private Set<String> knownSites = Set.of();
   private boolean diskProven;
@@ -52,7 +52,7 @@ public final class EpochVerifier {
     boolean reassessed = knownSites.isEmpty() || (state.diskProven() && !diskProven);
     for (Membership.Member member : state.membership().members()) {
       String site = member.site();
-      initialNodeCounts.putIfAbsent(site, member.nodes().size());
+      initialNodes.putIfAbsent(site, List.copyOf(member.nodes()));
       boolean unverified =
           reassessed
               ? state.uncertainSites().contains(site)
@@ -73,7 +73,7 @@ public final class EpochVerifier {
 
   public void endTerm() {
     knownSites = Set.of();
-    initialNodeCounts.clear();
+    initialNodes.clear();
   }
 
   /** Returns what the nodes may be told: {@code assignment}, or an inquiry about its epoch. */
@@ -109,12 +109,21 @@ public final class EpochVerifier {
    * still count the nodes that this term has removed, and the last one of a former member does.
    */
   private int countPossibleNodes(Membership.Member member) {
-    int removedCount =
-        Math.max(0, initialNodeCounts.getOrDefault(member.site(), 0) - member.nodes().size());
     return copiesBySite.apply(member.site()).stream()
         .filter(copy -> copy.isConnected() || member.nodes().contains(copy.getNode()))
-        .mapToInt(copy -> 2 + copy.status().getSpareCount() - removedCount)
+        .mapToInt(
+            copy -> 2 + copy.status().getSpareCount() - countRemovedNodes(member, copy.status()))
         .reduce(member.nodes().size(), Math::max);
+  }
+
+  /** A node that was only exchanged for another leaves the count as it is. */
+  private int countRemovedNodes(Membership.Member member, CopyStatus report) {
+    List<String> initial = initialNodes.getOrDefault(member.site(), List.of());
+    long namedCount =
+        report.getMemberNodeIdsList().stream()
+            .filter(node -> initial.contains(node) && !member.nodes().contains(node))
+            .count();
+    return Math.clamp(initial.size() - member.nodes().size(), 0, (int) namedCount);
   }
 
   boolean isVerified(String site) {
