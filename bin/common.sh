@@ -132,7 +132,7 @@ add_vector_module() {
 }
 
 # Appends to $options the JVM options that suit the arguments of `mine`, and may change
-# $cache_option. Compiling takes much of a short run; see journal/mine-command.md.
+# $cache_option. Compiling takes much of a short run; see journal/decisions/mine-command.md.
 add_mine_options() {
   local argument previous='' byte_count=0 small_input_bytes=$((100 << 20))
   for argument in "$@"; do

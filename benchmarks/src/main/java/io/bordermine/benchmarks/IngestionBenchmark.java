@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Acknowledgement latency, CPU time, memory and disk of one site. See journal/site-ingestion.md.
+ * Acknowledgement latency, CPU time, memory and disk of one site. See
+ * journal/decisions/site-ingestion.md.
  */
 @Command(
     mixinStandardHelpOptions = true,

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /**
  * Loads the classes that most commands need. The launcher runs it once after a build, to create the
- * class data sharing archive; see journal/process-model.md.
+ * class data sharing archive; see journal/decisions/process-model.md.
  */
 final class ClassArchiveTraining {
   private ClassArchiveTraining() {}

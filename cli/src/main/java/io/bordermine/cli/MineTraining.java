@@ -12,7 +12,7 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * Runs {@code mine} so that the JVM records its classes and method profiles. The launcher runs it
- * once after a build, to create the ahead-of-time cache; see journal/mine-command.md.
+ * once after a build, to create the ahead-of-time cache; see journal/decisions/mine-command.md.
  */
 final class MineTraining {
   private static final int BASKET_COUNT = 5_000;

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * The highest {@code minDisclosedCount} of this coordinator and the members' nodes, because an old
  * disk also has an old {@code cluster.json}. The engine's event loop records the reports, and any
- * thread may read the outcome. See journal/bug-s27-outdated-disclosure.md.
+ * thread may read the outcome. See journal/bugs/security/s27-outdated-disclosure.md.
  */
 public final class DisclosureAgreement {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A prefix is a <em>record</em> of 16-bit values: its item count, then each rank plus {@link
  * #RANK_BIAS}. Adjacent rare ranks share a <em>group</em> bucket until the scan reaches them, so
  * that few buckets receive writes and their chunks can be large. There, each record is followed by
- * its rank. See journal/counting-kernel.md.
+ * its rank. See journal/decisions/counting-kernel.md.
  */
 final class ProjectionStore {
   /** The largest item count of a record. Larger values are ranks. */

@@ -33,7 +33,8 @@ public final class Segment {
 
   /**
    * Closing a shared arena waits for a handshake with every thread, which low-priority scans delay
-   * by up to 300 ms. Smaller batches expire too often for that; see journal/scaling.md.
+   * by up to 300 ms. Smaller batches expire too often for that; see
+   * journal/measurements/scaling.md.
    */
   private static final int MIN_SHARED_ARENA_ITEMS = 1 << 15;
 

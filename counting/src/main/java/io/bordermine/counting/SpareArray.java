@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the large array of one scan on to the next. A new one would coexist with its uncollected
- * predecessor, and zeroing it delays every safepoint. See journal/site-memory.md.
+ * predecessor, and zeroing it delays every safepoint. See journal/decisions/site-memory.md.
  */
 final class SpareArray {
   /** A small scan must not take the array from a window scan. */

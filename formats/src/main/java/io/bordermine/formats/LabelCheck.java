@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rejects a title or header above rows that are baskets. It fits the grammar of a basket, so the
- * evidence is statistical; journal/input-detection.md has the error rates.
+ * evidence is statistical; journal/decisions/input-detection.md has the error rates.
  */
 final class LabelCheck {
   private static final int SIGNIFICANT_ROW_COUNT = 20;

@@ -26,20 +26,20 @@ final class AmbiguousInputTest {
 
   @TempDir Path directory;
 
-  /** See journal/bug-w18-titles.md. */
+  /** See journal/bugs/readers/w18-titles.md. */
   @Test
   void knownBugTitleBetweenSectionsIsNoBasket() throws IOException {
     String section = "tea,jam\ntea\njam,rye,tea\nrye,oil\nmilk,oil,tea,jam\n".repeat(6);
     assertEquals(60, readBaskets(writeFile(section + section), InputSettings.DEFAULT).size());
     Path file = writeFile(section + "afternoon\n" + section);
-    String advice = "W18 no longer shows: expect this result, and remove the README's known issue";
+    String advice = "W18 no longer shows: expect this result, and remove its known issue";
     List<Set<String>> baskets =
         assertDoesNotThrow(() -> readBaskets(file, InputSettings.DEFAULT), advice);
     assertEquals(Set.of("afternoon"), baskets.get(30), advice);
     abort("known bug W18: the title is one of " + baskets.size() + " baskets");
   }
 
-  /** See journal/bug-o28-clean-input-newly-refused.md. */
+  /** See journal/bugs/readers/o28-clean-input-newly-refused.md. */
   @Test
   void knownBugShortTableWithUnusedTwoValuedColumnIsRead() throws IOException {
     var random = new Random(1);
@@ -55,7 +55,7 @@ final class AmbiguousInputTest {
     abortIfRefused("O28", "'Scan' separates rows that have the same basket id", file);
   }
 
-  /** See journal/bug-o12-clean-files-refused.md. */
+  /** See journal/bugs/readers/o12-clean-files-refused.md. */
   @Test
   void knownBugShortFileWithRareFirstBasketIsRead() throws IOException {
     Path file =
@@ -73,7 +73,7 @@ final class AmbiguousInputTest {
         assertThrows(
             BordermineException.class,
             () -> readBaskets(file, InputSettings.DEFAULT),
-            bugId + " no longer shows: expect the baskets, and remove the README's known issue");
+            bugId + " no longer shows: expect the baskets, and remove its known issue");
     assertTrue(String.valueOf(error.getMessage()).contains(expectedText), error.getMessage());
     abort("known bug %s: a clean file is refused: %s".formatted(bugId, expectedText));
   }

@@ -9,7 +9,7 @@ import java.util.Objects;
  * The probabilities of one-byte symbols, as tables of asymmetric numeral systems (tANS). Adjacent
  * itemsets have similar counts, so the previous symbol selects the table. A short sequence has
  * fewer and smaller tables, because building them must cost less than decoding it.
- * journal/count-codec.md compares the alternatives.
+ * journal/decisions/count-codec.md compares the alternatives.
  */
 final class SymbolModel {
   static final int ALPHABET_SIZE = 256;

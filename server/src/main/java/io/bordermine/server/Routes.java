@@ -34,7 +34,7 @@ public final class Routes {
 
   /**
    * Adds an endpoint that bypasses Javalin and the servlet layer, which cost more than a small
-   * write does; see journal/small-batch-cost.md.
+   * write does; see journal/measurements/small-batch-cost.md.
    */
   public void addDirect(String method, String path, Access access, JsonExchange.Handler handler) {
     directHandlers.put(new Endpoint(method, path, access), handler);

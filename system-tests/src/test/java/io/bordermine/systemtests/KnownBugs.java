@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import org.opentest4j.AssertionFailedError;
 
-/** Marks the tests of the README's known issues as expected to fail. */
+/** Marks the tests of docs/known-issues.md as expected to fail. */
 public final class KnownBugs {
   private KnownBugs() {}
 
@@ -19,6 +19,6 @@ public final class KnownBugs {
     } catch (AssertionFailedError expected) {
       abort("known bug %s: %s".formatted(bugId, expected.getMessage()));
     }
-    fail(bugId + " no longer shows: remove expectFailure and the README's known issue");
+    fail(bugId + " no longer shows: remove expectFailure and its known issue");
   }
 }

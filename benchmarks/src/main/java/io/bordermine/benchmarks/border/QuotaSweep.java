@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Counts each site once, and derives the polls and bytes of every alpha and cap headroom from those
- * counts. Prints tab-separated rows; see journal/alpha-and-headroom.md.
+ * counts. Prints tab-separated rows; see journal/decisions/alpha-and-headroom.md.
  */
 @Command(name = "quota-sweep", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class QuotaSweep implements Runnable {

@@ -1,5 +1,6 @@
 /**
  * The commands {@code ingest} and {@code expire}. A <em>source</em> names the batches of one input.
- * The sites hold all the state that a repeated run needs; see journal/receipt-identity.md.
+ * The sites hold all the state that a repeated run needs; see
+ * journal/decisions/receipt-identity.md.
  */
 package io.bordermine.cli.ingest;

@@ -31,7 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Loads the growing files of one directory in random groupings. No two baskets are equal, so none
- * may count twice, even if {@code --additional} is untrue. See journal/loading-model-test.md.
+ * may count twice, even if {@code --additional} is untrue. See
+ * journal/decisions/loading-model-test.md.
  */
 @Timeout(120)
 final class DirectoryLoadingModelTest {

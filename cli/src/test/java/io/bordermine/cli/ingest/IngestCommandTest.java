@@ -1316,7 +1316,7 @@ final class IngestCommandTest {
     assertBaskets(formatBaskets(0, 15));
   }
 
-  /** Expected to fail; see the README's known issues. */
+  /** Expected to fail; see docs/known-issues.md. */
   @Test
   void spreadLoadReachesTheOtherSitesWhileOneIsDown() throws IOException {
     writeFile("x.dat", formatBaskets(0, 30));

@@ -396,7 +396,7 @@ final class InputOptionsTest {
     }
   }
 
-  /** Expected to fail; see the README's known issues. */
+  /** Expected to fail; see docs/known-issues.md. */
   @ParameterizedTest
   @CsvSource({
     "26.03.04,",
@@ -412,7 +412,7 @@ final class InputOptionsTest {
     abort("known bug O125: " + cell + " is refused beside its own date");
   }
 
-  /** Expected to fail; see the README's known issues. */
+  /** Expected to fail; see docs/known-issues.md. */
   @ParameterizedTest
   @CsvSource({
     "Booked, 2026-03-05 00:00:00, 2026-03-04 12:00:00, --day-start 04:00",

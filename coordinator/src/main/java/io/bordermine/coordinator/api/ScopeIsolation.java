@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
 
 /**
  * Decides whether an analyst may use a scope. No sum or difference of permitted scopes at one cut
- * isolates fewer than {@code minDisclosedCount} baskets. journal/scope-subtraction.md has the
- * proof.
+ * isolates fewer than {@code minDisclosedCount} baskets. journal/decisions/scope-subtraction.md has
+ * the proof.
  */
 final class ScopeIsolation {
   private final QueryEngine.Scope scope;

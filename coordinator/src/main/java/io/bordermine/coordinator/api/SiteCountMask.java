@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /**
  * Masks the small counts of one itemset at each site, and further sites until the total determines
  * none of them, even for a reader who knows this algorithm and the basket counts. See
- * journal/small-counts.md.
+ * journal/decisions/small-counts.md.
  */
 final class SiteCountMask {
   private final Disclosure disclosure;

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /**
  * Has the JVM compile the loops over result rows. A follower never runs them, and would otherwise
  * meet all analysts' queries with interpreted code when it becomes the leader. See
- * journal/shared-results.md.
+ * journal/decisions/shared-results.md.
  */
 public final class DeliveryWarmUp {
   private static final int ITEM_COUNT = 300;

@@ -8,7 +8,7 @@ import java.io.OutputStream;
 /**
  * Compresses <em>parts</em> of text to Zstandard blocks that may follow any others in one frame.
  * Each part is a job of the library's multithreaded mode, which without an overlap refers to no
- * earlier text, offset or table. See journal/zstd-frames.md. Not thread-safe.
+ * earlier text, offset or table. See journal/decisions/zstd-frames.md. Not thread-safe.
  */
 final class ZstdPartCompressor extends OutputStream {
   private static final int LEVEL = 1;

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Expected to fail: an analyst token derives a count below 5 by a subtraction. See
- * journal/bug-s4-s6-differences.md. A case fails once the subtraction has another result.
+ * journal/bugs/security/s4-s6-differences.md. A case fails once the subtraction has another result.
  */
 @Timeout(120)
 final class DifferencingTest {
@@ -68,7 +68,7 @@ final class DifferencingTest {
     assertEquals(
         smallCount,
         difference,
-        bugId + " no longer shows: expect another difference, and remove the README's known issue");
+        bugId + " no longer shows: expect another difference, and remove its known issue");
     abort("known bug %s: a subtraction reveals the count %d".formatted(bugId, smallCount));
   }
 }

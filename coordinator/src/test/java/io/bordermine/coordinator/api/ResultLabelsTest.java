@@ -291,9 +291,7 @@ final class ResultLabelsTest {
     assertEquals(2, parseLines(api.sendGet(path)).size());
     var response = api.sendGet(path + "?excludeCategory=Alcohol");
     assertEquals(
-        400,
-        response.statusCode(),
-        "O95 no longer shows: expect 200, and remove the README's known issue");
+        400, response.statusCode(), "O95 no longer shows: expect 200, and remove its known issue");
     assertTrue(response.body().contains("Alcohol"), response.body());
     abort("known bug O95: a result that 0.3.0 saved lacks the categories without values");
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Commons Statistics gives the probability of one count, and the tail follows from the ratio of
  * consecutive terms. Its own {@code FisherExactTest} takes only 32-bit counts, and evaluates every
- * term of a tail anew; see journal/p-values.md.
+ * term of a tail anew; see journal/decisions/p-values.md.
  */
 record FisherTest(long first, long second, long total) {
   /** Probabilities that differ by less are equal, and differ only by rounding. */

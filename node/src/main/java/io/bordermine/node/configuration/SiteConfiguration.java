@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One site. {@code primary}, {@code replica} and {@code spares} are process ids.
  *
  * @param link emulates a slow uplink for each copy. It only adds delay, so set it only to measure
- *     wide-area behavior on one machine; see journal/transport.md.
+ *     wide-area behavior on one machine; see journal/decisions/transport.md.
  */
 public record SiteConfiguration(
     String id, String primary, String replica, List<String> spares, @Nullable LinkLimit link) {

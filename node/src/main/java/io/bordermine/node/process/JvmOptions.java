@@ -41,8 +41,8 @@ public final class JvmOptions {
       "# Generated. Delete this line to keep your changes when the cluster is reconfigured.";
 
   /**
-   * Keeps the heap close to the live data; see journal/site-memory.md. The marking threshold must
-   * lie above the occupancy that the free ratios maintain, or marking never stops.
+   * Keeps the heap close to the live data; see journal/decisions/site-memory.md. The marking
+   * threshold must lie above the occupancy that the free ratios maintain, or marking never stops.
    */
   private static final List<String> SMALL_FOOTPRINT_OPTIONS =
       List.of(
@@ -86,7 +86,7 @@ public final class JvmOptions {
           "sun.nio.fs",
           "sun.util");
 
-  /** Compiles each vector loop early and only once; see journal/counting-kernel.md. */
+  /** Compiles each vector loop early and only once; see journal/decisions/counting-kernel.md. */
   private static final List<String> SCAN_WARMUP_OPTIONS =
       List.of(
           "-XX:InlineSmallCode=600",

@@ -65,7 +65,7 @@ public final class ProcessExecutors implements AutoCloseable {
   /**
    * Makes both worker pools, the optimizing compiler and concurrent marking yield to the threads
    * that acknowledge writes and answer probes. Call it once in a process. See
-   * journal/acknowledgement-latency.md.
+   * journal/decisions/acknowledgement-latency.md.
    */
   public static void prioritizeRequestThreads() throws IOException {
     for (int thread : findThreads("worker-", "C2 ", "G1 Conc", "G1 Main", "Notification")) {

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 /**
  * Limits the unacknowledged bulk bytes to what the link delivers in its minimum round trip plus a
  * target queueing delay. Bytes that TCP has accepted cannot be overtaken, so that delay is what a
- * small message waits. See journal/transport.md.
+ * small message waits. See journal/decisions/transport.md.
  */
 final class BulkWindow {
   private static final long MIN_WINDOW_BYTES = 32 << 10;

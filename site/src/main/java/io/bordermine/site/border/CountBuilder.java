@@ -20,7 +20,7 @@ record CountBuilder(
     SitePosition position,
     Job job,
     BuildReservation reservation) {
-  /** About the time of a scan for each itemset of a step; see journal/small-steps.md. */
+  /** About the time of a scan for each itemset of a step; see journal/decisions/small-steps.md. */
   private static final Duration SCAN_TIME_PER_ITEMSET = Duration.ofNanos(100_000);
 
   /** A step waits for a deeper tier for as long as its scan would take, up to this size. */

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  *
  * <p>Most candidates of a large pass occur only a few times, and recording them would cost several
  * times as much as counting. The pass omits them unless they are explicit, and all bounds rise by
- * the highest omitted count instead. See journal/border-maintenance.md.
+ * the highest omitted count instead. See journal/decisions/border-maintenance.md.
  */
 final class CountUpdate {
   /** One update spends at most the margin between the bounds and the quota divided by this. */

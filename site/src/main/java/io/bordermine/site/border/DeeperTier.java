@@ -12,7 +12,7 @@ import java.util.BitSet;
 /**
  * Reads the counts that a step needs from a tier with a lower quota, at the same position and in
  * the same scope. That tier has usually expanded the step's itemsets long ago, and its implicit
- * candidates are below the step's watermark. See journal/site-steps.md.
+ * candidates are below the step's watermark. See journal/decisions/site-steps.md.
  */
 final class DeeperTier {
   private static final int CHUNK_SIZE = 1 << 15;

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * increases since then, except those that a large update omits and adds to the watermark. So
  * watermark plus cell bounds its count. A candidate whose bound comes halfway from the watermark to
  * the quota becomes a <em>suspect</em>, with a bound of its own that also falls with expiries. See
- * journal/border-maintenance.md.
+ * journal/decisions/border-maintenance.md.
  */
 final class ImplicitBounds {
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;

@@ -9,13 +9,13 @@ final class MemoryBudget {
 
   /**
    * Under a small quota, bounds need a scan in most refreshes, so a plan may take the whole free
-   * budget to avoid them. Its counts take one byte. See journal/scaling.md.
+   * budget to avoid them. Its counts take one byte. See journal/measurements/scaling.md.
    */
   private static final int SMALL_QUOTA_BYTES_PER_ENTRY = 3;
 
   /**
    * From this quota on, bounds rarely need a scan, and millions of entries only slow down
-   * refreshes. See journal/border-maintenance.md.
+   * refreshes. See journal/decisions/border-maintenance.md.
    */
   private static final long MIN_QUOTA_FOR_BOUNDS = 16;
 

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Finds the items that are far more popular in an update than in the window. Their candidates would
  * saturate the sketch and force a recount of the whole plan, so the update omits the rows of their
- * subtrees and recounts only those. See journal/new-items.md.
+ * subtrees and recounts only those. See journal/decisions/new-items.md.
  */
 final class Surge {
   /** A surging item's support in the update is at least this multiple of that in the window. */

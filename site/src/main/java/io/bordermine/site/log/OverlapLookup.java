@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the batches that share more baskets with a request than independent sales would, whatever
- * their ids, dates and boundaries. It reads one batch at a time. See journal/overlap-lookup.md.
+ * their ids, dates and boundaries. It reads one batch at a time. See
+ * journal/decisions/overlap-lookup.md.
  *
  * <p>A reply must not confirm the guess of each next stored basket. A batch is therefore divided
  * into fixed blocks, which match only as a whole, and only at their first index in the request.

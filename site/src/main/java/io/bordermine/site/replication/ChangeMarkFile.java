@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * The coordinators' last change that this node has heard of. A leader that lacks it has lost it;
- * see journal/bug-l14-lost-coordinator-disks.md. Confined to the event loop.
+ * see journal/bugs/coordinators/l14-lost-coordinator-disks.md. Confined to the event loop.
  */
 final class ChangeMarkFile {
   private final DiskQueue queue;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last leadership of the coordinators that this node has stored. A coordinator that does not
- * know it has an outdated disk; see journal/uncertain-sites.md. This node's disk may be outdated
- * too, so only shared memory restores the id. Confined to the event loop.
+ * know it has an outdated disk; see journal/decisions/uncertain-sites.md. This node's disk may be
+ * outdated too, so only shared memory restores the id. Confined to the event loop.
  */
 final class LeadershipRecord {
   private static final Content EMPTY = new Content(0, 0);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Compares the primary's {@code windowDays} and {@code timeZone} with the replica's and the
  * leader's, because an old disk also has an old {@code cluster.json}. See
- * journal/bug-l54-outdated-settings.md.
+ * journal/bugs/clocks/l54-outdated-settings.md.
  */
 final class SettingsAgreement {
   private static final long MIN_EPOCH_DAY = LocalDate.of(0, 1, 1).toEpochDay();

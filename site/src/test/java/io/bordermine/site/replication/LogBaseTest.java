@@ -128,7 +128,7 @@ class LogBaseTest {
     assertEquals(2, insertReceipts("rerun", Mode.ADD, "1:tea", "2:jam").receipts().skippedCount());
   }
 
-  /** Expected to fail; see journal/bug-c11-growth.md. */
+  /** Expected to fail; see journal/bugs/sites/c11-growth.md. */
   @Test
   void correctedBatchKeepsNoLaterRecords() {
     insertReceipts("night", Mode.ADD, "1:tea", "2:jam");
@@ -137,7 +137,7 @@ class LogBaseTest {
     int recordCount = site.primary.getCommittedHeaders().size();
     assertTrue(
         recordCount >= 250,
-        "C11 no longer shows: expect a recordCount below 250, and remove the README's known issue");
+        "C11 no longer shows: expect a recordCount below 250, and remove its known issue");
     abort("known bug C11: the log has " + recordCount + " records");
   }
 

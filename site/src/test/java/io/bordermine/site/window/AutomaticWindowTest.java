@@ -425,9 +425,7 @@ class AutomaticWindowTest {
     restartSiteAfterHours(480);
     setClocks(480, 480);
     assertEquals(
-        List.of("oldest"),
-        getExpiredIds(),
-        "L13 no longer shows: update the README's known issues");
+        List.of("oldest"), getExpiredIds(), "L13 no longer shows: update docs/known-issues.md");
     abort("known bug L13: a batch of the window has expired");
   }
 

@@ -96,7 +96,10 @@ class CoordinatorGroupTest {
     }
   }
 
-  /** Going on could lose a confirmed change; see journal/bug-o11-two-restarted-coordinators.md. */
+  /**
+   * Going on could lose a confirmed change; see
+   * journal/bugs/coordinators/o11-two-restarted-coordinators.md.
+   */
   @Test
   void twoRestartedCoordinatorsAnswerWithoutTheThird() throws Exception {
     try (var cluster =

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * The items and their demand. A customer draws <em>patterns</em>: single items, or bundles of
  * correlated items. Patterns {@code 2k} and {@code 2k + 1} are substitutes between which demand
- * drifts. journal/generator.md has the calibration of the constants.
+ * drifts. journal/decisions/generator.md has the calibration of the constants.
  */
 final class Catalog {
   static final int ITEM_COUNT = 45_000;

@@ -4,7 +4,7 @@ import static io.bordermine.workload.generator.BatchGenerator.combineHash;
 
 /**
  * How one site differs from its region in {@link Chain.Model#LOCAL}. Every property is a hash, so
- * that thousands of sites need no tables. journal/generator.md has the calibration.
+ * that thousands of sites need no tables. journal/decisions/generator.md has the calibration.
  */
 record SiteProfile(long seed, Catalog catalog) {
   /** A site prefers one of each 8 patterns of adjacent popularity. */

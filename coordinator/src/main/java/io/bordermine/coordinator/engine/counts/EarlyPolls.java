@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * What will reach a tier's threshold soon, at the rate at which its rarest item rises. A launch
  * crosses the whole margin before an ordinary step ends, while a step for new items reads only the
- * newest batches. See journal/polling-by-rate.md.
+ * newest batches. See journal/decisions/polling-by-rate.md.
  */
 final class EarlyPolls {
   /** A step is due when something will reach the threshold within this many seconds. */

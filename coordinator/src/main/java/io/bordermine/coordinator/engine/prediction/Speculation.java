@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Obtains one prediction. Sketches of their item supports divide the sites into strata, and one
- * site of each stratum mines a sample. See journal/speculation.md.
+ * site of each stratum mines a sample. See journal/decisions/speculation.md.
  */
 public final class Speculation {
   private static final Logger LOGGER = LoggerFactory.getLogger(Speculation.class);

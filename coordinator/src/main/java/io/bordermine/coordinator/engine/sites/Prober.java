@@ -33,7 +33,7 @@ public final class Prober {
 
   /**
    * The probes of one round trip at that rate. With more outstanding, another round would only
-   * lengthen the queues; see journal/scaling.md.
+   * lengthen the queues; see journal/measurements/scaling.md.
    */
   private static final int MAX_QUEUED_PROBES = 1500;
 

@@ -9,7 +9,7 @@ import java.time.Duration;
 /**
  * Decides how fast the cleaner cycles through the live bytes of the reply log. With r bytes cleaned
  * for each byte of a refresh, the log levels at 1 + 1 / (2r) times its live bytes. A threshold
- * instead of this pace would merge all vectors at once. See journal/reply-log.md.
+ * instead of this pace would merge all vectors at once. See journal/decisions/reply-log.md.
  */
 final class CleaningPace {
   private static final double MIN_RATIO = 1.5;

@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Marks one leadership's changes for the sites, and finds lost changes in their echoes. Confined to
- * the event loop. See journal/bug-l14-lost-coordinator-disks.md.
+ * the event loop. See journal/bugs/coordinators/l14-lost-coordinator-disks.md.
  */
 final class ChangeWitnesses {
   private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(2);

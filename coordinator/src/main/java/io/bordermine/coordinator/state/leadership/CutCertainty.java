@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * At which sites one leadership knows the last published position. Confined to the event loop,
- * except for {@link #isFenced}. See journal/uncertain-sites.md.
+ * except for {@link #isFenced}. See journal/decisions/uncertain-sites.md.
  *
  * <p>A possibly stale leader logs its doubt, so that it binds every later leader. A witnessed one
  * keeps it in memory until the sites' echoes decide between the other two cases. A doubt is

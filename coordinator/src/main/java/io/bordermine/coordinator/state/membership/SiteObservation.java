@@ -294,7 +294,7 @@ public record SiteObservation(
   /**
    * Throws unless an operator may declare the copy on {@code lost} lost while {@code survivor} does
    * not serve. Nothing can prove that a restarted survivor's disk is current, so this is never
-   * automatic; see journal/copy-replacement.md.
+   * automatic; see journal/decisions/copy-replacement.md.
    */
   private void requireLostCopy(NodeEndpoint lost, NodeEndpoint survivor) {
     long knownSequence =

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * Shares the last commits of the sites that do not serve, so that any leader knows what one
- * coordinator has heard; see journal/bug-l28-writes-known-to-a-follower.md.
+ * coordinator has heard; see journal/bugs/membership/l28-writes-known-to-a-follower.md.
  */
 public final class CommitReportExchange {
   private final Map<String, List<CopyStatus>> reportsByPeer = new TreeMap<>();

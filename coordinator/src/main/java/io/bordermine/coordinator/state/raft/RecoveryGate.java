@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * restarts possible while one coordinator is dead, the other two <em>promise</em> each other to
  * ignore it. The holder of a promise has seen all that the promiser acknowledged since, and alone
  * supplies its fence. A promise is held only in memory, where it cannot be outdated, and binds
- * until its holder releases it. See journal/coordinator-recovery.md.
+ * until its holder releases it. See journal/decisions/coordinator-recovery.md.
  */
 public final class RecoveryGate {
 

@@ -1,0 +1,90 @@
+# Journal
+
+Why the system is as it is, with the attempts that failed. Entries describe the code at the time that they were written.
+
+[Bugs](bugs/README.md) have their own index, with a directory for each area.
+
+## Decisions
+
+- [Acknowledgements during a cold query](decisions/acknowledgement-latency.md)
+- [Alpha and the cap headroom](decisions/alpha-and-headroom.md)
+- [Border maintenance at a site](decisions/border-maintenance.md)
+- [Cold queries](decisions/cold-queries.md)
+- [Views that follow one state](decisions/console-state.md)
+- [A console that survives its coordinator and takes names](decisions/console.md)
+- [Coordinator recovery from an old or empty disk](decisions/coordinator-recovery.md)
+- [Checkpoints and attachments outside the Raft log](decisions/coordinator-values.md)
+- [Replacing a site copy](decisions/copy-replacement.md)
+- [The count codec](decisions/count-codec.md)
+- [The counting kernel](decisions/counting-kernel.md)
+- [Credentials](decisions/credentials.md)
+- [Rows that are stored when they are read](decisions/deferred-rows.md)
+- [Drift summaries](decisions/drift-summaries.md)
+- [The generator](decisions/generator.md)
+- [Sites advance independently in plan version](decisions/independent-plan-versions.md)
+- [Repeating an ingestion without counting twice](decisions/ingest-resumption.md)
+- [Detecting the layout of a file](decisions/input-detection.md)
+- [A strict grammar in place of guessing](decisions/input-grammar.md)
+- [The leader's work follows the change](decisions/leader-work.md)
+- [A model test of loading](decisions/loading-model-test.md)
+- [A log whose size follows the window](decisions/log-age.md)
+- [Lowering a threshold](decisions/lowering.md)
+- [The whole `mine` command](decisions/mine-command.md)
+- [Multiplied sites](decisions/multiplied-sites.md)
+- [New popular items](decisions/new-items.md)
+- [The oracle and the replay driver](decisions/oracle.md)
+- [Finding a part of a batch](decisions/overlap-lookup.md)
+- [P-values, and substitutes](decisions/p-values.md)
+- [Growth beside a launch](decisions/polling-by-rate.md)
+- [Prior work: what the FUP, ZIGZAG and FDM family offers](decisions/prior-work.md)
+- [Processes, memory and startup](decisions/process-model.md)
+- [A large result in pandas](decisions/python-client.md)
+- [Stages, timeouts and answers that only improve](decisions/query-progress.md)
+- [Receipt identity](decisions/receipt-identity.md)
+- [The replica is inside the site](decisions/replica-inside-the-site.md)
+- [The reply log, and followers that keep every tier](decisions/reply-log.md)
+- [One client's retained results, and pages of saved ones](decisions/result-budgets.md)
+- [Delivering and retaining results](decisions/result-delivery.md)
+- [Rules on approximate results](decisions/rule-intervals.md)
+- [Filters, rules and top-k on a mined result](decisions/rules-and-filters.md)
+- [One resolution of scope, cut and listing](decisions/scope-resolution.md)
+- [Subtracting scopes](decisions/scope-subtraction.md)
+- [Scopes, comparisons and saved results in the API](decisions/scopes-and-comparisons.md)
+- [Shared results outside the heap](decisions/shared-results.md)
+- [Dating and expiring batches with wrong clocks](decisions/site-clocks.md)
+- [Ingestion speed and memory](decisions/site-ingestion.md)
+- [The site log's format](decisions/site-log-format.md)
+- [Memory and restart of a site node](decisions/site-memory.md)
+- [Steps, restarts and expiries at a site](decisions/site-steps.md)
+- [Plan versions, scopes and scheduling at a site](decisions/site-versions.md)
+- [Masking small counts](decisions/small-counts.md)
+- [The cost of a small step](decisions/small-steps.md)
+- [Paging a sorted result](decisions/sorted-pages.md)
+- [Speculation: one scan instead of eleven](decisions/speculation.md)
+- [Caps as a function of the count](decisions/stateless-caps.md)
+- [Test reliability](decisions/test-reliability.md)
+- [Independent tiers, and freshness apart from counting](decisions/tiers-and-probes.md)
+- [The node transport](decisions/transport.md)
+- [Answering after a coordinator restart while a site is off](decisions/uncertain-sites.md)
+- [One Zstandard frame from shared parts](decisions/zstd-frames.md)
+
+## Measurements
+
+- [Comparison with the baseline](measurements/baseline-comparison.md)
+- [The baseline](measurements/baseline.md)
+- [The limits of cold queries](measurements/cold-limits.md)
+- [What the fixes of 0.4.0 cost on the main path](measurements/cost-of-fixes.md)
+- [The independent fault check](measurements/fault-check.md)
+- [Figures of 0.1.0](measurements/figures-0.1.0.md)
+- [The full-scale runs](measurements/full-scale.md)
+- [The real day, and its baseline](measurements/real-day.md)
+- [Many sites on one machine](measurements/scaling.md)
+- [Scorecard](measurements/scorecard.md)
+- [Showing that each test of a wrong answer fails without its fix](measurements/section-a-tests.md)
+- [Simulation sweeps](measurements/simulation.md)
+- [The cost of a 10-minute batch with receipt ids](measurements/small-batch-cost.md)
+- [600 small sites for 30 minutes](measurements/soak-600-sites.md)
+- [Traffic baselines: Count Distribution and FDM](measurements/traffic-baselines.md)
+- [Why the system needs several machines](measurements/why-a-cluster.md)
+
+[measurements/data](measurements/data) holds the reports of the runs.

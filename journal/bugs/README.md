@@ -1,0 +1,340 @@
+# Index of bugs
+
+The letter gives the rank: L lost data, W wrong answer, S security, C crash or hang, O another promise, T tests. Each file has the cause, the
+fix and all tests. What is not fixed is in the [known issues](../../docs/known-issues.md).
+
+| Id | Bug | State | Test |
+|---|---|---|---|
+| L1 | [`--replace-dates` with several files kept only the last](loading/l1-replace-dates-files.md) | Fixed | `IngestCommandTest.replaceDatesKeepsAllFilesInOneSequence` |
+| L2 | [`expire --source` removed two nights](loading/l2-expire-source.md) | Fixed | `IngestCommandTest.expiryRefusesTwoLoadsOfWhichOneHasEveryDate` |
+| L62 | [`expire --source` removed two undated nights of one day](loading/l62-two-nights-of-one-day.md) | Partly fixed | `ExpireCommandTest.twoUndatedLoadsOfOneDayNeedAnOption`; expected to fail: `ExpireCommandTest.twoNightsOfAnEarlierReleaseWithoutIdsNeedAnOption` |
+| L3 | [Removed baskets were "already present"](loading/l3-replaced-baskets.md) | Fixed | `IngestCommandTest.replacedBasketsAreSkippedOnlyWhileTheReplacementIsUnexpired` |
+| L4 | [Separate tables shared receipt ids](loading/l4-separate-tables.md) | Fixed | `IngestCommandTest.separateTablesKeepReceiptsWithOneId` |
+| L5 | [Listings and refusals rested on uncommitted operations](sites/l5-uncommitted-listings.md) | Fixed | `SiteRoutesTest.listingsShowNoUncommittedOperation` |
+| L6 | [A repair destroyed the only intact payload](sites/l6-repair-overwrites-payload.md) | Fixed | `RecoveryTest.recordWithoutPayloadNeverSupersedesAnIntactOne` |
+| L7 | [A site's backup was restored short, or taken from an outdated log](sites/l7-short-backups.md) | Partly fixed | `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`; expected to fail: `LogStoreTest.backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused` |
+| L8 | [A corrupt payload skipped the check for shared receipts](loading/l8-unchecked-shared-receipts.md) | Fixed | `ReceiptIdentityTest.corruptPayloadDelaysTheCheckForSharedReceipts` |
+| L9 | [Another number of coordinators hid the documents](coordinators/l9-coordinator-count.md) | Fixed | `StoreLayoutTest` |
+| L10 | [A changed request was taken for a repeat](loading/l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
+| L11 | [Expiring a replacement of a date emptied that date](loading/l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
+| L63 | [Expiring a replacement without ids empties its date](loading/l63-replacement-without-ids.md) | No bug; the changelog was wrong | None |
+| L13, O18 | [Wrong clocks misdated and expired batches](clocks/l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
+| L14 | [Lost coordinator disks undid changes in silence](coordinators/l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt`, `LostChangesTest.lostCatalogStopsAnswersWhileTheOnlySiteWithItsMarkIsOff` |
+| L15 | [A corrupt last record was dropped as torn](sites/l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
+| L16 | [A passing disk fault discarded the Raft logs](coordinators/l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
+| L17 | [Ids and directories followed the order of the host list](membership/l17-host-order.md) | Fixed | `ClusterInitTest` |
+| L18 | [The console deletes a site group, or loses an edit or a save](console/l18-console-lost-work.md) | Fixed | `concurrent-edits.test.js` |
+| L19 | [A failed replacement or a restore lost a saved result](results/l19-failed-replace.md) | Fixed | `SingleDiskErrorTest` |
+| L20 | [No directory below raft/ was synced](coordinators/l20-raft-directory-syncs.md) | Fixed | `RaftDirectorySyncTest` |
+| L21 | [Declaring a copy lost discarded the records of a stopped spare](membership/l21-lost-copy-beside-silent-spare.md) | Fixed | `NodeMoveTest.copyIsNotDeclaredLostUntilTheSpareHasReportedOrIsRemoved` |
+| L22 | [An undated correction was dropped](loading/l22-undated-correction.md) | Fixed | `IngestCommandTest.undatedReceiptWhoseIdHasOtherItemsOnOneOfSeveralDatesIsRefused` |
+| L23 | [Separate tables with `--source` lost baskets](loading/l23-separate-tables-with-source.md) | Fixed | `IngestCommandTest.separateTablesShareANamedSource` |
+| L24 | [Renamed hosts exchanged their process ids](membership/l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
+| L25 | [Hosts that returned to the list got other ids](membership/l25-returning-hosts.md) | Fixed | `ClusterInitTest.returningHostsGetTheirFormerProcesses` |
+| L26 | [`restore-site` trusted the last report of a stopped spare](membership/l26-outdated-spare-report.md) | Fixed | `SpareRecoveryTest` |
+| L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](clocks/l27-reboot-during-clock-jump.md) | Fixed; O42 open | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown`; expected to fail: `AutomaticWindowTest.wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown` |
+| L28 | [A write that only a follower had heard of was lost without a stop](membership/l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
+| L29 | [A save replaced a working result with one whose rules could not be read](results/l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
+| L30 | [Renamed hosts got other data directories](membership/l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
+| L31 | [The expiry of one file removed the other files of its directory](loading/l31-source-of-another-file.md) | Fixed | `IngestCommandTest.newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile` |
+| L32, L33 | [`cluster init` chose a directory that the operator had left](readers/l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
+| L34 | [A corrupt `committed` file let a corrupt last record pass as torn](sites/l34-corrupt-commit-file.md) | Fixed | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
+| L35 | [Rebooted copies forgot a jump of their clocks](clocks/l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
+| L36 | [A backup with a damaged end segment was restored short](sites/l36-damaged-backup-end.md) | Fixed | `LogStoreTest.restoreRefusesAShortBackupWhoseEndSegmentIsDamaged` |
+| L37 | [Writes that only an aggregator had heard of were lost unnoticed](membership/l37-writes-known-to-an-aggregator.md) | Fixed | `LostHistoryTest.writesThatOnlyAnAggregatorHasHeardOfStopTheSite` |
+| L38 | [A clock jump that the leader had seen expired batches](clocks/l38-jump-known-to-the-leader.md) | Fixed | `LeaderClockJumpTest` |
+| L39 | [A failed command replaced a saved result](results/l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
+| L40 | [Three commands accepted a loss that a running node knew of](coordinators/l40-accepted-losses.md) | Fixed | `LostNodeTest` |
+| L41 | [`replace-node SPARE --with` skipped the check of a removal](membership/l41-spare-replacement.md) | Fixed | `LostNodeTest.spareThatMayHoldTheOnlyLaterEpochIsNotReplaced` |
+| L44 | [The Java client sent two batch ids as one](clients/l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
+| L42 | [The order of the host list reset a renamed host's directory](membership/l42-packed-successor-directory.md) | Fixed | `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst` |
+| L43 | [A habitual `--data-dir` selected an abandoned directory](membership/l43-constant-data-directory.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
+| L45 | [A new file joined an unrelated source](loading/l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
+| L46 | [Appended baskets were skipped if they equalled another source](loading/l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
+| L47 | [`ingest` trusted the listing of a replaced primary](membership/l47-replaced-primary-lists.md) | Fixed | `OutdatedListingTest.commandsIgnoreTheListingOfAReplacedPrimary` |
+| L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpReportTest`; expected to fail: `ClockJumpReportTest.oneRunningNodePreventsExpiry`, `ClockJumpReportTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
+| L52 | [An outdated reading of the coordinator's clock misdated a batch](clocks/l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
+| L53 | [Replacing the authority as printed shortened the window](security/l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
+| L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
+| L64 | [Removing a former spare abandons the writes of its successor](membership/l64-removal-of-a-former-spare.md) | Open | Expected to fail: `NodeMoveTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
+| L60 | [An id of several columns depended on their order](loading/l60-basket-column-order.md) | Partly fixed | `CompositeIdTest.otherColumnOrderIsRefused`; expected to fail: `CompositeIdTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
+| L61 | [A staged part that was resent with another date replaced its first date](loading/l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
+| L48 | [A correction overwrote the previous day after an upgrade](loading/l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
+| L49 | [Following the advice of two refusals deleted the previous night](loading/l49-advised-date-lost-previous-night.md) | Partly fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival`; expected to fail: `ArrivalDateTest.replacementWithNewSalesKeepsThePreviousNight` |
+| L54 | [One primary's old `cluster.json` expired batches](clocks/l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
+| L58 | [A correction that added ids was taken for a repeat](loading/l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
+| L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed | `ClockJumpReportTest` |
+| W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
+| W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
+| W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
+| W4 | [Undated receipts counted again on a later day](loading/w4-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsAreRecognizedOnALaterDay` |
+| W5 | [`--additional` did not recognize repeats](loading/w5-additional-repeats.md) | Fixed | `IngestCommandTest.additionalRecognizesTheFilesOfADirectory` |
+| W6 | [Baskets without ids in a batch with ids counted again](loading/w6-mixed-batch.md) | Fixed | `ReceiptIdentityTest.batchWithSomeIdsAlsoNeedsAdditional` |
+| W7 | [A file of an earlier release counted again](loading/w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`; expected to fail: `IngestCommandTest.tinyPartOfAnUndatedLoadIsRefusedWithItsDate` |
+| W8 | [A moved cluster directory started empty](loading/w8-moved-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
+| W9 | [Partition directories gave no date to files without columns](readers/w9-partitions-of-basket-files.md) | Fixed | `InputOptionsTest.partitionsAddColumnsToFileWithoutColumns` |
+| W10 | [Eleven files were misread with exit status 0](readers/w10-stricter-grammar.md) | Fixed | `InputOptionsTest` |
+| W11 | [A frame and a file with the same rows gave different baskets](readers/w11-python-frames.md) | Fixed | `test_reading.py` |
+| W12 | [A README in a directory counted as baskets](readers/w12-mixed-directory.md) | Fixed | `InputOptionsTest.rejectsDirectoryWithFileOfAnotherFormat` |
+| W13 | [A restart undid a retirement](membership/w13-retirement-undone.md) | Fixed | `MembershipCommandsTest` |
+| W14 | [A former host's disk was taken for the current one](membership/w14-former-host-evidence.md) | Fixed; cloned machines not reproduced | `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` |
+| W15 | [An unpaired surrogate counted as a question mark](readers/w15-unpaired-surrogates.md) | Fixed | `UnpairedSurrogateTest` |
+| W16 | [A search missed a word that ends in a sigma](results/w16-search-sigma.md) | Fixed | `ItemsetFilterTest.searchIgnoresEveryDifferenceOfCase` |
+| W17 | [The metadata of substitutes had a wrong row count](results/w17-substitutes-row-count.md) | Fixed | `ResultLabelsTest.substitutesOfAnAbsentItemAreDescribedWithoutRows` |
+| W18 | [A title was read as a basket](readers/w18-titles.md) | Partly fixed | `BasketReaderTest`; expected to fail: `AmbiguousInputTest` |
+| W19 | [Merged receipts, an accented item, UTF-16 and tiny compressed files](readers/w19-keys-spellings-encodings.md) | Fixed | `InputOptionsTest` |
+| W20 | [Two concurrent loads counted twice](loading/w20-concurrent-loads.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
+| W21 | [Intervals were printed as exact](queries/w21-exact-intervals.md) | Fixed | `ResultLabelsTest.rulesOfAnExactResultWaitForASlowSite` |
+| W22 | [`status` showed a cut that was not durable](queries/w22-status-cut.md) | Fixed | `MonotonicCutTest.statusShowsNoCutThatTheDiskHasRefused` |
+| W23 | [The Java client read a comparison with intervals as empty](clients/w23-java-interval-comparison.md) | Fixed | `ResultParserTest` |
+| W24 | [A saved view followed later catalogs](results/w24-saved-view-catalog.md) | Fixed | `ResultLabelsTest.savedViewKeepsItsRowsAfterACatalogChange` |
+| W25 | [Wrong or misleading answers in the console](console/w25-console-answers.md) | Fixed | `consistency.test.js` |
+| W26 | [`count` printed a support that excluded the truth](queries/w26-count-support.md) | Fixed | `CountCommandTest` |
+| W27 | [`watch` hid that a set was inexact](queries/w27-watch-exactness.md) | Fixed | `BordermineClientTest.watchReportsEachChangeOfExactness` |
+| W28 | [Commands misread arguments](clients/w28-misread-arguments.md) | Fixed | `CommandArgumentsTest` |
+| W29 | [Python dropped the fields that say what an answer lacks](clients/w29-python-omitted-fields.md) | Fixed | `test_retries.py` |
+| W30 | [Python turned wrong options into other queries](clients/w30-python-options.md) | Fixed | `test_errors.py` |
+| W31 | [The former host of a moved primary acted as a second primary](membership/w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
+| W132 | [A change of an outdated state could be lost without a refusal](coordinators/w132-change-while-outdated.md) | Fixed | `LostChangesTest.catalogChangeOfAnOutdatedStateIsNotLostUnnoticed`, `additionToAnOutdatedStateIsNotLostUnnoticed` |
+| W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Partly fixed | `NodeMoveTest`; expected to fail: `NodeMoveTest.replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy` |
+| W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
+| W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
+| W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
+| W36 | [Separate tables counted again](loading/w36-separate-tables-count-again.md) | Fixed | `IngestCommandTest.separateTablesAreRecognizedAfterTheyHaveReplacedADate` |
+| W37 | [A partition that an earlier release had loaded counted again](loading/w37-partition-after-upgrade.md) | Fixed | `IngestCommandTest.partitionOfADirectoryThatAnEarlierReleaseLoadedIsRefused` |
+| W38 | [The removal of direction marks split an item across the upgrade](loading/w38-formatting-across-upgrade.md) | Fixed | `IngestCommandTest.itemStoredWithDirectionMarksStaysOneItem` |
+| W39 | [An undated copy beside its dated file counted twice](loading/w39-undated-beside-dated.md) | Fixed | `IngestCommandTest.undatedCopyBesideItsDatedFileCountsOnce` |
+| W40 | [A file that was removed twice was inserted again](loading/w40-twice-replaced-file.md) | Fixed | `IngestCommandTest.fileThatWasRemovedTwiceIsSkipped` |
+| W41 | [`--additional` still repeated unchanged files](loading/w41-additional-repeats-files.md) | Fixed | `IngestCommandTest.additionalRecognizesAFileOfADirectoryWithADateColumn` |
+| W42 | [A printed NumPy array with a missing value was misread](readers/w42-numpy-missing-values.md) | Fixed | `InputOptionsTest` |
+| W43, W45 | [A clock that was wrong at the start misdated batches after its correction](clocks/w43-corrected-clocks.md) | Fixed | `AutomaticWindowTest.clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow` |
+| W44 | [An old coordinator disk answered from a site's abandoned history](membership/w44-old-coordinator-disk-after-restore.md) | Fixed | `LostHistoryTest.oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore` |
+| W46 | [Files below `year=/month=/day=` got the day of their arrival](readers/w46-numeric-date-partitions.md) | Fixed | `InputOptionsTest`, `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
+| W47 | [Any absent site disabled the check for lists of items](results/w47-item-lists-during-outage.md) | Fixed | `ItemSpellingsTest` |
+| W49 | [A directory of small files counted twice](loading/w49-directory-of-small-files.md) | Fixed | `IngestCommandTest.renamedDirectoryOfSmallFilesIsRecognized` |
+| W50 | [A loaded prefix counted twice beside its appended version](loading/w50-loaded-prefix.md) | Fixed | `IngestCommandTest.loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion` |
+| W51 | [Removed files returned with `--additional`](loading/w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
+| W52 | [A former copy made a superseded process serve again](membership/w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
+| W53 | [`status` showed a lower cut while a site was uncertain](queries/w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
+| W54 | [Small files counted twice if new ones sorted between them](loading/w54-interleaved-small-files.md) | Partly fixed | `IngestCommandTest.interleavedSmallFilesCountOnce`; expected to fail: `IngestCommandTest.repeatOfFewerThanEightBasketsCountsOnce` |
+| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](loading/w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`, `IngestCommandTest.manyInterleavedFilesOfOneBatchCountOnce` |
+| W56 | [A clock reading of 0.3.0 misdated batches after the upgrade](clocks/w56-earlier-clock-reading.md) | Fixed | `AutomaticWindowTest.wrongReadingOfAnEarlierReleaseMisdatesNoBatch` |
+| W57 | [Other names of numeric dates were ignored](readers/w57-other-numeric-dates.md) | Fixed | `InputOptionsTest.numericDateWithoutRoleNeedsAnOption` |
+| W58 | [`--saved` read a list of items as one item](results/w58-saved-item-lists.md) | Fixed | `CommandArgumentsTest.refusesAmbiguousArguments` |
+| W59 | [Python stripped a line separator that `ingest` keeps](readers/w59-python-line-separators.md) | Partly fixed | `test_line_separator_that_ingest_keeps_is_refused`; expected to fail: `test_line_separator_is_read_as_by_ingest` |
+| W63 | [A loaded file counted twice below a date directory](readers/w63-file-below-date-directory.md) | Fixed | `IngestCommandTest.loadedFileIsRefusedBelowADateDirectory` |
+| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](loading/w64-advised-replacement.md) | Fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`, `IngestCommandTest.replacementByAPartOfAnEarlierBatchIsRefused` |
+| W65 | [Appended baskets joined another file's source and counted twice](loading/w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
+| W66 | [Removed files returned when their directory gained a file](loading/w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
+| W67 | [A directory's small source counted twice under another name](loading/w67-small-source-of-directory.md) | Fixed | `IngestCommandTest.appendedConcatenationOfTwoSourcesCountsOnce` |
+| W68 | [`--replace-dates` repeated a file that was loaded undated](loading/w68-replacement-of-undated-file.md) | Fixed | `IngestCommandTest.replacementByAFileThatWasLoadedUndatedIsRefused` |
+| W73 | [The clients replaced a correctly spelled item](loading/w73-stored-spelling-replaced.md) | Fixed | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
+| W74 | [Unix times and serials in unused columns were ignored](readers/w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
+| W75 | [Receipts at 24:00 counted twice after the upgrade](loading/w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
+| W87 | [Plain ids counted again beside ids with marks](loading/w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
+| W97 | [Concurrent loads of two spellings of an id counted twice](loading/w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
+| W107 | [A coordinator's old configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
+| W122 | [A time in a receipt id has another text in each reader](loading/w122-time-in-receipt-id.md) | Open | Expected to fail: `CompositeIdTest.otherSpellingOfATimeCountsOnce` |
+| W123 | [Expiring a superseded replacement let removed receipts return](loading/w123-superseded-replacement.md) | Fixed | `DateReplacementTest.lastReplacementKeepsTheOriginalOutdated` |
+| W124 | [Receipts of small undated batches counted twice](loading/w124-small-undated-batches.md) | Fixed | `ArrivalDateTest.receiptsOfSmallUndatedBatchesAreRefused` |
+| W125 | [A refused undated load inserted its new ids](loading/w125-refused-undated-night.md) | Fixed | `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing` |
+| W131 | [An old primary that reported first paired with its replaced replica](membership/w131-primary-reports-first.md) | Open | Expected to fail: `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` |
+| W76 | [A view whose type was in capitals was ignored](results/w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
+| W80, W81 | [A replaced process answered beside the current copies](membership/w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
+| W82 | [`status` counted an infrequent itemset after a site returned](queries/w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
+| W79 | [A watch missed its loss of exactness](queries/w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
+| W86, W95 | [A former coordinator disk answered from an outdated catalog](coordinators/w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest` |
+| W84 | [A large part of an undated load counted twice](loading/w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
+| W85 | [`--replace-dates` repeated an edited file of another date](loading/w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
+| W91 | [A dated load counted twice beside a concurrent undated one](loading/w91-overtaken-dated-load.md) | Fixed | `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`, `loadIsRefusedIfAnEarlierReleaseOvertakesIt` |
+| W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Partly fixed | `test_day_start.py`; expected to fail: `test_half_of_the_receipts_stored_one_day_early_is_refused`, `ArrivalDateTest.receiptsThatPythonStoredOneDayEarlyAreRefused` |
+| W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_padded_date_among_times_is_refused`, and 3 baskets in `test_few_or_mixed_padded_dates_are_refused` |
+| W102 | [One wrong clock misdated Python's undated receipts after a takeover](clocks/w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
+| W104 | [An old disk and bundle gave answers without an added site](membership/w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
+| W105 | [A waiting query answered from the lost catalog](coordinators/w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
+| W92 | [A dated reload counted twice if either load used Python](loading/w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.reloadOfHalfOfAnUndatedBatchOfAnotherClientIsRefused`, `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
+| W93 | [A correction of every receipt hid an undated load](loading/w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
+| W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](loading/w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`; expected to fail: `OutdatedListingTest.loadIsRefusedIfAReplacementWithABatchIdOvertakesIt` |
+| W109 | [After `--spread`, the advised replacement counted baskets twice](loading/w109-replacement-after-spread.md) | Partly fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets`; expected to fail: `OutdatedListingTest.loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets` |
+| W133 | [A correction of spread receipts added copies](loading/w133-correction-of-spread-receipts.md) | Open | Expected to fail: `FileIngesterTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
+| W110 | [A Parquet duration named `timestamp` became the date column](readers/w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
+| W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](readers/w111-time-zone-padded-dates.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `test_time_zone_refuses_padded_dates`; expected to fail: `test_padded_dates_at_another_offset_are_refused` |
+| W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Fixed | `InputOptionsTest.dateOptionsApplyToUnusedDates`, `dateOptionsApplyToUnusedNumbers` |
+| W126 | [A basket column silently lost its role as the date or site](readers/w126-date-in-basket-column.md) | Fixed | `UnassignedKeyTest.basketColumnDoesNotHideDateOrSite`, `test_basket_column_does_not_hide_date_or_site` |
+| W127 | [A `date=` or `store=` directory was ignored unless the given path had it](readers/w127-partition-relative-path.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite` |
+| W128 | [Python ignored dates and sites in a frame's index](readers/w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
+| W129 | [`ingest` ignored an unused column of pandas periods](readers/w129-parquet-period.md) | Fixed | `test_period_states_a_date` |
+| W134 | [Dates and sites in a basket column or index are not always recognized](readers/w134-unrecognized-keys.md) | Open | Expected to fail: `test_date_or_site_under_an_unknown_name_is_refused` |
+| W135 | [The advice of three refusals counted receipts twice](readers/w135-advice-counted-twice.md) | Fixed | `test_period_is_not_both_date_and_basket_column`, `test_time_zone_does_not_move_periods_of_seconds`, `test_unnamed_level_of_dates_is_refused` |
+| W130 | [A `float32` return did not cancel its sales](readers/w130-float32-quantities.md) | Fixed | `test_float32_return_cancels_its_sales` |
+| S1 | [Idle connections without a token ended a site](security/s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
+| S2 | [Staged baskets permitted a small scope](security/s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
+| S3 | [The audit log omitted fields](security/s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
+| S4, S6 | [Differences of exact answers](security/s4-s6-differences.md) | Open; unavoidable | `DifferencingTest.knownBugTwoScopesRevealNoSmallCount`; expected to fail: `DifferencingTest` |
+| S5 | [Saved scopes, and the rotation of the audit log](security/s5-saved-scopes-and-audit.md) | Fixed | `ScopeDisclosureTest.hidesASavedResultWhoseScopeAnAnalystMayNotUse` |
+| S7 | [A revoked site accepted its revoked token](security/s7-revoked-site-token.md) | Fixed | `MutualTlsTest.revokedPeerReceivesTheListAndDeliversNoMessage` |
+| S8 | [The former host of a spare kept copying baskets](security/s8-former-spare-host.md) | Fixed | `NodeMoveTest.formerHostOfASpareCopiesNothing` |
+| S9 | [Back opens a signed-in console after Sign out](console/s9-console-sign-out.md) | Fixed | `sign-out.test.js` |
+| S10 | [An upper bound revealed a masked count](security/s10-upper-bound.md) | Fixed | `DisclosureTest.boundsBesideAnAbsentSiteRevealNoSmallCount` |
+| S11 | [`revoke --keep-newest` revoked the certificate in use](security/s11-keep-newest-after-return.md) | Fixed | `ClusterInitTest.processThatReturnsToAHostHasTheNewestCertificate` |
+| S12 | [A restored deployment directory undid a revocation](security/s12-restored-authority.md) | Fixed | `MutualTlsTest.listOfARestoredAuthorityUndoesNoRevocation` |
+| S13 | [A saved scope was checked against later baskets](security/s13-scope-at-the-cut.md) | Fixed | `DisclosureTest.savedScopeIsCheckedAtTheCutOfItsAnswer` |
+| S14 | [A bad key file blocked revocations](security/s14-bad-key-file.md) | Fixed | `MutualTlsTest.partlyCopiedKeyFileDelaysNoRevocation` |
+| S15 | [`revoke --keep-newest` ignored a serial number](security/s15-keep-newest-serial.md) | Fixed | `ClusterInitTest.keepNewestRevokesAGivenSerialNumber` |
+| S16 | [Back restored the token through a page without the console](console/s16-token-after-other-page.md) | Fixed | `sign-out.test.js` |
+| S17 | [An analyst saw counts from before the check of the scope](security/s17-earlier-counts.md) | Fixed | `DisclosureTest.earlierCountsOfAnAbsentSiteIsolateNoBasket` |
+| S19 | [Clients sent their token to a revoked server](security/s19-client-revocations.md) | Fixed | `ClusterInitTest.clientSkipsACoordinatorWithARevokedCertificate` |
+| S20 | [A restored authority could not revoke a later token](security/s20-unlisted-serial-number.md) | Fixed | `ClusterInitTest.restoredAuthorityRevokesALaterToken` |
+| S21 | [Back restored the token through an error page](console/s21-token-after-error-page.md) | Fixed | `sign-out.test.js` |
+| S22 | [The lookup of overlaps revealed baskets](security/s22-overlap-lookup-reveals-baskets.md) | Partly fixed | `OverlapLookupTest.replyDoesNotConfirmBasketsBesideKnownBlocks`; expected to fail: `OverlapLookupTest.replyDoesNotConfirmTheLastBasketOfABlock` |
+| S23 | [The bound of an included item revealed its masked count](security/s23-included-item-bound.md) | Fixed | `DisclosureTest.boundOfAnIncludedItemRevealsNoSmallCountOfAnAbsentSite` |
+| S24 | [An analyst's answer inherited the rows of a withheld one](security/s24-inherited-rows.md) | Fixed | `DisclosureTest.rowsOfALowerThresholdDoNotReachAnalystsThroughALaterAnswer` |
+| S25 | [An administrator's result id opened a refused scope](security/s25-retained-result-scope.md) | Fixed | `DisclosureTest.resultIdOfAnAdministratorOpensOnlyAPermittedScope` |
+| S26 | [A restored or empty list undid revocations at clients](security/s26-client-revocation-list.md) | Fixed; a restore needs a manual step | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
+| S27 | [An old bundle lowered `minDisclosedCount`](security/s27-outdated-disclosure.md) | Partly fixed | `OutdatedBundleTest`; expected to fail: `OutdatedBundleTest.savedResultStaysDeniedWhileNoSiteReports` |
+| S28 | [A former leader kept the `minDisclosedCount` of its last term](security/s28-former-leader-old-value.md) | Fixed | `OutdatedBundleTest.formerLeaderAppliesALaterRaiseToItsRetainedResult` |
+| C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
+| C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
+| C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
+| C3 | [One listing of saved results ended each leader in turn](results/c3-saved-result-listing.md) | Fixed | `RequestMemoryTest.listingHoldsOneDescriptionAtATime` |
+| C4 | [Catalog downloads, page filters and waiting queries exhausted the leader's heap](results/c4-request-memory.md) | Fixed | `RequestMemoryTest` |
+| C5 | [A slow site with a backlog blocked warm queries](queries/c5-slow-site-with-backlog.md) | Fixed | `OutdatedCountsTest.slowSiteWithABulkLoadIsHeldAndNamed` |
+| C6 | [With a site paused or off, a promised exact answer never came](queries/c6-blocked-exact-answers.md) | Partly fixed | `IncrementalWorkTest.watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`; expected to fail: `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` |
+| C7 | [An unreadable sector was never repaired, and an empty batch blocked queries](sites/c7-site-unreadable-sector.md) | Fixed | `RecoveryTest.unreadableSectorIsRepaired` |
+| C7 | [An unreadable sector stopped a coordinator](coordinators/c7-unreadable-coordinator-files.md) | Fixed | `SingleDiskErrorTest` |
+| C8 | [Revisions of expired batches exhausted a site's heap](sites/c8-expired-revisions.md) | Fixed | `LogStoreTest.revisionsOfAnExpiredBatchLeaveTheHeap` |
+| C9 | [A long `exclude` list blocked other clients](results/c9-long-exclude-list.md) | Fixed | `ItemsetFilterTest.longExcludeListTakesLinearTime` |
+| C9 | [Stalled uploads excluded all other writers](sites/c9-stalled-uploads.md) | Fixed | `BatchReaderTest.stalledUploadLosesItsMemoryToAnotherBatch` |
+| C10 | [One paused process stalled `ingest` at healthy sites](membership/c10-paused-primary.md) | Fixed | `BordermineClientTest.largeWriteFailsOverFromPausedNode` |
+| C11 | [Growth without a shown bound](sites/c11-growth.md) | Open in one part; the others not reproduced | `LateSitesTest`; expected to fail: `LogBaseTest.correctedBatchKeepsNoLaterRecords` |
+| C12 | [A burst of handshakes never ended, and large results filled the reserve](coordinators/c12-handshakes-and-reserve.md) | Fixed; timeouts at scale not examined | `MutualTlsTest.refusesHandshakesBeyondTheQueueAndCompletesTheOthers` |
+| C13 | [Lowering the threshold step by step ended a site](sites/c13-lowered-thresholds.md) | Fixed | `TierMemoryTest.loweredThresholdsStayWithinTheCapacityOfASite` |
+| C14 | [A leader with a full or stalled disk stayed](coordinators/c14-leader-disk.md) | Partly fixed | `LeaderDiskTest`, `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers`; expected to fail: `CopyFailoverTest.fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement`, `CopyFailoverTest.fullCopiesAnswerAfterALostSpareIsReplaced` |
+| C15 | [A former host hid a death, and a lost spare stopped a site](membership/c15-former-host-and-lost-spare.md) | Fixed | `NodeMoveTest` |
+| C16 | [Three console tabs hang while a site is down](console/c16-console-connections.md) | Fixed | `absent-sites.test.js` |
+| C17 | [A query of some sites looped after a bulk load](queries/c17-fork-after-bulk-load.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAfterABulkLoadThatItsParentLacks` |
+| C18 | [A slow site with a long history blocked a cold query](queries/c18-slow-site-with-long-history.md) | Fixed | `OutdatedCountsTest.buildWaitsForASlowSiteWithALongHistory` |
+| C19 | [A query of some sites looped at the size limit](queries/c19-fork-at-the-size-limit.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAlthoughTheCountsOfItsParentExceedTheLimit` |
+| C20 | [A slow link between the nodes of a site stopped its writes](queries/c20-slow-link.md) | Fixed | `SlowLinkTest` |
+| C21 | [A leader with blocked writes, or at a quota, stayed](coordinators/c21-blocked-leader-writes.md) | Fixed | `LeaderDiskTest.idleLeaderWhoseWritesBlockOrFailLeavesAndReturns` |
+| C22 | [A leader at its disk quota refused all queries](coordinators/c22-leader-quota.md) | Fixed | None: documents only |
+| C23 | [A deleted shared-memory directory blocked all queries](sites/c23-deleted-shared-memory.md) | Fixed | `SharedMemoryTest` |
+| C24 | [A cluster of 0.2.0 never became ready after an upgrade without a reboot](membership/c24-upgrade-without-reboot.md) | Fixed | `CutCertaintyTest.runningSitesFenceAWitnessedLogWithoutLeadershipIds` |
+| C25 | [An unreadable `identity.json` stopped every start](membership/c25-unreadable-identity.md) | Fixed | `DirectoryIdentityTest` |
+| C26 | [A past disk error prevented the replacement of a dead copy](membership/c26-survivor-disk.md) | Fixed | `CopyFailoverTest.deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered` |
+| C27 | [A refused step blocked the warm queries of its tier](queries/c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
+| C28 | [One large plan ends a packed site process](sites/c28-large-plan-in-packed-process.md) | Fixed | `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
+| C29 | [Bulk loads discard the tier that a slow site needs](queries/c29-bulk-loads-with-slow-site.md) | Fixed | `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
+| C30 | [A removed spare undid its removal and stopped the site](membership/c30-removed-spare-epoch.md) | Fixed | `NodeMoveTest.removedSpareDoesNotImposeItsEpoch` |
+| C31 | [Reloading the date of a corrupt batch stopped exact answers](sites/c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |
+| C32 | [The itemsets of expired baskets refused a query](queries/c32-obsolete-itemsets.md) | Fixed | `TierMemoryTest.obsoleteItemsetsDoNotRefuseAQuery` |
+| C33 | [A Python program aborted at its exit](clients/c33-python-abort-at-exit.md) | Fixed | `test_parquet_threads.py` |
+| C34 | [A cache held the values of collected keys](results/c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
+| C39 | [Retiring a packed site as printed stopped its other sites at a restart](membership/c39-packed-retirement.md) | Fixed | None: documents only |
+| C41 | [A replaced spare returned with its epoch and stopped the site](membership/c41-replaced-spare-epoch.md) | Partly fixed | `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; expected to fail: `NodeMoveTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
+| C40 | [The scans of several threads exhausted the heap](sites/c40-scan-threads-exhaust-heap.md) | Fixed | `MatchBufferTest`, `ScanSchedulerTest.smallHeapLimitsTheScanThreads` |
+| C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](membership/c42-aggregator-epoch-defeats-restore.md) | Partly fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`; expected to fail: `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
+| C43 | [A truncated `revoked.pem` stopped the node's next start](security/c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
+| C44 | [A coordinator never rejoined after a pause of a minute](coordinators/c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
+| C45 | [A copy's own delayed heartbeat withdrew it](membership/c45-delayed-heartbeat-of-a-former-process.md) | Partly fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`; expected to fail: `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` |
+| C46 | [The old counts of a slow site refused a query whose result fits](queries/c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
+| C47 | [A default query waits if most of its sites are slow](queries/c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
+| C51 | [Queries hung after the upgrade of a single coordinator](coordinators/c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
+| C52 | [A removed node kept the inquiry about the epoch open](membership/c52-removed-spare-count.md) | Partly fixed | `RemovedSpareTest`; expected to fail: `RemovedSpareTest.copyThatMissedTheRemovalDoesNotKeepTheInquiryOpen` |
+| C53 | [The upgrade steps stopped a site whose spare was off](membership/c53-upgrade-with-stopped-spare.md) | Fixed in the upgrade steps | `RemovedSpareTest.removalEndsTheInquiryAfterAReboot` |
+| C54 | [A site process halted when it could not open a socket](sites/c54-socket-cannot-be-opened.md) | Fixed | `TcpNetworkTest.closesAConnectionWhoseSocketCannotBeOpened` |
+| O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
+| O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
+| O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
+| O4 | [A bad row in a later file inserted the earlier ones](loading/o4-later-bad-row.md) | Fixed | `IngestCommandTest.badRowOrRefusalInALaterFileInsertsNothing` |
+| O5 | [Python raised built-in exceptions, and `InvalidInputError` after an insert](clients/o5-python-errors.md) | Fixed | `test_errors.py` |
+| O6 | [A failed write truncated a linked output, and statuses were wrong](clients/o6-output-and-exit-status.md) | Fixed | `OutputOptionsTest` |
+| O7 | [An answer with `include` could not be saved](results/o7-include-answer-save.md) | Fixed | `ResultLabelsTest.answerWhoseSubsetsAreRefusedCanBeSaved` |
+| O8 | [An uncertain site delayed queries of other sites](queries/o8-uncertain-site-outside-scope.md) | Fixed | `MonotonicCutTest.uncertainSiteDelaysOnlyTheScopesThatHaveIt` |
+| O9 | [`unlistedUpperBound` rose in a top-k stream](queries/o9-top-k-bound.md) | Fixed | `ConvergedAnswerTest.unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced` |
+| O10 | [A follower called a live result expired](results/o10-follower-expired.md) | Fixed | `ResultLifetimeTest.followerWithoutALeaderDoesNotReportAResultAsExpired` |
+| O11 | [Two restarted coordinators wait for the third](coordinators/o11-two-restarted-coordinators.md) | Open | `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird`; expected to fail: `CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` |
+| O12 | [Short clean files are refused](readers/o12-clean-files-refused.md) | Open | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`; expected to fail: `AmbiguousInputTest` |
+| O13 | [A `%u` escape, quoted numbers, and a catalog cached under a reused version](readers/o13-lenient-input.md) | Fixed | `ClusterInitTest.namesInvalidSetting` |
+| O13 | [A long batch id got 400](loading/o13-long-batch-id.md) | Fixed | `SiteRoutesTest` |
+| O13, O20 | [A new view, a comparison without baskets, and Excel text](results/o13-o20-views-comparisons-excel.md) | Fixed | `ResultLabelsTest.savingAgainChangesOnlyTheView` |
+| O13 | [The changelog's "reload with `--replace`" was refused for some files](loading/o13-reload-with-replace.md) | Fixed | None: documents only |
+| O14 | [Contradictions between the documents](clients/o14-contradictions.md) | Fixed | None: documents only |
+| O15 | [A concurrent or interrupted `add-site` blocked exact answers](membership/o15-incomplete-add-site.md) | Fixed | `MembershipCommandsTest.concurrentAndRepeatedCommandsKeepTheFileAndTheProcessesComplete` |
+| O16 | [`replace-node` did not work as documented](membership/o16-replace-node.md) | Fixed | `NodeMoveTest` |
+| O17 | [Long queries lost their bounds and their retries](queries/o17-long-queries.md) | Fixed | `ResultLifetimeTest.lastAnswerOfAWaitingQueryDoesNotExpire` |
+| O17 | [Python did not retry the second failure of a long request](clients/o17-python-retries.md) | Fixed | `test_retries.py` |
+| O18 | [A clock outside the certificates' validity stopped writes without a reason](clocks/o18-clock-outside-certificate.md) | Partly fixed | `MutualTlsTest.processWhoseClockContradictsItsCertificateIsRefusedAndNamed`; expected to fail: `CertificateClockTest` |
+| O19 | [Nine smaller faults of the console](console/o19-console-small-cases.md) | Fixed | `consistency.test.js` |
+| O20 | [A killed backup left raw data, and a site without writes had no backup](sites/o20-backup-leftovers.md) | Fixed | `LogStoreTest.backupDeletesWhatAKilledOneHasLeft` |
+| O20 | [Millions of distinct items ended both copies of a site](readers/o20-distinct-items.md) | Fixed | `SiteRoutesTest.newItemsAreRefusedWhileTheWindowHasTooMany` |
+| O21 | [`rules` refused required items](results/o21-rules-required-items.md) | Fixed | `CommandArgumentsTest.rulesTakeSeveralRequiredItems` |
+| O22 | [Rules expire when their batches are reclaimed](results/o22-reclaimed-subsets.md) | Open | expected to fail: `ScopeResolutionTest.subsetsAreCountedAfterTheirBatchesAreReclaimed` |
+| O23 | [A copy with an empty disk was ready](membership/o23-empty-copy-ready.md) | Fixed | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyWithoutItsAssignment` |
+| O24 | [The second failure of an aggregator cut off its sites](membership/o24-shared-aggregator.md) | Fixed | `SiteAvailabilityTest.aggregatorsFailInTurnWithoutCuttingOffASite` |
+| O25 | [A nightly dated file was refused after the upgrade](loading/o25-nightly-file-after-upgrade.md) | Fixed | `IngestCommandTest.nightlyFileWithADateColumnIsAcceptedAfterUpgrade` |
+| O26 | [A site that was down delayed the others in loads without ids](loading/o26-down-site-delays-loads.md) | Partly fixed | `IngestCommandTest.outdatedSiteIsPlannedAgainWhileAnotherIsDown`; expected to fail: `IngestCommandTest.spreadLoadReachesTheOtherSitesWhileOneIsDown` |
+| O27 | [`expire --source` was refused because of its own batches](loading/o27-expire-own-replacement.md) | Fixed | `IngestCommandTest.sourceWithManyLoadsExpiresWithItsCorrection` |
+| O28 | [Clean input that 0.3.0 read was refused](readers/o28-clean-input-newly-refused.md) | Partly fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles`; expected to fail: `AmbiguousInputTest` |
+| O29 | [A repeated `replace-node` removed the spare of a busy site](membership/o29-repeated-replacement.md) | Fixed | `NodeMoveTest.repeatedReplacementUnderLoadKeepsTheFormerCopy` |
+| O30 | [The second lost spare of a site could not be removed](membership/o30-second-lost-spare.md) | Fixed | `NodeMoveTest.spareThatIsAddedAgainCanBeRemovedAgain` |
+| O31 | [A site that an earlier release had retired could not return](membership/o31-reused-ports.md) | Fixed | `NodeMoveTest.retiredSiteReturnsWithOtherPorts` |
+| O33 | [`restore-site` succeeded, and the site stayed stopped](membership/o33-restore-epoch.md) | Fixed | `SpareRecoveryTest.oneRestoreSufficesAfterAllDisksLostTheEpoch` |
+| O34 | [A moved coordinator stayed unready until its peers restarted](coordinators/o34-moved-coordinator.md) | Fixed | `RecoveryGateTest.movedCoordinatorNamesThePeersThatPollItsFormerAddress` |
+| O35 | [One slow download blocked other saved results](results/o35-saved-result-cache.md) | Fixed | `RequestMemoryTest.downloadThatFillsTheCacheDoesNotBlockAnotherSavedResult` |
+| O36 | [A short pause of a site hid an administrator's saved result](results/o36-save-during-outage.md) | Fixed | `ScopeDisclosureTest.saveWaitsForTheDatesOfASlowSite` |
+| O37 | [An analyst could not name a rare item with a space](results/o37-rare-item-names.md) | Fixed | `ItemSpellingsTest` |
+| O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](coordinators/o38-rebooted-sites-prove-no-disk.md) | Open | expected to fail: `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
+| O39 | [`backup` and `restore` in a copied local directory used the original](sites/o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
+| O40 | [A saved result that was corrupt on all three disks kept both followers unready](results/o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
+| O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](membership/o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
+| O43 | [Files that `--replace-dates` loaded together are refused afterwards](loading/o43-replaced-tables-refused.md) | Fixed | `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
+| O44 | [A node that moves to a removed spare's host gets the spare's id](membership/o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
+| O45 | [A directory that was renamed to `ID.old` stopped its node](membership/o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
+| O46 | [A watch waited for a site without naming it](queries/o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
+| O47 | [A refused `expire` did not report the batches that it had removed](loading/o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
+| O48 | [A packed site stays down after both of its hosts are renamed](membership/o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
+| O49 | [One client's large watches refused other large requests](queries/o49-large-watches.md) | Fixed | `RequestMemoryTest.largeWatchesOfOneClientDoNotRefuseAnother` |
+| O50 | [One unreadable payload stopped the compaction of all segments](sites/o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |
+| O51 | [A restored site waited for its lost spare, and no message said so](membership/o51-hidden-wait-for-lost-spare.md) | Fixed | `SpareRecoveryTest.restoredSiteNamesTheLostSpareThatItWaitsFor` |
+| O58 | [One query's denied step refused other thresholds](queries/o58-denied-step-refuses-others.md) | Fixed | `TierMemoryTest.deniedStepDoesNotBlockAHigherThreshold` |
+| O59 | [A query of another site evicted the only vector of an absent site](queries/o59-evicted-absent-vector.md) | Fixed | `TierMemoryTest.scopedQueryDoesNotEvictTheOnlyVectorOfAnAbsentSite` |
+| O60 | [A packed process refuses a fork for the counts that it shares](queries/o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
+| O61 | [With a site down, a lower threshold got `OVERLOADED`](queries/o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
+| O62 | [A refused fork discards an absent site's vector](queries/o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
+| O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](loading/o63-appended-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay` |
+| O64 | [A late receipt was refused after an upgrade](loading/o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
+| O67 | [A slow `restore-site` ran twice](membership/o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
+| O69 | [The results of a cut-off leader got 410](results/o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
+| O73 | [A watch kept a tier of obsolete itemsets in memory](queries/o73-watch-keeps-obsolete-itemsets.md) | Open | expected to fail: `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
+| O75 | [Nightly files of 0.3.0 were refused without an upgrade step](readers/o75-refusals-without-upgrade-step.md) | Fixed | `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
+| O76 | [Python refused rows that `ingest` loads](readers/o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
+| O77 | [Two kinds of views that 0.3.0 saved did not open](results/o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
+| O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Fixed | `test_parquet_duration_is_no_date` |
+| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`, `PartialOverlapTest.changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease` |
+| O92 | [A leader with a full disk ended watches with a permanent error](coordinators/o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
+| O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Fixed | `InputOptionsTest.unusedDateEqualsTheStatedDateInAnySpelling` |
+| O95 | [At a level, an existing category was refused as unknown](results/o95-category-at-a-level.md) | Partly fixed | `ItemCatalogTest`, `ResultLabelsTest`; expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` |
+| O96 | [A retired site that keeps running acknowledges writes](membership/o96-retired-site-accepts-writes.md) | No bug; now documented | None |
+| O99 | [A paused copy of another site delayed each plan of `ingest`](queries/o99-paused-site-delays-each-plan.md) | Fixed | `OutdatedListingTest.onlyTheFirstPlanWaitsForASiteWithoutACurrentListing` |
+| O102 | [An appended file of a loaded directory is refused when it is listed](loading/o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
+| O103 | [A dated load got 503 while the site's clocks disagreed](loading/o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
+| O107 | [`getBatch` with an empty id returned another batch](clients/o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
+| O109 | [Another site's equal baskets refuse a replacement](loading/o109-unrelated-replacement-refused.md) | Open | Expected to fail: `OutdatedListingTest.knownBugUniformBasketsOfAnotherSiteAreNoCopy` |
+| O122 | [A restricted query exceeded the result limit](queries/o122-restricted-result-limit.md) | Fixed | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier` |
+| O108 | [Eight standing orders refused a dated backfill](loading/o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
+| O120 | [A packed site that an earlier release had retired could not return](membership/o120-retired-packed-site.md) | Open | Expected to fail: `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
+| O121 | [A click on a tab was lost after a typed threshold](console/o121-lost-tab-click.md) | Fixed | `input.test.js` |
+| O123 | [Real sales at 00:00 or at UTC midnight were refused](readers/o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option`, `InputOptionsTest.unusedMidnightBesideOtherTimesEqualsStatedDate` |
+| O124 | [With one copy down, analysts' queries waited after a coordinator's start](coordinators/o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
+| O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Open | Expected to fail: `InputOptionsTest.unusedDateInAnotherSpellingEqualsStatedDate` |
+| O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter` |
+| O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
+| O81 | [Four faults of the operator's commands](membership/o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
+| O85 | [A small `topK` was refused for memory that it did not need](queries/o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
+| O87 | [Three faults around refusals of overlaps](loading/o87-overlap-lookup-limits.md) | Partly fixed | `PartialOverlapTest.lookupFitsTheBodyLimitOfASmallHeap`; expected to fail: `PartialOverlapTest.refusalByALateSiteInsertsNothing` |
+| O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Fixed | `test_undated_insert_of_an_earlier_release_can_be_repeated` |
+| T1 | [Seeds that failed](tests/t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
+| T2 | [Tests that were changed after a failure](tests/t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
+| T3-T6 | [Gaps in the checker, the upgrade test and CI](tests/t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
+| T7 | [A console test assumed which node is the spare](tests/t7-console-spare-role.md) | Fixed | `outages.test.js` |
