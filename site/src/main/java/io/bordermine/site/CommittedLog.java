@@ -87,9 +87,6 @@ public interface CommittedLog {
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
 
-  /** Reports the reading of that clock before its last forward jump, or 0. */
-  default void observeCoordinatorJump(long timeBeforeJumpMillis) {}
-
   /** Supplies the leading coordinator's window settings. Call it on the site's event loop. */
   default void observeCoordinatorWindow(WindowSettings window) {}
 

@@ -61,7 +61,6 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final WindowSettings windowSettings;
   private final ChildRegistry children;
   private final ClusterStateStore store;
-  private final ClockJumpDetector clock;
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
   private final Prober prober;
@@ -94,7 +93,6 @@ final class LeaderSession implements ChildRegistry.Listener {
     this.windowSettings = windowSettings;
     this.children = children;
     this.store = store;
-    clock = new ClockJumpDetector(runtime.loop());
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, epochs, store);
     dispatcher = new RequestDispatcher(context);
@@ -355,7 +353,9 @@ final class LeaderSession implements ChildRegistry.Listener {
       children.broadcast(
           DownstreamMessage.newBuilder()
               .setActivePlans(
-                  clock.describeClock(plans.toBuilder().setWindowSettings(windowSettings)))
+                  plans.toBuilder()
+                      .setWindowSettings(windowSettings)
+                      .setTimeMillis(context.loop().currentTimeMillis()))
               .build());
     }
   }

@@ -298,7 +298,6 @@ public final class BorderService {
         case ACTIVE_PLANS -> {
           leaderLink = link;
           log.observeCoordinatorWindow(message.getActivePlans().getWindowSettings());
-          log.observeCoordinatorJump(message.getActivePlans().getTimeBeforeJumpMillis());
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
           runner.registry.acceptActivePlans(message.getActivePlans());
           polls.retainPlans(message.getActivePlans());

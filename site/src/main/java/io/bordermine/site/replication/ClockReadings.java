@@ -19,22 +19,10 @@ public final class ClockReadings {
   /** The origin of a reading. */
   public enum Source {
     COORDINATOR,
-    /** The coordinator's clock just before its last forward jump; near 0 without one. */
-    COORDINATOR_BEFORE_JUMP,
     /** The replica's clock, on the primary. */
     REPLICA,
-    /** The primary's {@link #TRUSTED} reading, on the replica. */
-    TRUSTED_BY_PRIMARY,
-    /** The replica's {@link #TRUSTED} reading, on the primary. */
-    TRUSTED_BY_REPLICA,
-    /** The reading on this node's disk, plus the time since this process read it. */
-    STORED,
-    /** The other copy's {@link #STORED} reading, sent while it has no {@link #TRUSTED} one. */
-    STORED_BY_PEER,
     /** This node's clock, when it last agreed with the replica's. */
-    AGREED,
-    /** This node's clock, when the automatic window last accepted it. */
-    TRUSTED
+    AGREED
   }
 
   private final EventLoop loop;

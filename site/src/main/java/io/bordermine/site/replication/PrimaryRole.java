@@ -155,13 +155,6 @@ final class PrimaryRole implements Cancellable {
       peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
       copy.clocks().recordWindow(ClockReadings.Source.REPLICA, reply.getWindowSettings());
-      if (reply.hasStoredTimeMillis()) {
-        copy.clocks().recordTime(ClockReadings.Source.STORED_BY_PEER, reply.getStoredTimeMillis());
-      }
-      if (reply.hasTrustedTimeMillis()) {
-        copy.clocks()
-            .recordTime(ClockReadings.Source.TRUSTED_BY_REPLICA, reply.getTrustedTimeMillis());
-      }
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);
@@ -263,14 +256,6 @@ final class PrimaryRole implements Cancellable {
           .setEpoch(assignment.getEpoch())
           .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
           .setPrimaryNode(copy.settings().node().getId());
-      copy.clocks()
-          .estimateTime(ClockReadings.Source.TRUSTED)
-          .ifPresentOrElse(
-              request::setTrustedTimeMillis,
-              () ->
-                  copy.clocks()
-                      .estimateTime(ClockReadings.Source.STORED)
-                      .ifPresent(request::setStoredTimeMillis));
       byte[] message = request.build().toByteArray();
       PeerConnections.sendMessage(connection, message);
       writes.startExchange();

@@ -164,14 +164,6 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void handleRequest(ReplicationRequest request) {
-      if (request.hasStoredTimeMillis()) {
-        copy.clocks()
-            .recordTime(ClockReadings.Source.STORED_BY_PEER, request.getStoredTimeMillis());
-      }
-      if (request.hasTrustedTimeMillis()) {
-        copy.clocks()
-            .recordTime(ClockReadings.Source.TRUSTED_BY_PRIMARY, request.getTrustedTimeMillis());
-      }
       Exchange exchange = expected.build();
       expected.setNumber(exchange.getNumber() + 1);
       copy.queue()
@@ -195,14 +187,6 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
-      copy.clocks()
-          .estimateTime(ClockReadings.Source.TRUSTED)
-          .ifPresentOrElse(
-              reply::setTrustedTimeMillis,
-              () ->
-                  copy.clocks()
-                      .estimateTime(ClockReadings.Source.STORED)
-                      .ifPresent(reply::setStoredTimeMillis));
       reply
           .setExchange(exchange)
           .setProcessId(processIds.getOwnId())

@@ -249,11 +249,6 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public void observeCoordinatorJump(long timeBeforeJumpMillis) {
-    copy.clocks().recordTime(ClockReadings.Source.COORDINATOR_BEFORE_JUMP, timeBeforeJumpMillis);
-  }
-
-  @Override
   public void observeCoordinatorTime(long timeMillis) {
     copy.clocks().recordTime(ClockReadings.Source.COORDINATOR, timeMillis);
   }

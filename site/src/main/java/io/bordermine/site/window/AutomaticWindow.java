@@ -35,10 +35,6 @@ public final class AutomaticWindow {
   private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;
   private boolean clockLoaded;
-
-  /** Whether the other copy has had a check interval to send its reading, or no batch needs it. */
-  private boolean readingsExchanged;
-
   private volatile boolean suspended;
 
   public AutomaticWindow(NodeRuntime runtime, SiteSettings settings, ReplicatedLog log) {
@@ -50,9 +46,7 @@ public final class AutomaticWindow {
   }
 
   public void start() {
-    if (settings.windowDays() > 0) {
-      log.addListener(this::loadClock);
-    }
+    log.addListener(this::loadClock);
     runPeriodicCheck();
   }
 
@@ -125,9 +119,8 @@ public final class AutomaticWindow {
 
   private void loadClock() {
     SitePosition committed = log.getState().committed();
-    if (committed != null && !clockRequested) {
+    if (committed != null && !clockRequested && settings.windowDays() > 0) {
       clockRequested = true;
-      readingsExchanged = committed.sequence() == 0;
       long lastWriteMillis =
           committed.sequence() == 0
               ? loop.currentTimeMillis()
@@ -141,10 +134,12 @@ public final class AutomaticWindow {
     if (settings.windowDays() == 0) {
       clock.followCoordinator();
       reportProblem(agreement.findProblem());
-    } else if (clockLoaded && (readingsExchanged || !clock.needsPeerReading())) {
-      expireDueBatches();
+    } else {
+      loadClock();
+      if (clockLoaded) {
+        expireDueBatches();
+      }
     }
-    readingsExchanged |= clockLoaded;
   }
 
   private void reportProblem(String problem) {

@@ -10,14 +10,14 @@ import io.bordermine.site.replication.ClockReadings.Source;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Detects a large jump of the site's wall clock, or a large difference from the coordinator's. The
- * last trusted reading is stored, so a restart does not hide a jump.
+ * last trusted reading is stored, so a restart does not hide a jump. Each node judges only its own
+ * clock.
  */
 final class ClockMonitor {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -26,7 +26,7 @@ final class ClockMonitor {
   /** Limits what expires if the site and the coordinator start with the same wrong clock. */
   private static final long MAX_SHUTDOWN_MILLIS = 31 * DAY_MILLIS;
 
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 2;
   private static final Duration PERSIST_INTERVAL = Duration.ofMinutes(10);
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockMonitor.class);
 
@@ -54,10 +54,9 @@ final class ClockMonitor {
   /** Whether the reading follows the coordinator's clock, at a site without a window. */
   private boolean followsCoordinator;
 
-  /** Whether the coordinator's clock was over a day ahead of the stored reading. */
-  private boolean storedBehindCoordinator;
+  /** The longest gap after the trusted reading that can be a shutdown of this machine. */
+  private long maxShutdownMillis = Long.MAX_VALUE;
 
-  private boolean shutdownExcluded;
   private long persistedMillis;
   private State persistedState = State.RESTARTED;
 
@@ -108,45 +107,13 @@ final class ClockMonitor {
       }
       // Format 1 has no version, and may hold a reading that no other clock has confirmed.
       corroborated = content.hasRemaining();
-      storedBehindCoordinator = corroborated && content.get() >= 3 && content.get() != 0;
+      maxShutdownMillis = MAX_SHUTDOWN_MILLIS;
     }
     if (readings.memory != null) {
       setTrustedMillis(ByteBuffer.wrap(readings.memory).getLong() + loop.getUptimeMillis());
       corroborated = true;
-      shutdownExcluded = true;
+      maxShutdownMillis = 0;
     }
-    if (shutdownExcluded || (corroborated && state == State.JUMPED)) {
-      clocks.recordTime(Source.TRUSTED, getTrustedMillis());
-    } else if (corroborated) {
-      clocks.recordTime(Source.STORED, getTrustedMillis());
-    }
-  }
-
-  boolean needsPeerReading() {
-    return state == State.RESTARTED
-        && !shutdownExcluded
-        && !(corroborated && isNearTrusted(loop.currentTimeMillis()));
-  }
-
-  /** The other copy's reading spans this node's shutdown, so it tells that from a jump. */
-  private void adoptPeerReading() {
-    OptionalLong storedMillis = clocks.estimateTime(Source.STORED_BY_PEER);
-    if (!corroborated && storedMillis.isPresent()) {
-      // The fallback, the time of the last record, may be from after a jump.
-      setTrustedMillis(storedMillis.getAsLong());
-      clocks.recordTime(Source.STORED, storedMillis.getAsLong());
-      corroborated = true;
-    }
-    Stream.of(Source.TRUSTED_BY_PRIMARY, Source.TRUSTED_BY_REPLICA)
-        .flatMapToLong(source -> clocks.estimateTime(source).stream())
-        .max()
-        .ifPresent(millis -> {
-          setTrustedMillis(millis);
-          clocks.recordTime(Source.TRUSTED, millis);
-          corroborated = true;
-          predatesRestart = false;
-          shutdownExcluded = true;
-        });
   }
 
   /** Replaces {@link #findProblem} at a site without a window, where no jump needs a decision. */
@@ -162,46 +129,28 @@ final class ClockMonitor {
     setTrustedMillis(nowMillis);
     corroborated = isCorroborated;
     predatesRestart = false;
-    if (corroborated) {
-      clocks.recordTime(Source.TRUSTED, nowMillis);
-    }
     enterState(State.TRUSTED);
   }
 
   /** Returns why the clocks cannot be trusted, or "". */
   String findProblem() {
     long nowMillis = loop.currentTimeMillis();
-    if (needsPeerReading()) {
-      adoptPeerReading();
-    }
-    if (!isNearTrusted(nowMillis)
-        && mayFollowShutdown(nowMillis)
-        && hasCoordinatorJumped(nowMillis)) {
-      shutdownExcluded = true;
-    }
     if (!isPlausible(nowMillis)) {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
         return "the node was off, and waits for a coordinator's clock";
       }
-      if (state != State.RESTARTED || shutdownExcluded) {
+      if (state != State.RESTARTED || maxShutdownMillis == 0) {
         // The coordinator's clock may have arrived only after the last accepted reading.
         corroborated |=
             state == State.TRUSTED && agreesWith(Source.COORDINATOR, getTrustedMillis());
         enterState(State.JUMPED);
-        if (corroborated) {
-          clocks.recordTime(Source.TRUSTED, getTrustedMillis());
-        }
       }
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
     }
     // The two copies may share a wrong time server, so the replica confirms no first reading.
     boolean replicaConfirms = corroborated && agreesWith(Source.REPLICA, nowMillis);
-    trustReading(
-        nowMillis,
-        replicaConfirms
-            || agreesWith(Source.COORDINATOR, nowMillis)
-            || agreesWith(Source.TRUSTED_BY_PRIMARY, nowMillis));
+    trustReading(nowMillis, replicaConfirms || agreesWith(Source.COORDINATOR, nowMillis));
     long skewMillis =
         Math.abs(clocks.estimateTime(Source.COORDINATOR).orElse(nowMillis) - nowMillis);
     return skewMillis > MAX_JUMP_MILLIS
@@ -212,7 +161,6 @@ final class ClockMonitor {
 
   private boolean isPlausible(long nowMillis) {
     return isNearTrusted(nowMillis)
-        || agreesWith(Source.TRUSTED_BY_PRIMARY, nowMillis)
         || (mayFollowShutdown(nowMillis) && agreesWith(Source.COORDINATOR, nowMillis));
   }
 
@@ -222,21 +170,7 @@ final class ClockMonitor {
 
   private boolean mayFollowShutdown(long nowMillis) {
     long gapMillis = nowMillis - getTrustedMillis();
-    return state == State.RESTARTED
-        && !shutdownExcluded
-        && gapMillis > 0
-        && gapMillis <= MAX_SHUTDOWN_MILLIS;
-  }
-
-  /** Returns whether the coordinator reports a forward jump that the trusted reading lacks. */
-  private boolean hasCoordinatorJumped(long nowMillis) {
-    // The site's clock may follow the coordinator's jump only at a reboot, days later.
-    long maxAgeMillis =
-        storedBehindCoordinator && agreesWith(Source.COORDINATOR, nowMillis)
-            ? MAX_SHUTDOWN_MILLIS
-            : MAX_JUMP_MILLIS;
-    return clocks.estimateTime(Source.COORDINATOR_BEFORE_JUMP).stream()
-        .anyMatch(millis -> millis >= getTrustedMillis() - maxAgeMillis);
+    return state == State.RESTARTED && gapMillis > 0 && gapMillis <= maxShutdownMillis;
   }
 
   private boolean agreesWith(Source source, long millis) {
@@ -334,11 +268,8 @@ final class ClockMonitor {
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
       persistedState = next;
       persistedMillis = trustedMillis;
-      storedBehindCoordinator =
-          clocks.estimateTime(Source.COORDINATOR).orElse(0) > trustedMillis + MAX_JUMP_MILLIS;
-      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 3).putLong(trustedMillis);
+      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 2).putLong(trustedMillis);
       content.put((byte) (next == State.JUMPED ? 1 : 0)).put(FORMAT_VERSION);
-      content.put((byte) (storedBehindCoordinator ? 1 : 0));
       long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
           () -> {

@@ -15,12 +15,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rebooted site must suspend expiry after a clock jump, and resume it after a shutdown. */
-class ClockJumpReportTest {
+class ClockJumpTest {
   private static final Duration GAP = Duration.ofDays(20);
   private static final String OTHER_SITE_HOST = "site-001-replica";
 
   @ParameterizedTest
   @CsvSource({
+    "coordinator-0, 0, 1",
     "follower, 0, 3",
     "aggregator-0, 2, 1",
     "site-000-spare, 0, 1",
@@ -70,7 +71,7 @@ class ClockJumpReportTest {
     }
     test.rebootAfterGap(test.copies);
     test.setAllClocks(GAP.plusHours(72));
-    test.assertSuspended();
+    KnownBugs.expectFailure("L13", test::assertSuspended);
   }
 
   /** A suspend stops the monotonic clock, and the wall clock is corrected after the resume. */
@@ -97,9 +98,6 @@ class ClockJumpReportTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(60);
     suspended.setClockSkew(GAP);
-    if (host.equals("coordinator-0")) {
-      KnownBugs.expectFailure("O100", test::assertExpired);
-    }
     test.assertExpired();
   }
 
@@ -131,7 +129,7 @@ class ClockJumpReportTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(90);
     test.setAllClocks(GAP);
-    KnownBugs.expectFailure("O100", test::assertExpired);
+    test.assertExpired();
   }
 
   @Test
@@ -157,9 +155,6 @@ class ClockJumpReportTest {
     test.runSeconds(60);
     test.setAllClocks(GAP);
     test.rebootAfterGap(test.copies);
-    if (skewDays < 0) {
-      KnownBugs.expectFailure("O100", test::assertExpired);
-    }
     test.assertExpired();
   }
 
@@ -170,7 +165,7 @@ class ClockJumpReportTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(20);
     test.rebootAfterGap(test.listRunningMachines());
-    test.assertSuspended();
+    KnownBugs.expectFailure("L13", test::assertSuspended);
     var _ = test.site.primary().getIngestion().confirmClock();
     test.assertExpired();
   }
@@ -185,7 +180,7 @@ class ClockJumpReportTest {
     test.insertBatch();
     SimulatedNode primary = test.site.primary().machine;
     test.copies.stream().filter(copy -> !copy.equals(primary)).forEach(SimulatedNode::losePower);
-    test.assertSuspended();
+    KnownBugs.expectFailure("L13", test::assertSuspended);
     test.copies.forEach(test.cluster::startIfStopped);
     test.rebootAfterGap(List.of(test.cluster.getLeader().machine));
     test.runSeconds(30);
@@ -210,7 +205,7 @@ class ClockJumpReportTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(60);
     test.cluster.simulation.getNetwork().clearFaults();
-    test.assertSuspended();
+    KnownBugs.expectFailure("L13", test::assertSuspended);
     test.site.primary().machine.losePower();
     test.assertSuspended();
   }
