@@ -12,7 +12,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L4 | [Separate tables shared receipt ids](loading/l4-separate-tables.md) | Fixed | `IngestCommandTest.separateTablesKeepReceiptsWithOneId` |
 | L5 | [Listings and refusals rested on uncommitted operations](sites/l5-uncommitted-listings.md) | Fixed | `SiteRoutesTest.listingsShowNoUncommittedOperation` |
 | L6 | [A repair destroyed the only intact payload](sites/l6-repair-overwrites-payload.md) | Fixed | `RecoveryTest.recordWithoutPayloadNeverSupersedesAnIntactOne` |
-| L7 | [A site's backup was restored short, or taken from an outdated log](sites/l7-short-backups.md) | Partly fixed | `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`; expected to fail: `LogStoreTest.backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused` |
+| L7 | [A site's backup was restored short, or taken from an outdated log](sites/l7-short-backups.md) | Fixed | `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`, `LogStoreTest.backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused` |
 | L8 | [A corrupt payload skipped the check for shared receipts](loading/l8-unchecked-shared-receipts.md) | Fixed | `ReceiptIdentityTest.corruptPayloadDelaysTheCheckForSharedReceipts` |
 | L9 | [Another number of coordinators hid the documents](coordinators/l9-coordinator-count.md) | Fixed | `StoreLayoutTest` |
 | L10 | [A changed request was taken for a repeat](loading/l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
@@ -42,7 +42,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L35 | [Rebooted copies forgot a jump of their clocks](clocks/l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
 | L36 | [A backup with a damaged end segment was restored short](sites/l36-damaged-backup-end.md) | Fixed | `LogStoreTest.restoreRefusesAShortBackupWhoseEndSegmentIsDamaged` |
 | L37 | [Writes that only an aggregator had heard of were lost unnoticed](membership/l37-writes-known-to-an-aggregator.md) | Fixed | `LostHistoryTest.writesThatOnlyAnAggregatorHasHeardOfStopTheSite` |
-| L38 | [A clock jump that the leader had seen expired batches](clocks/l38-jump-known-to-the-leader.md) | Fixed | `LeaderClockJumpTest` |
+| L38 | [A clock jump that the leader had seen expired batches](clocks/l38-jump-known-to-the-leader.md) | Fixed | `ClockJumpTest` |
 | L39 | [A failed command replaced a saved result](results/l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
 | L40 | [Three commands accepted a loss that a running node knew of](coordinators/l40-accepted-losses.md) | Fixed | `LostNodeTest` |
 | L41 | [`replace-node SPARE --with` skipped the check of a removal](membership/l41-spare-replacement.md) | Fixed | `LostNodeTest.spareThatMayHoldTheOnlyLaterEpochIsNotReplaced` |
@@ -52,7 +52,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L45 | [A new file joined an unrelated source](loading/l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
 | L46 | [Appended baskets were skipped if they equalled another source](loading/l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
 | L47 | [`ingest` trusted the listing of a replaced primary](membership/l47-replaced-primary-lists.md) | Fixed | `OutdatedListingTest.commandsIgnoreTheListingOfAReplacedPrimary` |
-| L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpReportTest`; expected to fail: `ClockJumpReportTest.oneRunningNodePreventsExpiry`, `ClockJumpReportTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
+| L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpTest`; expected to fail: `ClockJumpTest.oneRunningNodePreventsExpiry`, `ClockJumpTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](clocks/l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](security/l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
@@ -63,7 +63,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L49 | [Following the advice of two refusals deleted the previous night](loading/l49-advised-date-lost-previous-night.md) | Partly fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival`; expected to fail: `ArrivalDateTest.replacementWithNewSalesKeepsThePreviousNight` |
 | L54 | [One primary's old `cluster.json` expired batches](clocks/l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
 | L58 | [A correction that added ids was taken for a repeat](loading/l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
-| L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed | `ClockJumpReportTest` |
+| L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed | `ClockJumpTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |

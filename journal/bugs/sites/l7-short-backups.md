@@ -25,3 +25,9 @@ restored site [stops](../membership/w1-lost-history.md).
 
 **Tests.** `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`, `backupOfAnEarlierReleaseIsRestoredUnlessItsEndIsCorrupt`, `backupRefusesAStoppedLogThatLacksItsCommittedRecord`;
 `BackupTest.backupOfAnOldDiskFailsWhileNoCopyServes`.
+
+## The limit, and its safe side
+
+A backup of 0.3.0 or earlier without its last segment has the same bytes as the complete backup of an earlier moment, so no reader can tell them apart. A
+warning after the restore was the unsafe side: scripts ignore it. `restore` now refuses every source without a recorded end, names its last sequence, and
+needs `--accept-unverified-end`. That includes a node's own directory, whose `committed` file may be as old or as absent as its segments.

@@ -29,12 +29,19 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "For a coordinator: also replace documents that differ from the backup's.")
   private boolean replace;
 
+  @Option(
+      names = "--accept-unverified-end",
+      description =
+          "For a site: restore a backup that does not record its end, and so may lack its last records.")
+  private boolean acceptUnverifiedEnd;
+
   @Parameters(paramLabel = "DIR", description = "A directory that `backup` wrote.")
   private Path backupDirectory;
 
   @Override
   public Integer call() throws IOException {
     if (selection.isCoordinator()) {
+      Validation.checkArgument(!acceptUnverifiedEnd, "--accept-unverified-end needs a site's node");
       restoreDocuments();
       return 0;
     }
@@ -42,13 +49,13 @@ public final class RestoreCommand implements Callable<Integer> {
         !replace, "--replace needs a coordinator; a site's log is never replaced");
     Path target = selection.resolveLogDirectory();
     LogBackup.Restored restored =
-        LogBackup.restoreLog(selection.resolveSite(), backupDirectory, target);
+        LogBackup.restoreLog(selection.resolveSite(), backupDirectory, target, acceptUnverifiedEnd);
     selection.printTail(restored.tail(), target);
     if (!restored.endVerified()) {
       spec.commandLine()
           .getErr()
           .printf(
-              "warning: the backup does not record its last sequence, like those of releases before 0.4.0; repeat every write after sequence %d%n",
+              "warning: the backup does not record its end; repeat every write after sequence %d%n",
               restored.tail().sequence());
     }
     return 0;

@@ -54,8 +54,14 @@ public final class LogBackup {
         });
   }
 
-  /** Like {@link #copyLog}, but refuses a {@code backup} that has lost its last records. */
-  public static Restored restoreLog(String site, Path backup, Path target) throws IOException {
+  /**
+   * Like {@link #copyLog}, but refuses a {@code backup} that has lost its last records.
+   *
+   * @param acceptUnverifiedEnd whether to restore a backup that does not record its end, and so
+   *     equals a complete earlier one if it has lost its last segments
+   */
+  public static Restored restoreLog(
+      String site, Path backup, Path target, boolean acceptUnverifiedEnd) throws IOException {
     if (Files.isDirectory(backup) && listSegmentsAfter(backup, "").isEmpty()) {
       throw createNoLogError(backup);
     }
@@ -71,6 +77,9 @@ public final class LogBackup {
               end.checkSegmentAbsent();
             }
             end.checkTrailingBytes();
+            if (!acceptUnverifiedEnd) {
+              throw createUnverifiedEndError(backup, index.getTail());
+            }
           }
           return new Restored(index.getTail(), recorded);
         });
@@ -89,6 +98,14 @@ public final class LogBackup {
     if (Files.exists(target)) {
       throw Validation.createError(target + " already exists");
     }
+  }
+
+  private static BordermineException createUnverifiedEndError(Path backup, SitePosition tail) {
+    return Validation.createError(
+        ("%s does not record its end, like a data directory or a backup of a release before 0.4.0, so"
+                + " it may lack records after sequence %d; compare that with the output of `backup`,"
+                + " and pass --accept-unverified-end to restore it")
+            .formatted(backup, tail.sequence()));
   }
 
   private static BordermineException createNoLogError(Path directory) {

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
@@ -229,7 +228,7 @@ class LogStoreTest {
       LogBackup.copyLog(SITE, source, backup, _ -> {});
       assertEquals(
           new LogBackup.Restored(header.position(), true),
-          LogBackup.restoreLog(SITE, backup, directory.resolve("restored")));
+          LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), false));
     }
   }
 
@@ -283,10 +282,11 @@ class LogStoreTest {
       assertTrue(writer.get() > 0);
     }
     Path backup = directory.resolve("backup-0");
-    assertThrows(BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, source));
+    assertThrows(
+        BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, source, false));
     Files.delete(backup.resolve(FIRST_SEGMENT));
     Path restored = directory.resolve("restored");
-    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
     assertFalse(Files.exists(restored));
   }
 
@@ -298,18 +298,19 @@ class LogStoreTest {
     byte[] bytes = Files.readAllBytes(lastSegment);
     assertCorruptFrameIsRefused(backup, restored);
     Files.write(lastSegment, Arrays.copyOf(bytes, bytes.length - 1));
-    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
     Files.delete(lastSegment);
-    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
 
     Files.write(lastSegment, bytes);
-    assertTrue(LogBackup.restoreLog(SITE, backup, restored).endVerified());
+    assertTrue(LogBackup.restoreLog(SITE, backup, restored, false).endVerified());
     try (LogStore store = openStore(new FileDisk(restored))) {
       appendInsert(store, "c");
     }
     Path later = directory.resolve("later");
     LogBackup.copyLog(SITE, restored, later, _ -> {});
-    LogBackup.Restored result = LogBackup.restoreLog(SITE, later, directory.resolve("again"));
+    LogBackup.Restored result =
+        LogBackup.restoreLog(SITE, later, directory.resolve("again"), false);
     assertTrue(result.endVerified());
     assertEquals(3, result.tail().sequence());
   }
@@ -320,7 +321,8 @@ class LogStoreTest {
     Path backup = createBackup(directory);
     Files.delete(backup.resolve(SegmentFiles.formatName(0)));
     assertCorruptFrameIsRefused(backup, directory.resolve("restored"));
-    LogBackup.Restored result = LogBackup.restoreLog(SITE, backup, directory.resolve("restored"));
+    LogBackup.Restored result =
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), true);
     assertFalse(result.endVerified());
     assertEquals(2, result.tail().sequence());
 
@@ -329,7 +331,8 @@ class LogStoreTest {
         lastSegment,
         Arrays.copyOf(Files.readAllBytes(lastSegment), (int) Files.size(lastSegment) - 1));
     assertEquals(
-        1, LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off")).tail().sequence());
+        1,
+        LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off"), true).tail().sequence());
   }
 
   @Test
@@ -345,23 +348,25 @@ class LogStoreTest {
       Files.delete(backup.resolve(SegmentFiles.formatName(lostSegment)));
       for (byte[] damaged : List.of(corrupt, new byte[0], Arrays.copyOf(bytes, bytes.length - 1))) {
         Files.write(endSegment, damaged);
-        assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored));
+        assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, true));
       }
     }
   }
 
-  /** Expected to fail: the rest equals a valid earlier backup. */
+  /** The rest equals a valid earlier backup. */
   @Test
   void backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused(@TempDir Path directory)
       throws IOException {
     Path backup = createBackup(directory);
     Files.delete(backup.resolve(SegmentFiles.formatName(0)));
     Files.delete(backup.resolve(SegmentFiles.formatName(2)));
-    assertEquals(
-        1,
-        LogBackup.restoreLog(SITE, backup, directory.resolve("restored")).tail().sequence(),
-        "L7 no longer shows: update the README");
-    abort("known bug L7: a backup of sequence 2 was restored to sequence 1");
+    Path restored = directory.resolve("restored");
+    var refusal =
+        assertThrows(
+            BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
+    assertTrue(
+        String.valueOf(refusal.getMessage()).matches(".*sequence 1;.*--accept-unverified-end.*"));
+    assertFalse(Files.exists(restored));
   }
 
   @Test
@@ -382,7 +387,7 @@ class LogStoreTest {
     LogBackup.copyLog(SITE, directory.resolve("log"), backup, _ -> {});
     assertEquals(
         new LogBackup.Restored(SitePosition.ORIGIN, true),
-        LogBackup.restoreLog(SITE, backup, directory.resolve("restored")));
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), false));
   }
 
   @Test
@@ -417,7 +422,7 @@ class LogStoreTest {
       byte[] corrupt = bytes.clone();
       corrupt[offset] ^= 1;
       Files.write(segment, corrupt);
-      assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, target));
+      assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, target, true));
     }
     Files.write(segment, bytes);
   }

@@ -79,7 +79,12 @@ final class UpgradeTest {
             cluster.getDataDirectory(processId).resolve("sites", SITE),
             directory.resolve("lost-" + processId));
       }
-      runCommand("restore", "--id=sites-1", "--site=" + SITE, directory.resolve("backup"));
+      runCommand(
+          "restore",
+          "--id=sites-1",
+          "--site=" + SITE,
+          "--accept-unverified-end",
+          directory.resolve("backup"));
       cluster.startProcesses();
       assertAnswerUnchanged(client);
       assertNextWriteSurvivesRestart(cluster, client);
