@@ -24,7 +24,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +42,7 @@ final class UpgradeTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void singleCoordinatorSitesAndBackupOpenWhole(String release) throws Exception {
     ReleaseArchive.extractArchive(release + "/single.zip", directory);
     try (var _ = reserveStoredPorts(12_800);
@@ -93,7 +92,7 @@ final class UpgradeTest {
 
   /** A site that is still on the release is unreachable, and the release stored no vector of it. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void queriesConvergeUntilTheLastSiteIsUpgraded(String release) throws Exception {
     ReleaseArchive.extractArchive(release + "/single.zip", directory);
     Path clusterFile = directory.resolve("cluster.json");
@@ -107,7 +106,7 @@ final class UpgradeTest {
       cluster.killProcess("coordinator-0");
       cluster.launchProcess("coordinator-0");
       assertMembershipUnchanged(client);
-      if (release.equals("0.3.0")) {
+      if (release.compareTo("0.3.0") >= 0) {
         runCommand("cluster", "confirm-cut", "--former-disks-deleted");
       } else {
         runCommand("cluster", "confirm-cut");
@@ -137,7 +136,7 @@ final class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void raftStateRetiredSiteAndCredentialsOpenWhole(String release) throws Exception {
     ReleaseArchive.extractArchive(release + "/replicated.zip", directory);
     ReleaseArchive.renewValidity(directory);
@@ -180,9 +179,10 @@ final class UpgradeTest {
     }
   }
 
-  @Test
-  void backupOfTheCoordinatorsIsRestoredWhole() throws Exception {
-    ReleaseArchive.extractArchive("0.3.0/single.zip", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void backupOfTheCoordinatorsIsRestoredWhole(String release) throws Exception {
+    ReleaseArchive.extractArchive(release + "/single.zip", directory);
     try (var _ = reserveStoredPorts(12_800);
         var cluster = ClusterFixture.openDirectory(directory);
         BordermineClient client = cluster.createClient()) {
