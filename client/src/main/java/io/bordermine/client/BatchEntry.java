@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last operation of one batch. Only an unexpired batch has a request count and hashes.
  *
+ * @param date null in the undated partition
  * @param basketCount the baskets that were neither skipped nor replaced later
  * @param requestCount the baskets of the request, which the hashes cover
  * @param receiptHash null unless the request had receipt ids
@@ -16,7 +17,7 @@ public record BatchEntry(
     long sequence,
     String type,
     String batchId,
-    LocalDate date,
+    @Nullable LocalDate date,
     int basketCount,
     int requestCount,
     @Nullable String contentHash,

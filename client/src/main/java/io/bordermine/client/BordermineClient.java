@@ -104,6 +104,10 @@ public final class BordermineClient implements AutoCloseable {
     return settings.siteUrls().keySet().stream().sorted().toList();
   }
 
+  public SiteLoader getLoader(String site) {
+    return new SiteLoader(this, site);
+  }
+
   public WriteReply insertBatch(
       String site,
       String batchId,
@@ -433,13 +437,17 @@ public final class BordermineClient implements AutoCloseable {
         site, request, body -> Json.MAPPER.readValue(body.readAllBytes(), WriteReply.class));
   }
 
-  private static String getSitePath(String site) {
+  static String getSitePath(String site) {
     return "/v1/sites/" + encodeComponent(site);
   }
 
   private static String getBatchPath(String site, String batchId) {
+    return getSitePath(site) + getBatchSubpath(batchId);
+  }
+
+  static String getBatchSubpath(String batchId) {
     // That path would be the listing of all batches.
     Validation.checkArgument(!batchId.isEmpty(), "batchId is empty");
-    return getSitePath(site) + "/batches/" + encodeComponent(batchId);
+    return "/batches/" + encodeComponent(batchId);
   }
 }

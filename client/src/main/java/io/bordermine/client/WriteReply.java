@@ -9,6 +9,8 @@ package io.bordermine.client;
  * @param removedCount the baskets that left the window for a receipt without items, or with their
  *     date's replacement
  * @param outdatedCount the skipped receipts that an earlier correction has replaced or removed
+ * @param voidedCount the skipped receipts that have a tombstone
+ * @param unmatchedCount the voids of the request that have matched no receipt
  */
 public record WriteReply(
     long sequence,
@@ -17,8 +19,10 @@ public record WriteReply(
     long skippedCount,
     long replacedCount,
     long removedCount,
-    long outdatedCount) {
+    long outdatedCount,
+    long voidedCount,
+    long unmatchedCount) {
   public WriteReply(long sequence, long basketCount, boolean duplicate) {
-    this(sequence, basketCount, duplicate, 0, 0, 0, 0);
+    this(sequence, basketCount, duplicate, 0, 0, 0, 0, 0, 0);
   }
 }

@@ -1,0 +1,93 @@
+package io.bordermine.client;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The parameters that all requests for one file or frame share. Immutable. */
+public final class Load {
+  private final Operation operation;
+  private final Map<String, Object> options;
+
+  /** What a site does with the baskets, and with those that it has under the same key. */
+  public enum Operation {
+    /** Adds new receipts. A stored receipt with other items is a conflict. */
+    INSERT,
+    /** Also replaces stored receipts, and voids those without items. */
+    UPSERT,
+    /** Stores baskets without ids as the snapshot of one partition. */
+    CREATE,
+    /** Adds baskets without ids under a source or a batch id. */
+    APPEND,
+    /** Replaces the whole content of a range of dates. */
+    OVERWRITE
+  }
+
+  private Load(Operation operation, Map<String, Object> options) {
+    this.operation = operation;
+    this.options = options;
+  }
+
+  public static Load of(Operation operation) {
+    return new Load(operation, Map.of());
+  }
+
+  public Operation getOperation() {
+    return operation;
+  }
+
+  /** Names the values of each id in their order, as {@code name} or {@code name:type}. */
+  public Load withIdFields(List<String> fields) {
+    return withOption("idFields", String.join(",", fields));
+  }
+
+  /** Names the input, which implies {@link #withAdditional}. */
+  public Load withSource(String source) {
+    return withOption("source", source);
+  }
+
+  /** States that the baskets differ from those of another kind in their partitions. */
+  public Load withAdditional() {
+    return withOption("additional", true);
+  }
+
+  /** States the rule that gave the baskets their dates. */
+  public Load withDayRule(DayRule rule) {
+    return withOption("timeZone", rule.timeZone()).withOption("dayStart", rule.dayStart());
+  }
+
+  /** Lets the rule of {@link #withDayRule} replace the site's. */
+  public Load withDayRuleChange() {
+    return withOption("changeDayRule", true);
+  }
+
+  /** Marks a share of a spread input. {@code claim} must determine the share of every site. */
+  public Load withClaim(String claim) {
+    return withOption("claim", claim);
+  }
+
+  /** Sets the inclusive range of an overwrite. */
+  public Load withDates(LocalDate fromDate, LocalDate toDate) {
+    return withOption("fromDate", fromDate).withOption("toDate", toDate);
+  }
+
+  /** States that an overwrite goes to every site, so that it may replace a spread input. */
+  public Load withAllSites() {
+    return withOption("allSites", true);
+  }
+
+  /** Returns a mutable copy of the query parameters. */
+  Map<String, Object> createParameters() {
+    Map<String, Object> parameters = new TreeMap<>(options);
+    parameters.put("operation", operation.name().toLowerCase(Locale.ROOT));
+    return parameters;
+  }
+
+  private Load withOption(String name, Object value) {
+    Map<String, Object> changed = new TreeMap<>(options);
+    changed.put(name, value);
+    return new Load(operation, changed);
+  }
+}
