@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the text, numbers and flags in the cells of a table. */
 public final class CellValues {
-  static final Pattern MISSING_VALUE =
+  public static final Pattern MISSING_VALUE =
       Pattern.compile(
           "|nan|n/?a|null|none|\\\\N|#N/A|#[A-Z/0]+[!?]|\\p{Punct}+", Pattern.CASE_INSENSITIVE);
 
@@ -42,7 +42,7 @@ public final class CellValues {
   }
 
   /** Normalizes an item, or throws if the result depends on {@code formatting} and that is null. */
-  static String readItem(String text, @Nullable ItemFormatting formatting) {
+  public static String readItem(String text, @Nullable ItemFormatting formatting) {
     String kept = normalizeText(text);
     if (formatting == ItemFormatting.KEEP || !TextNormalization.hasFormatting(kept)) {
       return kept;
@@ -62,7 +62,7 @@ public final class CellValues {
   }
 
   /** Removes the differences that a reader of the text cannot see, and the spaces around it. */
-  static String normalizeText(String text) {
+  public static String normalizeText(String text) {
     return TextNormalization.normalizeText(text);
   }
 
@@ -70,7 +70,7 @@ public final class CellValues {
    * Returns the start of {@code value} for a message, without characters that a terminal
    * interprets.
    */
-  static String quoteValue(String value) {
+  public static String quoteValue(String value) {
     StringBuilder quoted = new StringBuilder("'");
     for (int index = 0; index < Math.min(value.length(), MAX_QUOTED_LENGTH); index++) {
       quoted.append(Character.isISOControl(value.charAt(index)) ? '\uFFFD' : value.charAt(index));
@@ -79,13 +79,13 @@ public final class CellValues {
   }
 
   /** Removes the differences in letter case, character width and a final period. */
-  static String foldSpelling(String text) {
+  public static String foldSpelling(String text) {
     String folded =
         Normalizer.normalize(normalizeItem(text), Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     return folded.endsWith(".") ? folded.substring(0, folded.length() - 1) : folded;
   }
 
-  static String formatValues(List<String> values) {
+  public static String formatValues(List<String> values) {
     StringJoiner text =
         new StringJoiner(", ", "[", values.size() > MAX_LISTED_COUNT ? ", ...]" : "]");
     for (String value : values.subList(0, Math.min(values.size(), MAX_LISTED_COUNT))) {
@@ -95,7 +95,7 @@ public final class CellValues {
   }
 
   /** Returns whether {@code cell} has only ASCII digits, or is empty. */
-  static boolean isNumber(String cell) {
+  public static boolean isNumber(String cell) {
     for (int index = 0; index < cell.length(); index++) {
       if (cell.charAt(index) < '0' || cell.charAt(index) > '9') {
         return false;
@@ -104,7 +104,7 @@ public final class CellValues {
     return true;
   }
 
-  static boolean hasDigit(String cell) {
+  public static boolean hasDigit(String cell) {
     for (int index = 0; index < cell.length(); index++) {
       if (Character.isDigit(cell.charAt(index))) {
         return true;
@@ -113,7 +113,7 @@ public final class CellValues {
     return false;
   }
 
-  static List<String> splitCell(String cell, char separator) {
+  public static List<String> splitCell(String cell, char separator) {
     List<String> parts = new ArrayList<>();
     for (var tokens = new StringTokenizer(cell, String.valueOf(separator));
         tokens.hasMoreTokens(); ) {
@@ -122,20 +122,20 @@ public final class CellValues {
     return parts;
   }
 
-  static boolean isQuantity(String cell) {
+  public static boolean isQuantity(String cell) {
     return QUANTITY.matcher(cell).matches();
   }
 
-  static boolean isFlag(String cell) {
+  public static boolean isFlag(String cell) {
     return isTrue(cell) || FALSE_VALUES.contains(cell.toLowerCase(Locale.ROOT));
   }
 
-  static boolean isTrue(String cell) {
+  public static boolean isTrue(String cell) {
     return TRUE_VALUES.contains(cell.toLowerCase(Locale.ROOT));
   }
 
   /** Returns whether {@code cell} is a number below 0, written as -1, 1- or (1). */
-  static boolean isNegative(String cell) {
+  public static boolean isNegative(String cell) {
     return cell.length() > 1
         && ("-\u2212(".indexOf(cell.charAt(0)) >= 0 || cell.endsWith("-"))
         && cell.chars().allMatch(character -> "-\u2212().,0123456789".indexOf(character) >= 0)

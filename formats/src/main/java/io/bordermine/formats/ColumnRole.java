@@ -14,7 +14,10 @@ public enum ColumnRole {
   DATE(
       "(transaction|receipt|order|invoice|bill|ticket|sales?|purchase|business)?(date|datetime|timestamp)"),
   QUANTITY("(item|line|order|sales?)?(quantity|qty)(sold)?"),
-  /** Never assigned by name. */
+  /** A time that a {@link DayRule} converts to the date. */
+  TIME("(?!)"),
+  /** A column that may have its value only in the first row of a basket. */
+  FILL("(?!)"),
   IGNORE("(?!)");
 
   private final Pattern usualNames;
@@ -24,7 +27,7 @@ public enum ColumnRole {
   }
 
   /** Removes the differences between {@code Order #}, {@code order_} and {@code ORDER}. */
-  static String normalizeName(String name) {
+  public static String normalizeName(String name) {
     StringBuilder normalized = new StringBuilder();
     for (int index = 0; index < name.length(); index++) {
       if (Character.isLetterOrDigit(name.charAt(index))) {
@@ -34,20 +37,20 @@ public enum ColumnRole {
     return normalized.toString();
   }
 
-  static boolean hasUsualName(String name) {
+  public static boolean hasUsualName(String name) {
     String normalizedName = normalizeName(name);
     return Arrays.stream(values()).anyMatch(role -> role.isUsualName(normalizedName));
   }
 
-  boolean isUsualName(String normalizedName) {
+  public boolean isUsualName(String normalizedName) {
     return usualNames.matcher(normalizedName).matches();
   }
 
-  String getLabel() {
+  public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  String getOption() {
-    return "--" + getLabel() + "-column";
+  public String getOption() {
+    return this == FILL ? "--fill-down" : "--" + getLabel() + "-column";
   }
 }

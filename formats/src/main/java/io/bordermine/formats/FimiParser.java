@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * with LF, CRLF or CR, and a leading byte order mark is ignored.
  */
 public final class FimiParser {
-  static final String SEPARATORS = " \t";
+  public static final String SEPARATORS = " \t";
   static final int MAX_LINE_BYTES = 16 << 20;
 
   /** Spares a small file the page faults of a whole chunk. */
@@ -81,7 +81,7 @@ public final class FimiParser {
   }
 
   /** Parses a stream with ASCII {@code separators}, and returns the next line number. */
-  static long parse(
+  public static long parse(
       InputStream input,
       String separators,
       long firstLineNumber,

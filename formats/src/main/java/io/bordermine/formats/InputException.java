@@ -4,17 +4,17 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 
 /** Malformed or ambiguous input. */
-class InputException extends BordermineException {
-  InputException(String message) {
+public class InputException extends BordermineException {
+  public InputException(String message) {
     super(ErrorCode.INVALID_ARGUMENT, message);
   }
 
-  InputException(long lineNumber, String message) {
+  public InputException(long lineNumber, String message) {
     this("line " + lineNumber + ": " + message);
   }
 
   /** Returns this error with a prefix such as {@code line 7}. */
-  InputException addLocation(String location) {
+  public InputException addLocation(String location) {
     return new InputException(location + ": " + getMessage());
   }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * bzip2.
  */
 public final class InputFile implements Closeable {
-  static final int HEAD_BYTES = 1 << 16;
+  public static final int HEAD_BYTES = 1 << 16;
 
   private final Path path;
   private final InputStream stream;
@@ -47,13 +47,13 @@ public final class InputFile implements Closeable {
     InputStream source = isStandardInput(path) ? System.in : new FileInputStream(path.toFile());
     try {
       InputStream content = new BufferedInputStream(countBytes(source), HEAD_BYTES);
-      Signatures.checkNotTruncated(
-          peekBytes(content, Signatures.HEAD_BYTES), String.valueOf(path.getFileName()));
+      FileSignatures.checkNotTruncated(
+          peekBytes(content, FileSignatures.HEAD_BYTES), String.valueOf(path.getFileName()));
       InputStream decompressed =
-          Signatures.decompressStream(peekBytes(content, Signatures.HEAD_BYTES), content);
+          FileSignatures.decompressStream(peekBytes(content, FileSignatures.HEAD_BYTES), content);
       compressed = !decompressed.equals(content);
       content = compressed ? new BufferedInputStream(decompressed) : content;
-      Signatures.checkSupported(peekBytes(content, Signatures.HEAD_BYTES));
+      FileSignatures.checkSupported(peekBytes(content, FileSignatures.HEAD_BYTES));
       content = trackLastByte(convertToUtf8(content, settings.encoding()));
       int footerRowCount = Objects.requireNonNullElse(settings.footerRows(), 0);
       stream =
@@ -93,17 +93,21 @@ public final class InputFile implements Closeable {
                 .get());
   }
 
-  static String getName(Path path) {
+  public static String getName(Path path) {
     return isStandardInput(path) ? "standard input" : path.toString();
   }
 
-  boolean hasSpmfMetadata() {
+  public boolean isParquet() {
+    return FileSignatures.isParquet(head);
+  }
+
+  public boolean hasSpmfMetadata() {
     String start = new String(head, 0, Math.min(head.length, 16), UTF_8);
     return start.startsWith("@CONVERTED_FROM") || start.startsWith("@ITEM=");
   }
 
   /** Skips the lines that start with {@code @} in a file of SPMF, and returns their number. */
-  long skipSpmfMetadata() throws IOException {
+  public long skipSpmfMetadata() throws IOException {
     long lineCount = 0;
     for (;
         hasSpmfMetadata() && Arrays.equals(peekBytes(stream, 1), new byte[] {'@'});
@@ -113,12 +117,12 @@ public final class InputFile implements Closeable {
     return lineCount;
   }
 
-  interface ContentReader {
+  public interface ContentReader {
     void readContent(InputFile file) throws IOException;
   }
 
   /** Opens {@code path} for {@code reader}, and adds the path to every error. */
-  static void readFile(Path path, InputSettings settings, ContentReader reader) {
+  public static void readFile(Path path, InputSettings settings, ContentReader reader) {
     String name = getName(path);
     try (InputFile file = new InputFile(path, settings)) {
       reader.readContent(file);
@@ -129,7 +133,8 @@ public final class InputFile implements Closeable {
         throw new InputException(name + ": the compressed data is truncated");
       }
       throw new InputException(
-          "cannot read " + name + ": " + Objects.requireNonNullElse(e.getCause(), e));
+          "cannot read %s: %s; if the file is damaged, copy or export it again"
+              .formatted(name, Objects.requireNonNullElse(e.getCause(), e).getMessage()));
     } catch (ItemException e) {
       throw locateItem(e, path, settings);
     } catch (BordermineException e) {
@@ -138,7 +143,7 @@ public final class InputFile implements Closeable {
   }
 
   /** Adds the path to {@code error}, and the item's first line if the file can be read again. */
-  static InputException locateItem(ItemException error, Path path, InputSettings settings) {
+  public static InputException locateItem(ItemException error, Path path, InputSettings settings) {
     if (!isStandardInput(path) && Files.isRegularFile(path)) {
       String firstLine = error.getItem().lines().findFirst().orElse("");
       Pattern item =
@@ -147,7 +152,7 @@ public final class InputFile implements Closeable {
       try (InputFile file = new InputFile(path, settings)) {
         var lines = new BufferedReader(new InputStreamReader(file.stream, UTF_8));
         long lineNumber = 1;
-        for (String line = ParquetTable.hasSignature(file.head) ? null : lines.readLine();
+        for (String line = file.isParquet() ? null : lines.readLine();
             line != null;
             line = lines.readLine(), lineNumber++) {
           if (lineNumber > Objects.requireNonNullElse(settings.headerRows(), 0)
@@ -163,7 +168,7 @@ public final class InputFile implements Closeable {
   }
 
   /** Returns whether the content can be read from {@link #getPath} at any offset. */
-  boolean isSeekable() {
+  public boolean isSeekable() {
     return !compressed && !isStandardInput(path) && Files.isRegularFile(path);
   }
 
@@ -172,26 +177,26 @@ public final class InputFile implements Closeable {
   }
 
   /** Returns the fraction of the file that has been read, or NaN if its size is unknown. */
-  double getProgress() {
+  public double getProgress() {
     long size = isStandardInput(path) ? 0 : path.toFile().length();
     return size == 0 ? Double.NaN : Math.min(1, (double) consumedBytes.get() / size);
   }
 
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 
-  InputStream getStream() {
+  public InputStream getStream() {
     return stream;
   }
 
   /** Returns the first {@link #HEAD_BYTES} bytes of the content. */
-  byte[] getHead() {
+  public byte[] getHead() {
     return head;
   }
 
   /** Returns the lower-case extension before that of a compression, or an empty string. */
-  String getExtension() {
+  public String getExtension() {
     String name = String.valueOf(path.getFileName()).toLowerCase(Locale.ROOT);
     for (String suffix : List.of(".gz", ".zst", ".zstd", ".bz2")) {
       name = name.endsWith(suffix) ? name.substring(0, name.length() - suffix.length()) : name;
@@ -199,7 +204,7 @@ public final class InputFile implements Closeable {
     return name.contains(".") ? name.substring(name.lastIndexOf('.') + 1) : "";
   }
 
-  void skipLines(long lineCount) throws IOException {
+  public void skipLines(long lineCount) throws IOException {
     for (long skipped = 0; skipped < lineCount; ) {
       int next = stream.read();
       if (next < 0) {
@@ -218,7 +223,7 @@ public final class InputFile implements Closeable {
   }
 
   /** Returns whether the text, which must have been read to its end, ends with CR or LF. */
-  boolean endsWithLineBreak() {
+  public boolean endsWithLineBreak() {
     return lastByte == '\n' || lastByte == '\r';
   }
 

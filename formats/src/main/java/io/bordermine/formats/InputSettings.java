@@ -1,7 +1,6 @@
 package io.bordermine.formats;
 
 import java.nio.charset.Charset;
-import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -37,9 +36,13 @@ public record InputSettings(
     @Nullable String nullValue,
     boolean exponentsAllowed,
     @Nullable ItemFormatting itemFormatting,
+    Quantities quantities,
     Dates dates) {
   /** States that a cell is one item. */
   public static final char NO_SEPARATOR = '\0';
+
+  /** The option value that disables the detection of a column. */
+  public static final String NO_COLUMN = "none";
 
   public static final InputSettings DEFAULT =
       new InputSettings(
@@ -56,7 +59,8 @@ public record InputSettings(
           null,
           false,
           ItemFormatting.REMOVE,
-          new Dates(null, null, null, null, null, null));
+          new Quantities(null, null),
+          new Dates(null, null, null, null));
 
   public InputSettings {
     if (separator != null && (separator > 127 || "\"\r\n".indexOf(separator) >= 0)) {
@@ -96,15 +100,16 @@ public record InputSettings(
         nullValue,
         exponentsAllowed,
         itemFormatting,
+        DEFAULT.quantities(),
         DEFAULT.dates());
   }
 
   /** Returns the settings for a table whose rows are checked baskets in {@code itemColumn}. */
-  InputSettings selectListColumn(String itemColumn) {
+  public InputSettings selectListColumn(String itemColumn) {
     Map<ColumnRole, List<String>> roles = new HashMap<>(columns);
     roles.put(ColumnRole.ITEM, List.of(itemColumn));
-    roles.put(ColumnRole.BASKET, List.of(TableLayout.NO_COLUMN));
-    roles.put(ColumnRole.QUANTITY, List.of(TableLayout.NO_COLUMN));
+    roles.put(ColumnRole.BASKET, List.of(NO_COLUMN));
+    roles.put(ColumnRole.QUANTITY, List.of(NO_COLUMN));
     return new InputSettings(
         null,
         null,
@@ -119,31 +124,42 @@ public record InputSettings(
         "",
         true,
         itemFormatting,
+        DEFAULT.quantities(),
         dates);
   }
 
+  /** Returns whether an option names the columns of {@code role}, or states that there are none. */
+  public boolean isStated(ColumnRole role) {
+    return columns.containsKey(role);
+  }
+
   /**
-   * How to read the date column.
+   * How to read the date or time column.
    *
    * @param pattern a {@link DateTimeFormatter} pattern for the whole cell
-   * @param zone the zone to which times with an offset are converted
-   * @param dayStart an earlier time belongs to the previous date
-   * @param midnight null to refuse a table in which 00:00 may be padding that changes dates
-   * @param statedDate the date that the caller gives to baskets without one
+   * @param zone the value of {@code --time-zone}
+   * @param dayStart the value of {@code --day-start}
    */
   public record Dates(
       @Nullable DateOrder order,
       @Nullable String pattern,
       @Nullable ZoneId zone,
-      @Nullable LocalTime dayStart,
-      @Nullable Midnight midnight,
-      @Nullable LocalDate statedDate) {}
+      @Nullable LocalTime dayStart) {}
 
-  /** The meaning of 00:00, as written or in the time zone, after a date. */
-  public enum Midnight {
-    TIME,
-    /** The cell is a date without a time. */
-    PADDING
+  /** How a table states quantities. A null value refuses a table for which it matters. */
+  public record Quantities(@Nullable SalesSign salesSign, @Nullable QuantityPosition position) {}
+
+  /** The sign of the quantity of a sale. A stock ledger has negative ones. */
+  public enum SalesSign {
+    POSITIVE,
+    NEGATIVE
+  }
+
+  /** Where an item's text has its quantity, as in {@code 2 x tea} and {@code tea (2)}. */
+  public enum QuantityPosition {
+    BEFORE,
+    AFTER,
+    NONE
   }
 
   /** The treatment of direction marks and joiners in an item that is otherwise ASCII. */

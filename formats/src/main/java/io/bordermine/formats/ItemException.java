@@ -1,10 +1,10 @@
 package io.bordermine.formats;
 
 /** An invalid item, found in a batch's dictionary, which has no line numbers. */
-final class ItemException extends InputException {
+public final class ItemException extends InputException {
   private final String item;
 
-  ItemException(String item, String message) {
+  public ItemException(String item, String message) {
     super(message);
     this.item = item;
   }

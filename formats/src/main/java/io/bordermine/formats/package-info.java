@@ -1,7 +1,9 @@
 /**
- * Basket readers. {@link io.bordermine.formats.BasketReader} detects the format of a file and
- * streams its baskets; where two readings are plausible it fails and names the option that decides.
- * {@link io.bordermine.formats.FimiParser} and {@link io.bordermine.formats.JsonLinesParser} also
- * parse request bodies.
+ * The settings, results and errors of the readers in {@code io.bordermine.formats.reader}, and the
+ * opening of files. {@link io.bordermine.formats.FimiParser} and {@link io.bordermine.formats.Gzip}
+ * also decode request bodies.
+ *
+ * <p>Each subpackage depends only on this package and the earlier ones: {@code schema}, {@code
+ * parsing}, {@code validation}, {@code detection} and {@code reader}.
  */
 package io.bordermine.formats;

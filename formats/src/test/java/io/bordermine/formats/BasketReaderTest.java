@@ -13,6 +13,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.formats.parsing.JsonLinesParser;
+import io.bordermine.formats.reader.CatalogReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -559,14 +561,12 @@ final class BasketReaderTest {
   }
 
   @Test
-  void basketIdWithDirectionMarksNeedsAnOption() throws IOException {
+  void directionMarksDivideNoBasket() throws IOException {
     Path file = writeFile("a.csv", "Bill,SKU\nB1,egg\n\u202DB1\u202C,ham\n");
-    var unstated = InputSettings.createForCatalog(null, null, null, null, false, null);
-    assertRejected("--item-formatting keep", () -> readBaskets(file, unstated));
-    var keeping =
-        InputSettings.createForCatalog(
-            null, null, null, null, false, InputSettings.ItemFormatting.KEEP);
-    assertEquals(2, readBaskets(file, keeping).size());
+    for (var formatting : Arrays.asList(null, InputSettings.ItemFormatting.KEEP)) {
+      var settings = InputSettings.createForCatalog(null, null, null, null, false, formatting);
+      assertEquals("[[egg, ham]]", readBaskets(file, settings).toString());
+    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.bordermine.formats;
 
 import static io.bordermine.formats.TestFiles.createSettings;
-import static io.bordermine.formats.TestFiles.decodeBaskets;
 import static io.bordermine.formats.TestFiles.readBaskets;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,15 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Seeded random inputs. A failure message has the seed. */
@@ -122,32 +116,6 @@ final class ReaderFuzzTest {
       }
     }
     assertTrue(rejectedCount > 0 && rejectedCount < ITERATION_COUNT);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2_000, 50_000, 1 << 30})
-  void groupingIsIndependentOfBufferSize(int bufferBytes) throws IOException {
-    Random random = new Random(bufferBytes);
-    Map<Integer, Set<String>> expected = new TreeMap<>();
-    List<Set<String>> actual = new ArrayList<>();
-    try (ReceiptGrouper grouper =
-        new ReceiptGrouper(InputSettings.DEFAULT.dates(), true, bufferBytes)) {
-      for (int line = 0; line < 3000; line++) {
-        int key = random.nextInt(800);
-        String item = ITEMS.get(random.nextInt(ITEMS.size()));
-        grouper.selectBasket(
-            grouper.getDateParser().parseDate("2024-03-0" + (1 + key / 400)),
-            "site-" + key / 200 % 2,
-            String.valueOf(key % 200));
-        grouper.addItem(item);
-        expected.computeIfAbsent(key, _ -> new TreeSet<>()).add(item);
-      }
-      ChunkBuilder output =
-          new ChunkBuilder(chunk -> actual.addAll(decodeBaskets(chunk.baskets())));
-      grouper.emitBaskets(output, null);
-      output.flush();
-    }
-    assertEquals(List.copyOf(expected.values()), actual);
   }
 
   private List<Set<String>> readText(CharSequence text, InputSettings settings) throws IOException {

@@ -8,6 +8,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.formats.reader.BasketReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.function.Executable;
 
 /** Reads files into a form that is easy to compare. */
-final class TestFiles {
+public final class TestFiles {
   private TestFiles() {}
 
   static InputSettings createSettings(@Nullable InputFormat format, @Nullable Integer headerRows) {
@@ -54,7 +55,8 @@ final class TestFiles {
         null,
         false,
         InputSettings.ItemFormatting.REMOVE,
-        new InputSettings.Dates(dateOrder, null, null, null, null, null));
+        InputSettings.DEFAULT.quantities(),
+        new InputSettings.Dates(dateOrder, null, null, null));
   }
 
   static List<Set<String>> readBaskets(Path file, InputSettings settings) {
@@ -73,7 +75,7 @@ final class TestFiles {
     return text.toString();
   }
 
-  static List<Set<String>> decodeBaskets(BasketBatch batch) {
+  public static List<Set<String>> decodeBaskets(BasketBatch batch) {
     List<Set<String>> baskets = new ArrayList<>();
     for (int basket = 0; basket < batch.getBasketCount(); basket++) {
       baskets.add(

@@ -6,8 +6,8 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.InputSettings.ItemFormatting;
+import io.bordermine.formats.reader.BasketReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -109,7 +109,7 @@ public final class IngestCommand implements Runnable {
       List<FileIngester.Table> tables = new ArrayList<>();
       for (BasketReader reader :
           input.createReaders(
-              files, date, itemFormatting, new ScanContext(parsers, parserThreads, () -> false))) {
+              files, itemFormatting, new ScanContext(parsers, parserThreads, () -> false))) {
         tables.add(new FileIngester.Table(reader.getPaths().getFirst(), readInput(reader, arena)));
       }
       if (batchId != null && tables.size() > 1) {

@@ -8,9 +8,9 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.BasketChunk;
-import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.EmptyReceipt;
 import io.bordermine.formats.SpillFile;
+import io.bordermine.formats.reader.BasketReader;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.BatchCodec;
 import io.bordermine.site.log.BatchContent;
@@ -73,7 +73,9 @@ final class InputSpool implements Closeable {
       throws IOException {
     try (InputSpool spool = new InputSpool(qualifiesIds)) {
       reader.readChunks(
-          chunk -> spool.addChunk(chunk, reader.getChunkFile()), spool::addEmptyReceipt);
+          new io.bordermine.formats.LoadRules(_ -> io.bordermine.formats.DayRule.NONE, null, null),
+          chunk -> spool.addChunk(chunk, null),
+          spool::addEmptyReceipt);
       return spool.finishInput(arena, reader);
     }
   }
@@ -122,14 +124,14 @@ final class InputSpool implements Closeable {
         lines.mapContent(arena),
         rows.mapContent(arena),
         partitions,
-        reader.getUnassignedSites(),
+        java.util.Map.of(),
         hasIds,
         hasIds || needsJson,
         fileStarts,
         filesByStart,
-        reader.isDatedByDirectories(),
-        reader.isBelowDateDirectories(),
-        reader.hasConvertedHour24(),
+        false,
+        false,
+        false,
         false);
   }
 

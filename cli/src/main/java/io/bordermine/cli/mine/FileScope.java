@@ -5,7 +5,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
-import io.bordermine.formats.BasketReader;
+import io.bordermine.formats.reader.BasketReader;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;

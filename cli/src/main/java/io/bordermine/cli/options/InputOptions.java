@@ -2,17 +2,16 @@ package io.bordermine.cli.options;
 
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.formats.BasketReader;
-import io.bordermine.formats.BasketReader.Grouping;
-import io.bordermine.formats.CatalogReader;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputFormat;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.ItemFormatting;
 import io.bordermine.formats.RowCondition;
+import io.bordermine.formats.reader.BasketReader;
+import io.bordermine.formats.reader.BasketReader.Grouping;
+import io.bordermine.formats.reader.CatalogReader;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -45,8 +44,9 @@ public final class InputOptions {
 
   @Option(
       names = "--basket-column",
-      paramLabel = "NAME",
-      description = "Columns that identify a basket, such as Till,Receipt.")
+      paramLabel = "[FIELD=]NAME",
+      description =
+          "Columns that identify a basket, such as Till,Receipt or till=TillNo,receipt=Bon.")
   private @Nullable List<String> basketColumns;
 
   @Option(names = "--item-column", paramLabel = "NAME", description = "Columns with items.")
@@ -61,8 +61,15 @@ public final class InputOptions {
   @Option(
       names = "--date-column",
       paramLabel = "NAME",
-      description = "Column with the date, or 'none'.")
+      description = "Column with the business date, which is taken as written; or 'none'.")
   private @Nullable String dateColumn;
+
+  @Option(
+      names = "--time-column",
+      paramLabel = "NAME",
+      description =
+          "Column with the time of the sale, or two such as Date,Time. The time zone and day start give its date.")
+  private @Nullable String timeColumn;
 
   @Option(
       names = "--date-order",
@@ -82,6 +89,24 @@ public final class InputOptions {
       description =
           "Count an item only if its sum of this column in the basket is positive; or 'none'. Default: quantity or qty.")
   private @Nullable String quantityColumn;
+
+  @Option(
+      names = "--sales-sign",
+      paramLabel = "SIGN",
+      description = "positive or negative: the sign of the quantity of a sale.")
+  private InputSettings.@Nullable SalesSign salesSign;
+
+  @Option(
+      names = "--item-quantity",
+      paramLabel = "POSITION",
+      description = "before for items such as '2 x tea', after for 'tea (2)', or none.")
+  private InputSettings.@Nullable QuantityPosition quantityPosition;
+
+  @Option(
+      names = "--fill-down",
+      paramLabel = "NAME",
+      description = "Columns that have their value only in the first row of a basket.")
+  private @Nullable List<String> fillColumns;
 
   @Option(
       names = "--ignore-column",
@@ -104,6 +129,12 @@ public final class InputOptions {
       paramLabel = "CONDITION",
       description = "Read only the rows with COLUMN=A,B or COLUMN!=A,B. Repeatable.")
   private List<String> conditions = new ArrayList<>();
+
+  @Option(
+      names = "--where-row",
+      paramLabel = "CONDITION",
+      description = "Like --where, for a column that may be empty in some rows of a basket.")
+  private List<String> rowConditions = new ArrayList<>();
 
   @Option(
       names = "--comment-prefix",
@@ -137,20 +168,15 @@ public final class InputOptions {
   @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
-      description = "Zone that dates times with an offset or in UTC, such as America/Chicago.")
+      description =
+          "Zone that dates a --time-column with an offset or in UTC, such as America/Chicago.")
   private @Nullable ZoneId timeZone;
 
   @Option(
       names = "--day-start",
       paramLabel = "HH:MM",
-      description = "An earlier time belongs to the previous date.")
+      description = "An earlier time in --time-column belongs to the previous date.")
   private @Nullable LocalTime dayStart;
-
-  @Option(
-      names = "--midnight",
-      paramLabel = "MEANING",
-      description = "time if 00:00 is the time of a sale, or padding if it only follows a date.")
-  private InputSettings.@Nullable Midnight midnight;
 
   @Option(
       names = "--encoding",
@@ -166,23 +192,31 @@ public final class InputOptions {
 
   /** Creates one reader for each table among {@code paths}; {@code -} is standard input. */
   public List<BasketReader> createReaders(List<Path> paths, ScanContext context) {
-    return createReaders(paths, null, ItemFormatting.REMOVE, context);
+    return createReaders(paths, ItemFormatting.REMOVE, context);
   }
 
-  /** Takes the values of the options {@code --date} and {@code --item-formatting} of ingest. */
+  /** Takes the value of the option {@code --item-formatting} of ingest. */
   public List<BasketReader> createReaders(
-      List<Path> paths,
-      @Nullable LocalDate statedDate,
-      @Nullable ItemFormatting itemFormatting,
-      ScanContext context) {
+      List<Path> paths, @Nullable ItemFormatting itemFormatting, ScanContext context) {
     Validation.checkArgument(
         !oneTable || !separateTables, "pass only one of --one-table and --separate-tables");
     Grouping grouping =
         oneTable
             ? Grouping.ONE_TABLE
             : separateTables ? Grouping.SEPARATE_TABLES : Grouping.UNKNOWN;
-    return BasketReader.createReaders(
-        paths, grouping, toSettings(statedDate, itemFormatting), context);
+    return BasketReader.createReaders(paths, grouping, toSettings(itemFormatting), context);
+  }
+
+  public @Nullable ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  public @Nullable LocalTime getDayStart() {
+    return dayStart;
+  }
+
+  public boolean hasTimeColumn() {
+    return timeColumn != null && !timeColumn.equals(InputSettings.NO_COLUMN);
   }
 
   public boolean hasSeparateTables() {
@@ -190,7 +224,7 @@ public final class InputOptions {
   }
 
   public BasketReader createReader(Path path, ScanContext context) {
-    return new BasketReader(path, toSettings(null, ItemFormatting.REMOVE), context);
+    return new BasketReader(path, toSettings(ItemFormatting.REMOVE), context);
   }
 
   public CatalogReader createCatalogReader() {
@@ -201,11 +235,15 @@ public final class InputOptions {
             encoding, null, null, nullValue, exponentsAllowed, ItemFormatting.REMOVE));
   }
 
-  private InputSettings toSettings(
-      @Nullable LocalDate statedDate, @Nullable ItemFormatting itemFormatting) {
+  private InputSettings toSettings(@Nullable ItemFormatting itemFormatting) {
     Validation.checkArgument(
         !oneHot || !quantityMatrix, "pass only one of --one-hot and --quantity-matrix");
+    Validation.checkArgument(
+        dateColumn == null || !hasTimeColumn(),
+        "pass only one of --date-column and --time-column; --time-column Date,Time joins two columns");
     Map<ColumnRole, List<String>> columns = new HashMap<>();
+    columns.put(ColumnRole.TIME, hasTimeColumn() ? Stream.ofNullable(timeColumn).toList() : null);
+    columns.put(ColumnRole.FILL, fillColumns);
     columns.put(ColumnRole.BASKET, basketColumns);
     columns.put(ColumnRole.ITEM, itemColumns);
     columns.put(ColumnRole.IGNORE, ignoredColumns);
@@ -220,7 +258,10 @@ public final class InputOptions {
         headerRows,
         footerRows,
         columns,
-        conditions.stream().map(RowCondition::parseCondition).toList(),
+        Stream.concat(
+                conditions.stream().map(text -> RowCondition.parseCondition(text, false)),
+                rowConditions.stream().map(text -> RowCondition.parseCondition(text, true)))
+            .toList(),
         commentPrefix,
         oneHot
             ? InputSettings.Matrix.ONE_HOT
@@ -231,7 +272,8 @@ public final class InputOptions {
         nullValue,
         exponentsAllowed,
         itemFormatting,
-        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, midnight, statedDate));
+        new InputSettings.Quantities(salesSign, quantityPosition),
+        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart));
   }
 
   private static @Nullable Character parseSeparator(String option, @Nullable String separator) {

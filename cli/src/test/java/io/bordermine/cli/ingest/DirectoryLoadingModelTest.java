@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 import io.bordermine.cli.ingest.FileIngester.Settings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.formats.BasketReader.Grouping;
+import io.bordermine.formats.reader.BasketReader.Grouping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

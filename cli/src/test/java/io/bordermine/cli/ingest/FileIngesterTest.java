@@ -11,7 +11,7 @@ import io.bordermine.client.DatedBody;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
-import io.bordermine.formats.BasketReader.Grouping;
+import io.bordermine.formats.reader.BasketReader.Grouping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,8 +10,8 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.InputSettings.ItemFormatting;
+import io.bordermine.formats.reader.BasketReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -690,8 +690,7 @@ final class InputOptionsTest {
         .parseArgs(arguments == null ? new String[0] : arguments.split(" ", -1));
     StringJoiner baskets = new StringJoiner(" + ");
     for (BasketReader reader :
-        options.createReaders(
-            List.of(paths), statedDate, ItemFormatting.REMOVE, ScanContext.SEQUENTIAL)) {
+        options.createReaders(List.of(paths), ItemFormatting.REMOVE, ScanContext.SEQUENTIAL)) {
       reader.readChunks(chunk -> {
         BasketBatch batch = chunk.baskets();
         for (int index = 0; index < batch.getBasketCount(); index++) {

@@ -1,0 +1,110 @@
+package io.bordermine.formats.parsing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.bordermine.formats.CellValues;
+import io.bordermine.formats.InputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the CSV rows that have at least one value. */
+public final class CsvRows {
+  private static final int MAX_CELL_COUNT = 1 << 20;
+
+  private CsvRows() {}
+
+  public static void readRows(
+      InputStream input, char separator, long firstLineNumber, Consumer<TextRow> consumer)
+      throws IOException {
+    RowHandler handler = new RowHandler(firstLineNumber);
+    try {
+      configureReader(separator)
+          .allowUnclosedQuote(false)
+          .build(handler, new InputStreamReader(input, UTF_8.newDecoder()))
+          .forEach(consumer);
+    } catch (CsvParseException e) {
+      throw new InputException(
+          handler.getLineNumber(),
+          "malformed CSV: " + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CharacterCodingException) {
+        throw new InputException(
+            "the text at or after line "
+                + handler.getLineNumber()
+                + " is not valid UTF-8; pass --encoding, such as windows-1252");
+      }
+      throw e;
+    }
+  }
+
+  /** Parses the start of a file, up to the first row that is malformed with {@code separator}. */
+  public static List<TextRow> parseSample(String text, char separator) {
+    List<TextRow> rows = new ArrayList<>();
+    try {
+      configureReader(separator).build(new RowHandler(1), text).forEach(rows::add);
+    } catch (CsvParseException e) {
+      // Either the separator is wrong, or readRows reports the error.
+    }
+    return rows;
+  }
+
+  private static CsvReader.CsvReaderBuilder configureReader(char separator) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .trimWhitespacesAroundQuotes(separator > ' ')
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+  }
+
+  private static final class RowHandler extends AbstractBaseCsvCallbackHandler<TextRow> {
+    private final long firstLineNumber;
+    private List<String> cells = new ArrayList<>();
+    private boolean hasValue;
+
+    RowHandler(long firstLineNumber) {
+      this.firstLineNumber = firstLineNumber;
+    }
+
+    long getLineNumber() {
+      return firstLineNumber + Math.max(0, getStartingLineNumber() - 1);
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+      cells = new ArrayList<>();
+      hasValue = false;
+    }
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
+      if (index == MAX_CELL_COUNT) {
+        throw new CsvParseException("the row exceeds the limit of " + MAX_CELL_COUNT + " cells");
+      }
+      int characterBits = 0;
+      for (int position = offset; position < offset + length; position++) {
+        characterBits |= buffer[position];
+      }
+      String text = new String(buffer, offset, length);
+      String cell = characterBits < 0x80 ? text.trim() : CellValues.normalizeText(text);
+      cells.add(cell);
+      hasValue |= !cell.isEmpty();
+    }
+
+    @Override
+    protected @Nullable TextRow buildRecord() {
+      return hasValue ? new TextRow(getLineNumber(), cells) : null;
+    }
+  }
+}

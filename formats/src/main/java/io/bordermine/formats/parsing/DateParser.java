@@ -1,0 +1,394 @@
+package io.bordermine.formats.parsing;
+
+import io.bordermine.formats.CellValues;
+import io.bordermine.formats.ColumnRole;
+import io.bordermine.formats.DayRule;
+import io.bordermine.formats.InputException;
+import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.InputSettings.DateOrder;
+import io.bordermine.formats.LoadRules;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TimeZone;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the dates of one table. A date is first a code for its possible values, because a later
+ * row can decide whether 01/02/2024 is in January.
+ */
+public final class DateParser {
+  public static final int NO_DATE = 0;
+
+  private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
+  private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("[3-6]\\d{4}([.,]\\d+)?");
+  private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
+  private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
+  private static final int MAX_CACHE_SIZE = 1 << 17;
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .appendPattern("[h:mm[:ss][.SSS][ ]a][H:mm[:ss]]")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .appendPattern("[ ][XXX][X][z]['['VV']']")
+          .toFormatter(Locale.US);
+  private static final List<DateTimeFormatter> UNAMBIGUOUS_FORMATS =
+      createFormats(
+          "uuuu M d",
+          "uuuuMMdd",
+          "d [MMMM][MMM] [uuuu][uu]",
+          "[MMMM][MMM] d [uuuu][uu]",
+          "uuuu [MMMM][MMM] d");
+  private static final Map<DateOrder, DateTimeFormatter> ORDER_FORMATS =
+      Map.of(
+          DateOrder.DMY,
+          createFormat("d M [uuuu][uu]"),
+          DateOrder.MDY,
+          createFormat("M d [uuuu][uu]"),
+          DateOrder.YMD,
+          createFormat("uu M d"));
+
+  private final InputSettings.Dates settings;
+
+  /** The role that an option gives the column, or null if it is detected. */
+  private final @Nullable ColumnRole statedRole;
+
+  private final boolean datesUsed;
+  private final LoadRules rules;
+  private final Map<String, DayRule> dayRulesBySite = new HashMap<>();
+  private final @Nullable DateTimeFormatter statedFormat;
+  private final Set<DateOrder> possibleOrders;
+  private final Map<String, Map<DateOrder, LocalDate>> dateCache = new HashMap<>();
+  private final Map<String, TemporalAccessor> timeCache = new HashMap<>();
+  private final Map<Map<DateOrder, LocalDate>, Integer> codes = new HashMap<>();
+  private final List<Map<DateOrder, LocalDate>> candidatesByCode =
+      new ArrayList<>(List.of(Map.of()));
+  private @Nullable LocalTime lastTime;
+
+  /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
+  public DateParser(InputSettings inputSettings, LoadRules rules, boolean datesUsed) {
+    settings = inputSettings.dates();
+    this.rules = rules;
+    this.datesUsed = datesUsed || settings.zone() != null || settings.dayStart() != null;
+    statedRole =
+        Stream.of(ColumnRole.TIME, ColumnRole.DATE)
+            .filter(inputSettings::isStated)
+            .findFirst()
+            .orElse(null);
+    possibleOrders =
+        settings.order() == null ? EnumSet.allOf(DateOrder.class) : EnumSet.of(settings.order());
+    try {
+      statedFormat = settings.pattern() == null ? null : createFormat(settings.pattern());
+    } catch (IllegalArgumentException e) {
+      throw new InputException(
+          "--date-format is not a pattern such as dd.MM.yyyy: " + e.getMessage());
+    }
+  }
+
+  /** Returns whether {@code text} is a date that cannot be a number. */
+  public static boolean isDate(String text) {
+    String date = text.substring(0, findTimeIndex(text));
+    return SEPARATORS.matcher(date).results().count() >= 2 && !parseCandidates(date).isEmpty();
+  }
+
+  /**
+   * Returns the code of the business date in {@code text}; {@code site} is empty if there is none.
+   */
+  public int parseDate(String text, String site) {
+    try {
+      Map<DateOrder, LocalDate> candidates = parseCell(text, site);
+      if (!Collections.disjoint(possibleOrders, candidates.keySet())) {
+        possibleOrders.retainAll(candidates.keySet());
+        Integer code = codes.get(candidates);
+        return code != null ? code : addCode(candidates);
+      }
+    } catch (DateTimeException e) {
+      // Reported below, like a date that has no candidate.
+    }
+    throw new InputException(
+        "'%s' is not a date%s; pass --date-format with a pattern such as dd.MM.yyyy, or --date-column none"
+            .formatted(text, possibleOrders.size() == 1 ? " in the order " + possibleOrders : ""));
+  }
+
+  private int addCode(Map<DateOrder, LocalDate> candidates) {
+    List<LocalDate> dates = getPossibleDates(candidates);
+    // The caller knows the line now. An ambiguous date is checked when it is resolved.
+    if (dates.size() == 1) {
+      rules.checkDate(dates.getFirst());
+    }
+    candidatesByCode.add(candidates);
+    codes.put(candidates, candidatesByCode.size() - 1);
+    return candidatesByCode.size() - 1;
+  }
+
+  public DayRule getDayRule(String site) {
+    return dayRulesBySite.computeIfAbsent(
+        site, _ -> rules.dayRules().apply(site.isEmpty() ? null : site));
+  }
+
+  /**
+   * Returns the date in {@code dateText}, without any padding time, followed by {@code timeText}.
+   */
+  public static String joinDateAndTime(String dateText, String timeText) {
+    if (timeText.indexOf(':') < 0) {
+      throw new InputException(
+          CellValues.quoteValue(timeText)
+              + " is not a time such as 21:30; export the date and the time as one column");
+    }
+    // Spreadsheets and databases write a time of day after a placeholder date.
+    int timeIndex = findTimeIndex(timeText);
+    return dateText.substring(0, findTimeIndex(dateText))
+        + " "
+        + (timeIndex == timeText.length() ? timeText : timeText.substring(timeIndex + 1));
+  }
+
+  /** Returns the local time of the last parsed cell, if midnight ends its business date. */
+  public @Nullable LocalTime getLastTime() {
+    return lastTime;
+  }
+
+  /** Returns the dates that {@code code} can mean, given the dates parsed so far. */
+  public List<LocalDate> getPossibleDates(int code) {
+    return getPossibleDates(candidatesByCode.get(code));
+  }
+
+  private List<LocalDate> getPossibleDates(Map<DateOrder, LocalDate> candidates) {
+    List<LocalDate> dates = new ArrayList<>(1);
+    for (DateOrder order : possibleOrders) {
+      LocalDate date = candidates.get(order);
+      if (date != null && !dates.contains(date)) {
+        dates.add(date);
+      }
+    }
+    return dates;
+  }
+
+  public @Nullable LocalDate resolveDate(int code) {
+    if (code == NO_DATE || !datesUsed) {
+      return null;
+    }
+    List<LocalDate> dates = getPossibleDates(code);
+    if (dates.size() > 1) {
+      throw new InputException(
+          "a date is ambiguous and may be any of " + dates + "; pass --date-order dmy, mdy or ymd");
+    }
+    return dates.getFirst();
+  }
+
+  /** Returns a number that is equal for equal dates, and chronological if dates are used. */
+  public long getSortKey(int code) {
+    LocalDate date = resolveDate(code);
+    if (date != null) {
+      return date.toEpochDay();
+    }
+    long key = 0;
+    for (LocalDate candidate : candidatesByCode.get(code).values()) {
+      long day = (candidate.toEpochDay() - SPREADSHEET_EPOCH.toEpochDay()) & 0xFFFFF;
+      key = (key & 0xFFFFF) == day ? key : key << 20 | day;
+    }
+    return key;
+  }
+
+  private Map<DateOrder, LocalDate> parseCell(String text, String site) {
+    lastTime = null;
+    if (statedFormat != null) {
+      TemporalAccessor fields = statedFormat.parse(text);
+      return applyDayRule(createCandidates(LocalDate.from(fields)), fields, text, site);
+    }
+    int timeIndex = findTimeIndex(text);
+    if (timeIndex == text.length() && SPREADSHEET_SERIAL.matcher(text).matches()) {
+      LocalDateTime time =
+          SPREADSHEET_EPOCH
+              .atStartOfDay()
+              .plusSeconds(Math.round(Double.parseDouble(text.replace(',', '.')) * 86_400));
+      boolean hasTime = statedRole == ColumnRole.TIME || !CellValues.isNumber(text);
+      return applyDayRule(
+          createCandidates(time.toLocalDate()), hasTime ? time : time.toLocalDate(), text, site);
+    }
+    if (timeIndex == text.length() && EPOCH_TIME.matcher(text).matches()) {
+      var time = Instant.ofEpochSecond(Long.parseLong(text, 0, 10, 10)).atZone(ZoneOffset.UTC);
+      return applyDayRule(createCandidates(time.toLocalDate()), time, text, site);
+    }
+    if (timeCache.size() == MAX_CACHE_SIZE) {
+      timeCache.clear();
+    }
+    var candidates = dateCache.computeIfAbsent(text.substring(0, timeIndex), this::parseDateText);
+    TemporalAccessor fields =
+        timeIndex == text.length()
+            ? LocalDate.EPOCH
+            : timeCache.computeIfAbsent(
+                text.substring(timeIndex + 1),
+                time -> TIME.parse(time.replace(',', '.').replace('\u202F', ' ')));
+    return candidates.isEmpty() ? candidates : applyDayRule(candidates, fields, text, site);
+  }
+
+  private Map<DateOrder, LocalDate> parseDateText(String text) {
+    Map<DateOrder, LocalDate> candidates = parseCandidates(text);
+    // By convention, 01.02.24 starts with the day.
+    if (settings.order() == null
+        && text.matches("\\d\\d?\\..*")
+        && candidates.containsKey(DateOrder.DMY)) {
+      candidates.keySet().retainAll(Set.of(DateOrder.DMY));
+    }
+    return candidates;
+  }
+
+  /**
+   * Moves {@code candidates} by the days that the site's rule implies for the time in {@code
+   * fields}.
+   */
+  private Map<DateOrder, LocalDate> applyDayRule(
+      Map<DateOrder, LocalDate> candidates, TemporalAccessor fields, String text, String site) {
+    if (statedRole == ColumnRole.DATE) {
+      return candidates;
+    }
+    // 24:00 is parsed as 00:00 and an excess day, but it ends the date that the cell shows.
+    boolean isHour24 = !fields.query(DateTimeFormatter.parsedExcessDays()).isZero();
+    LocalTime time = isHour24 ? LocalTime.MAX : fields.query(TemporalQueries.localTime());
+    if (time == null) {
+      if (statedRole == ColumnRole.TIME && !getDayRule(site).startsAtMidnight()) {
+        throw new InputException(
+            "'%s' has no time of day; pass --time-column with a date and a time column, or --date-column if it is a business date"
+                .formatted(text));
+      }
+      return candidates;
+    }
+    DayRule rule = getDayRule(site);
+    ZoneId sourceZone = findSourceZone(fields, text, rule);
+    if (sourceZone == null && rule.startsAtMidnight()) {
+      lastTime = time;
+      return candidates;
+    }
+    if (statedRole == null) {
+      throw createDetectedTimeError(text, "the site's time zone or day start could change it");
+    }
+    Map<DateOrder, LocalDate> moved = new EnumMap<>(DateOrder.class);
+    for (var candidate : candidates.entrySet()) {
+      LocalDateTime local = candidate.getValue().atTime(time);
+      if (sourceZone != null) {
+        local = local.atZone(sourceZone).withZoneSameInstant(rule.zone()).toLocalDateTime();
+      }
+      lastTime = rule.startsAtMidnight() ? local.toLocalTime() : null;
+      boolean beforeStart = local.toLocalTime().isBefore(rule.dayStart());
+      moved.put(candidate.getKey(), local.toLocalDate().minusDays(beforeStart ? 1 : 0));
+    }
+    return moved;
+  }
+
+  /** Returns the zone from which a time must be converted, or null if it is local as written. */
+  private @Nullable ZoneId findSourceZone(TemporalAccessor fields, String text, DayRule rule) {
+    ZoneId zone = fields.query(TemporalQueries.zone());
+    if (zone == null) {
+      return null;
+    }
+    boolean isUtc = zone.normalized().equals(ZoneOffset.UTC);
+    ZoneId targetZone = rule.zone();
+    if (targetZone == null) {
+      if (isUtc && datesUsed) {
+        throw statedRole == null
+            ? createDetectedTimeError(
+                text, "a time in UTC needs --time-zone, such as America/Chicago or UTC")
+            : new InputException(
+                "a time in UTC does not determine the local date; pass --time-zone, such as America/Chicago or UTC");
+      }
+      return null;
+    }
+    if (!isUtc
+        && !(zone instanceof ZoneOffset)
+        && !text.contains("/" + zone.getId().replaceFirst(".*/", ""))) {
+      checkAbbreviation(text, targetZone);
+      return null;
+    }
+    return isUtc && targetZone.normalized().equals(ZoneOffset.UTC) ? null : zone;
+  }
+
+  private static InputException createDetectedTimeError(String text, String reason) {
+    return new InputException(
+        ("the date '%s' has a time, and %s; name its column with --time-column if that is the time of the sale,"
+                + " or with --date-column to take the date as written")
+            .formatted(text, reason));
+  }
+
+  /** An abbreviation such as IST or CST names several zones, so it must be one of {@code zone}. */
+  private static void checkAbbreviation(String text, ZoneId zone) {
+    TimeZone names = TimeZone.getTimeZone(zone);
+    List<String> words = List.of(text.toUpperCase(Locale.ROOT).split("[^A-Z]+"));
+    if (!words.contains(names.getDisplayName(false, TimeZone.SHORT, Locale.US))
+        && !words.contains(names.getDisplayName(true, TimeZone.SHORT, Locale.US))) {
+      throw new InputException(
+          "the zone abbreviation in '%s' is ambiguous, and is not that of %s; pass --date-column to take the dates as written, or export offsets"
+              .formatted(text, zone));
+    }
+  }
+
+  /** Returns the index of the character before the hour, or the length of {@code text}. */
+  private static int findTimeIndex(String text) {
+    int index = text.indexOf(':') - 1;
+    while (index > 0 && Character.isDigit(text.charAt(index))) {
+      index--;
+    }
+    return index <= 0 ? text.length() : index;
+  }
+
+  private static Map<DateOrder, LocalDate> parseCandidates(String text) {
+    String fields = SEPARATORS.matcher(text).replaceAll(" ").trim();
+    for (DateTimeFormatter format : UNAMBIGUOUS_FORMATS) {
+      LocalDate date = tryParse(fields, format);
+      if (date != null) {
+        return createCandidates(date);
+      }
+    }
+    Map<DateOrder, LocalDate> candidates = new EnumMap<>(DateOrder.class);
+    ORDER_FORMATS.forEach(
+        (order, format) -> candidates.compute(order, (_, _) -> tryParse(fields, format)));
+    return candidates;
+  }
+
+  private static @Nullable LocalDate tryParse(String text, DateTimeFormatter format) {
+    try {
+      LocalDate date = LocalDate.parse(text, format);
+      return date.getYear() < 1900 ? null : date;
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+
+  private static Map<DateOrder, LocalDate> createCandidates(LocalDate date) {
+    return new EnumMap<>(Map.of(DateOrder.DMY, date, DateOrder.MDY, date, DateOrder.YMD, date));
+  }
+
+  private static List<DateTimeFormatter> createFormats(String... patterns) {
+    return Arrays.stream(patterns).map(DateParser::createFormat).toList();
+  }
+
+  private static DateTimeFormatter createFormat(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern)
+        .parseDefaulting(ChronoField.ERA, 1)
+        .toFormatter(Locale.US)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+}

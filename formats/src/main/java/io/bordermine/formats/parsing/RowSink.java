@@ -1,0 +1,29 @@
+package io.bordermine.formats.parsing;
+
+import io.bordermine.formats.schema.TableLayout;
+import java.util.List;
+
+/** Receives the rows of a table from the parser of its format. */
+public interface RowSink {
+  TableLayout getLayout();
+
+  /** Returns the file's columns that have a role, in ascending order. */
+  int[] getUsedColumns();
+
+  /** Returns the file's columns without a role whose cells are needed too. */
+  int[] getCheckedColumns();
+
+  /** Returns the first column with item codes, or -1 if each item has a column. */
+  int getItemColumn();
+
+  boolean isQuantityColumn(int column);
+
+  /** Rejects a field that is not in the header, unless the options ignore it. */
+  void checkIgnored(String name);
+
+  /**
+   * Adds a row whose cells are strings, empty if missing, or lists of strings. Returns false if the
+   * row filter skips it.
+   */
+  boolean addRow(List<?> cells);
+}

@@ -1,0 +1,139 @@
+package io.bordermine.formats.reader;
+
+import io.bordermine.formats.CellValues;
+import io.bordermine.formats.ColumnRole;
+import io.bordermine.formats.InputException;
+import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.parsing.TextRow;
+import io.bordermine.formats.schema.TableLayout;
+import io.bordermine.formats.validation.NonDataRowCheck;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the rows of a CSV table to a {@link TableReader}, except repeated headers and totals. */
+final class CsvTable {
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand |sub)?totals?|sum):?");
+  private static final Pattern TOTAL_WORD = Pattern.compile("(?i)\\b(sub)?totals?\\b");
+
+  private final TableReader table;
+  private final TableLayout layout;
+  private final InputSettings settings;
+  private final List<String> normalizedHeader;
+  private final int minCellCount;
+  private long headerCount;
+  private long totalCount;
+  private final char separator;
+  private @Nullable TextRow lastRow;
+
+  /** The width of the header, or of the shortest row before {@link #lastRow}. */
+  private int minWidth;
+
+  private boolean hasPadding;
+  private final NonDataRowCheck idCheck = new NonDataRowCheck();
+
+  CsvTable(TableReader table, char separator, InputSettings settings) {
+    this.separator = separator;
+    this.table = table;
+    this.settings = settings;
+    layout = table.getLayout();
+    normalizedHeader = table.getFileHeader().stream().map(ColumnRole::normalizeName).toList();
+    minWidth = normalizedHeader.size();
+    minCellCount =
+        IntStream.of(table.getUsedColumns())
+                .filter(index ->
+                    layout.itemColumns().length == 1
+                        || Arrays.binarySearch(layout.itemColumns(), index) < 0)
+                .max()
+                .orElse(0)
+            + 1;
+  }
+
+  void addRow(TextRow row) {
+    if (lastRow != null) {
+      minWidth = Math.min(minWidth, lastRow.cells().size());
+      hasPadding |= lastRow.cells().getLast().isEmpty();
+      lastRow = null;
+    }
+    List<String> cells = row.cells();
+    int[] basketColumns = layout.basketColumns();
+    String id = row.getCell(basketColumns.length == 0 ? 0 : basketColumns[0]);
+    boolean numeric = !id.isEmpty() && CellValues.isNumber(id);
+    if (!numeric && isRepeatedHeader(row, id)) {
+      headerCount++;
+      return;
+    }
+    // A label in another column, such as the brand Total, does not keep the row from being a sale.
+    if (isTotalLabel(row.getCell(layout.dateColumn()))
+        || (basketColumns.length > 0
+            && isTotalLabel(id.isEmpty() ? row.getValues().getFirst() : id))) {
+      totalCount++;
+      return;
+    }
+    if (!numeric
+        && settings.footerRows() == null
+        && layout.itemColumns()[0] + basketColumns.length > 0
+        && TOTAL_WORD.matcher(id).find()) {
+      throw NonDataRowCheck.createFooterError(row.lineNumber(), "N to skip the last N rows");
+    }
+    if (settings.format() == null) {
+      row.checkQuotes(
+          separator,
+          normalizedHeader.size(),
+          ", or pass --input-format receipt-csv if the cell has line breaks");
+    }
+    row.checkWidth(
+        minCellCount,
+        table.isOpenEnded()
+            ? Math.max(cells.size(), normalizedHeader.size())
+            : normalizedHeader.size());
+    lastRow = row;
+    try {
+      if (table.addRow(cells) && basketColumns.length > 0 && !id.isEmpty()) {
+        idCheck.addId(id, row.lineNumber());
+      }
+    } catch (InputException e) {
+      throw e.addLocation("line " + row.lineNumber());
+    }
+  }
+
+  /** Rejects rows that appear to be no sales, and describes the skipped rows. */
+  String finishRows(boolean endsWithLineBreak) {
+    // Numbered item columns need no padding.
+    if (lastRow != null
+        && !endsWithLineBreak
+        && settings.footerRows() == null
+        && lastRow.cells().size() < minWidth
+        && (hasPadding || layout.itemColumns().length == 1 || settings.matrix() != null)) {
+      throw new InputException(
+          lastRow.lineNumber(),
+          "the last row has fewer cells than the others and no line end, so the file appears to be truncated; copy it again, or pass --footer-rows 0 if the row is complete");
+    }
+    idCheck.checkIds(settings);
+    return (headerCount == 0 ? "" : "; repeated headers skipped: " + headerCount)
+        + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);
+  }
+
+  private boolean isRepeatedHeader(TextRow row, String id) {
+    if (!normalizedHeader.contains(ColumnRole.normalizeName(id))) {
+      return false;
+    }
+    if (row.cells().stream().map(ColumnRole::normalizeName).toList().equals(normalizedHeader)) {
+      return true;
+    }
+    if (!Objects.equals(settings.headerRows(), 0) && TableLayout.isHeader(row.cells(), settings)) {
+      throw new InputException(
+          row.lineNumber(), "a second header has other columns; pass the tables as separate files");
+    }
+    return false;
+  }
+
+  private static boolean isTotalLabel(String cell) {
+    return !cell.isEmpty()
+        && !Character.isDigit(cell.charAt(cell.length() - 1))
+        && TOTAL_LABEL.matcher(cell).matches();
+  }
+}

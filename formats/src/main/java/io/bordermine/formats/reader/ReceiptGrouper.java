@@ -1,0 +1,430 @@
+package io.bordermine.formats.reader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.formats.InputException;
+import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.InputSettings.SalesSign;
+import io.bordermine.formats.LoadRules;
+import io.bordermine.formats.SpillFile;
+import io.bordermine.formats.parsing.ChunkBuilder;
+import io.bordermine.formats.parsing.DateParser;
+import io.bordermine.formats.parsing.QuantityParser;
+import io.bordermine.formats.validation.DuplicateReceiptCheck;
+import io.bordermine.formats.validation.SplitReceiptCheck;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups receipt lines into baskets with an external merge sort. The output is ordered by date,
+ * site and basket id, so it does not depend on the order of the lines.
+ */
+final class ReceiptGrouper implements Closeable {
+  static final long DEFAULT_BUFFER_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 6);
+
+  /** The approximate heap size of a basket with its id and its map entry. */
+  private static final int BASKET_BYTES = 200;
+
+  private final InputSettings settings;
+  private final LoadRules rules;
+  private final boolean datesUsed;
+  private final long maxBufferBytes;
+  private final Object2IntOpenHashMap<String> itemCodes = new Object2IntOpenHashMap<>();
+  private final List<String> itemNames = new ArrayList<>();
+  private final List<SpillFile> spillFiles = new ArrayList<>();
+  private final PriorityQueue<SortedRun> runs =
+      new PriorityQueue<>((first, second) -> compareBaskets(first.current, second.current));
+
+  /** In input order, which the sort exploits when it is nearly the output order. */
+  private final Map<Key, Basket> buffer = new LinkedHashMap<>();
+
+  private @Nullable DateParser dateParser;
+  private long bufferBytes;
+  private @Nullable Basket current;
+
+  private final SplitReceiptCheck splitReceiptCheck = new SplitReceiptCheck();
+  private long unnamedBasketCount;
+  private long cancelledItemCount;
+  private long addedItemCount;
+  private long emittedBasketCount;
+
+  /** The parts of the table that must have no basket in common. */
+  private final List<TablePart> parts = new ArrayList<>();
+
+  private final Map<TablePart, Integer> partIndexes = new HashMap<>();
+  private int partIndex;
+
+  private final QuantityParser quantityParser = new QuantityParser();
+  private long purchaseCount;
+  private long returnCount;
+
+  /** Whether each item code is followed by the two halves of its quantity. */
+  private boolean hasQuantities;
+
+  ReceiptGrouper(InputSettings settings, LoadRules rules, boolean datesUsed, long maxBufferBytes) {
+    this.settings = settings;
+    this.rules = rules;
+    this.datesUsed = datesUsed;
+    this.maxBufferBytes = maxBufferBytes;
+  }
+
+  /** Creates the parser on demand, because its formats load locale data. */
+  DateParser getDateParser() {
+    if (dateParser == null) {
+      dateParser = new DateParser(settings, rules, datesUsed);
+    }
+    return dateParser;
+  }
+
+  QuantityParser getQuantityParser() {
+    return quantityParser;
+  }
+
+  List<String> getItemNames() {
+    return itemNames;
+  }
+
+  boolean hasItem(String name) {
+    return itemCodes.containsKey(name);
+  }
+
+  /** Returns the number of emitted baskets if each had one line, otherwise 0. */
+  long getSingleRowCount() {
+    return addedItemCount <= emittedBasketCount ? emittedBasketCount : 0;
+  }
+
+  /** Selects the part of the table that has the following rows. */
+  void selectPart(TablePart part) {
+    partIndex =
+        partIndexes.computeIfAbsent(
+            part,
+            _ -> {
+              parts.add(part);
+              return parts.size() - 1;
+            });
+    current = null;
+  }
+
+  private void checkSamePart(Basket basket, int otherPartIndex) {
+    if (basket.partIndex != otherPartIndex) {
+      throw parts
+          .get(basket.partIndex)
+          .createOverlapError(parts.get(otherPartIndex), basket.key.id);
+    }
+  }
+
+  /** Returns the number of items whose quantities in a basket had no positive sum. */
+  long getCancelledItemCount() {
+    return cancelledItemCount;
+  }
+
+  /**
+   * Selects the basket of the following items.
+   *
+   * @param site empty if there is none
+   * @param basketId null for a row that is a whole basket
+   * @param flags the row's flags of {@link RowFilter}
+   */
+  void selectBasket(int dateCode, String site, @Nullable String basketId, int flags) {
+    Key key =
+        new Key(dateCode, site, basketId == null ? Long.toString(++unnamedBasketCount) : basketId);
+    if (dateCode != DateParser.NO_DATE
+        && basketId != null
+        && settings.dates().dayStart() == null
+        && RowFilter.isAccepted(flags)) {
+      splitReceiptCheck.addRow(site, basketId, dateCode, getDateParser());
+    }
+    if (bufferBytes >= maxBufferBytes) {
+      spillBuffer();
+    }
+    if (current == null || !current.key.equals(key)) {
+      current = buffer.computeIfAbsent(key, _ -> new Basket(key, partIndex, new int[4], 0));
+      checkSamePart(current, partIndex);
+      bufferBytes += current.flags == 0 ? BASKET_BYTES + key.id.length() : 0;
+    }
+    current.flags |= flags;
+  }
+
+  void addItem(String name) {
+    int code = itemCodes.getOrDefault(name, itemNames.size());
+    if (code == itemNames.size()) {
+      itemCodes.put(name, code);
+      itemNames.add(name);
+    }
+    addedItemCount++;
+    appendValue(code);
+  }
+
+  /** Sets the encoded quantity of the last item. Either all items have one, or none. */
+  void addQuantity(long quantity) {
+    hasQuantities = true;
+    appendValue((int) (quantity >> 32));
+    appendValue((int) quantity);
+  }
+
+  private void appendValue(int value) {
+    Basket basket = Objects.requireNonNull(current);
+    basket.items = IntArrays.grow(basket.items, basket.itemCount + 1);
+    basket.items[basket.itemCount++] = value;
+    bufferBytes += 2 * Integer.BYTES;
+  }
+
+  void emitBaskets(ChunkBuilder output, @Nullable DuplicateReceiptCheck duplicateCheck)
+      throws IOException {
+    Iterator<Basket> buffered = sortBuffer().iterator();
+    addRun(buffer.size(), buffered::next);
+    long[] sumsWithPoint = new long[itemNames.size()];
+    long[] sumsWithComma = new long[itemNames.size()];
+    boolean[] listed = new boolean[itemNames.size()];
+    IntArrayList codes = new IntArrayList();
+    List<String> items = new ArrayList<>();
+    int salesSign = settings.quantities().salesSign() == SalesSign.NEGATIVE ? -1 : 1;
+    int flags = 0;
+    while (!runs.isEmpty()) {
+      SortedRun run = runs.remove();
+      Basket basket = run.current;
+      flags |= basket.flags;
+      for (int index = 0; index < basket.itemCount; ) {
+        int code = basket.items[index++];
+        if (!listed[code]) {
+          listed[code] = true;
+          codes.add(code);
+        }
+        if (hasQuantities) {
+          long quantity =
+              ((long) basket.items[index] << 32) | Integer.toUnsignedLong(basket.items[index + 1]);
+          index += 2;
+          sumsWithPoint[code] += salesSign * QuantityParser.decodeQuantity(quantity, '.');
+          sumsWithComma[code] += salesSign * QuantityParser.decodeQuantity(quantity, ',');
+        }
+      }
+      addRun(run.remainingCount, run.source);
+      if (runs.isEmpty() || compareBaskets(basket, runs.element().current) != 0) {
+        boolean hasReturn = false;
+        for (int index = 0; index < codes.size(); index++) {
+          int code = codes.getInt(index);
+          String item = itemNames.get(code);
+          int sign =
+              hasQuantities
+                  ? quantityParser.getSign(sumsWithPoint[code], sumsWithComma[code], item)
+                  : 1;
+          hasReturn |= sign < 0;
+          if (sign > 0) {
+            items.add(item);
+          }
+          sumsWithPoint[code] = 0;
+          sumsWithComma[code] = 0;
+          listed[code] = false;
+        }
+        purchaseCount += items.isEmpty() ? 0 : 1;
+        returnCount += items.isEmpty() && hasReturn ? 1 : 0;
+        cancelledItemCount += codes.size() - items.size();
+        emittedBasketCount += codes.isEmpty() ? 0 : 1;
+        RowFilter.checkBasket(flags, basket.key.id, settings.rowFilter());
+        if (RowFilter.isAccepted(flags)) {
+          emitBasket(basket.key, items, hasReturn, output, duplicateCheck);
+        }
+        flags = 0;
+        codes.clear();
+        items.clear();
+      } else {
+        checkSamePart(basket, runs.element().current.partIndex);
+      }
+    }
+  }
+
+  /**
+   * Rejects a table that has more returns than purchases, unless the user stated the sign of a
+   * sale: a stock ledger has the same bytes. The baskets must have been emitted.
+   */
+  void checkSalesSign() {
+    if (returnCount > purchaseCount && settings.quantities().salesSign() == null) {
+      throw new InputException(
+          ("%d baskets have only negative quantities, and %d have a positive one; pass --sales-sign negative"
+                  + " if a sale is negative, as in a stock ledger, or --sales-sign positive if they are returns")
+              .formatted(returnCount, purchaseCount));
+    }
+  }
+
+  private void emitBasket(
+      Key key,
+      List<String> items,
+      boolean hasReturn,
+      ChunkBuilder output,
+      @Nullable DuplicateReceiptCheck duplicateCheck) {
+    boolean hasIds = unnamedBasketCount == 0;
+    boolean dated = key.dateCode != DateParser.NO_DATE;
+    if (hasIds
+        && duplicateCheck != null
+        && !duplicateCheck.addReceipt(
+            key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items)) {
+      return;
+    }
+    LocalDate date = dated ? getDateParser().resolveDate(key.dateCode) : null;
+    if (date != null) {
+      rules.checkDate(date);
+    }
+    output.selectPartition(key.site.isEmpty() ? null : key.site, date);
+    items.forEach(output::addItem);
+    if (hasIds && items.isEmpty()) {
+      output.addEmptyReceipt(key.id, hasReturn);
+    } else if (hasIds && datesUsed) {
+      output.endBasket(key.id, hasReturn);
+    } else {
+      output.endBasket();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (SpillFile file : spillFiles) {
+      file.close();
+    }
+  }
+
+  private void addRun(int basketCount, BasketSource source) throws IOException {
+    if (basketCount > 0) {
+      runs.add(new SortedRun(source.readBasket(), basketCount - 1, source));
+    }
+  }
+
+  private List<Basket> sortBuffer() {
+    List<Basket> baskets = new ArrayList<>(buffer.values());
+    baskets.forEach(basket ->
+        basket.dateSortKey =
+            basket.key.dateCode == DateParser.NO_DATE
+                ? 0
+                : getDateParser().getSortKey(basket.key.dateCode));
+    baskets.sort(ReceiptGrouper::compareBaskets);
+    return baskets;
+  }
+
+  private void spillBuffer() {
+    try {
+      SpillFile file = new SpillFile();
+      spillFiles.add(file);
+      for (Basket basket : sortBuffer()) {
+        writeBasket(basket, file.getOutput());
+      }
+      DataInputStream input = file.openInput();
+      addRun(buffer.size(), () -> readBasket(input));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    buffer.clear();
+    current = null;
+    bufferBytes = 0;
+  }
+
+  private static void writeBasket(Basket basket, DataOutputStream output) throws IOException {
+    byte[] site = basket.key.site.getBytes(UTF_8);
+    byte[] id = basket.key.id.getBytes(UTF_8);
+    ByteBuffer record =
+        ByteBuffer.allocate(
+            Long.BYTES + Integer.BYTES * (6 + basket.itemCount) + site.length + id.length);
+    record
+        .putInt(record.capacity() - Integer.BYTES)
+        .putLong(basket.dateSortKey)
+        .putInt(basket.key.dateCode);
+    record
+        .putInt(site.length)
+        .put(site)
+        .putInt(id.length)
+        .put(id)
+        .putInt(basket.partIndex)
+        .putInt(basket.flags);
+    record.asIntBuffer().put(basket.items, 0, basket.itemCount);
+    output.write(record.array());
+  }
+
+  private static Basket readBasket(DataInputStream input) throws IOException {
+    ByteBuffer record = ByteBuffer.allocate(input.readInt());
+    input.readFully(record.array());
+    long dateSortKey = record.getLong();
+    Key key = new Key(record.getInt(), readString(record), readString(record));
+    int partIndex = record.getInt();
+    int flags = record.getInt();
+    int[] items = new int[record.remaining() / Integer.BYTES];
+    record.asIntBuffer().get(items);
+    Basket basket = new Basket(key, partIndex, items, items.length);
+    basket.dateSortKey = dateSortKey;
+    basket.flags = flags;
+    return basket;
+  }
+
+  private static String readString(ByteBuffer record) {
+    byte[] bytes = new byte[record.getInt()];
+    record.get(bytes);
+    return new String(bytes, UTF_8);
+  }
+
+  /** Shorter ids come first, which is numeric order: appended receipts follow the earlier ones. */
+  private static int compareBaskets(Basket first, Basket second) {
+    int order = Long.compare(first.dateSortKey, second.dateSortKey);
+    order = order != 0 ? order : first.site.compareTo(second.site);
+    order = order != 0 ? order : Long.compare(first.idPrefix, second.idPrefix);
+    order = order != 0 ? order : Integer.compare(first.key.id.length(), second.key.id.length());
+    return order != 0 ? order : first.key.id.compareTo(second.key.id);
+  }
+
+  /** Packs the length and the first 8 characters. If prefixes differ, they order like the ids. */
+  private static long packPrefix(String id) {
+    long prefix = Math.min(id.length(), 127);
+    for (int index = 0; index < 8; index++) {
+      boolean saturated = (prefix & 127) == 127;
+      prefix =
+          prefix << 7
+              | (saturated ? 127 : index < id.length() ? Math.min(id.charAt(index), 127) : 0);
+    }
+    return prefix;
+  }
+
+  private record Key(int dateCode, String site, String id) {}
+
+  private record SortedRun(Basket current, int remainingCount, BasketSource source) {}
+
+  private interface BasketSource {
+    Basket readBasket() throws IOException;
+  }
+
+  /** The lines of one basket that one run holds. */
+  private static final class Basket {
+    final Key key;
+    final int partIndex;
+
+    // Copied from the key, so that most comparisons cause no further cache miss.
+    final String site;
+    final long idPrefix;
+
+    int[] items;
+    int itemCount;
+    int flags;
+    long dateSortKey;
+
+    Basket(Key key, int partIndex, int[] items, int itemCount) {
+      this.partIndex = partIndex;
+      this.key = key;
+      site = key.site;
+      idPrefix = packPrefix(key.id);
+      this.items = items;
+      this.itemCount = itemCount;
+    }
+  }
+}
