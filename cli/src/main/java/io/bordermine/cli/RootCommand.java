@@ -14,6 +14,7 @@ import io.bordermine.cli.client.SubstitutesCommand;
 import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.cluster.NodeCommand;
+import io.bordermine.cli.ingest.AdoptCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
 import io.bordermine.cli.mine.MineCommand;
@@ -42,6 +43,7 @@ final class RootCommand {
       List.of(
           IngestCommand.class,
           ExpireCommand.class,
+          AdoptCommand.class,
           QueryCommand.class,
           RulesCommand.class,
           CompareCommand.class,

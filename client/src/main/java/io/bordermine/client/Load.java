@@ -38,6 +38,10 @@ public final class Load {
     return operation;
   }
 
+  public Load withOperation(Operation newOperation) {
+    return new Load(newOperation, options);
+  }
+
   /** Names the values of each id in their order, as {@code name} or {@code name:type}. */
   public Load withIdFields(List<String> fields) {
     return withOption("idFields", String.join(",", fields));

@@ -7,5 +7,7 @@ public enum LoadAction {
   /** The outcome depends on the baskets: preview the batches, or supply their content hash. */
   COMPARE,
   /** The site has equal baskets under this key. */
-  SKIP
+  SKIP,
+  /** The source had these baskets, but an overwrite has removed them. */
+  SUPERSEDED
 }

@@ -94,7 +94,11 @@ public final class ConnectionOptions {
         base.siteUrls(),
         readToken(),
         caFile == null ? base.caFile() : caFile,
-        Duration.ofSeconds(retrySeconds));
+        getRetryTimeout());
+  }
+
+  public Duration getRetryTimeout() {
+    return Duration.ofSeconds(retrySeconds);
   }
 
   /** Returns the path of {@code cluster.json}. */

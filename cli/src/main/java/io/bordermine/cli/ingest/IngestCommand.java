@@ -7,31 +7,31 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.InputSettings.ItemFormatting;
+import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.reader.BasketReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.TypeConversionException;
 
 /** The command {@code ingest}. */
 @Command(
     name = "ingest",
     sortOptions = false,
-    description = "Inserts the baskets of files. A repeated run inserts only what is missing.")
+    description = "Loads the baskets of files. Repeating the command changes nothing.")
 public final class IngestCommand implements Runnable {
   private static final int MAX_PARALLELISM = 1024;
 
@@ -41,46 +41,7 @@ public final class IngestCommand implements Runnable {
       description = "Input file, or - for standard input.")
   private List<Path> files;
 
-  @Option(names = "--site", paramLabel = "SITE", description = "Default: the site column.")
-  private @Nullable String site;
-
-  @Option(names = "--spread", description = "Divide the baskets among all sites, for a trial.")
-  private boolean spread;
-
-  @Option(
-      names = "--date",
-      converter = DateConverter.class,
-      paramLabel = "YYYY-MM-DD",
-      description = "Date of the baskets. Default: the date column, or the day of arrival.")
-  private @Nullable LocalDate date;
-
-  @Option(
-      names = "--source",
-      paramLabel = "NAME",
-      description = "Identity of the input. Default: derived from its path and content.")
-  private @Nullable String source;
-
-  @Option(
-      names = "--replace",
-      description =
-          "Replace loaded receipts that have other items, and remove those that have none.")
-  private boolean replace;
-
-  @Option(
-      names = "--replace-dates",
-      description = "Make the input the whole content of each site and date that it has.")
-  private boolean replaceDates;
-
-  @Option(
-      names = "--additional",
-      description = "The input repeats no loaded basket that ids cannot be compared with.")
-  private boolean additional;
-
-  @Option(
-      names = "--batch-id",
-      paramLabel = "ID",
-      description = "Send the input to --site as one batch with this id.")
-  private @Nullable String batchId;
+  @Mixin private LoadOptions options;
 
   @Option(
       names = "--parallelism",
@@ -91,8 +52,7 @@ public final class IngestCommand implements Runnable {
   @Option(
       names = "--item-formatting",
       paramLabel = "keep|remove",
-      description =
-          "For direction marks and joiners in ASCII items and in basket ids. Default: refuse them.")
+      description = "For direction marks and joiners in ASCII items. Default: refuse them.")
   private @Nullable ItemFormatting itemFormatting;
 
   @Mixin private InputOptions input;
@@ -100,152 +60,105 @@ public final class IngestCommand implements Runnable {
 
   @Override
   public void run() {
-    validateOptions();
-    int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
-    try (BordermineClient client = connection.createSiteClient(site);
-        ExecutorService parsers = Executors.newCachedThreadPool();
-        SiteRequests requests = new SiteRequests(client, parallelism);
+    options.validateOptions();
+    Validation.checkRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
+    try (BordermineClient client = connection.createSiteClient(options.site);
         Arena arena = Arena.ofShared()) {
-      List<FileIngester.Table> tables = new ArrayList<>();
-      for (BasketReader reader :
-          input.createReaders(
-              files, itemFormatting, new ScanContext(parsers, parserThreads, () -> false))) {
-        tables.add(new FileIngester.Table(reader.getPaths().getFirst(), readInput(reader, arena)));
-      }
-      if (batchId != null && tables.size() > 1) {
-        throw Validation.createError(
-            "--batch-id needs one table, but the directory has " + tables.size());
-      }
-      var settings =
-          new FileIngester.Settings(site, spread, date, source, replace, replaceDates, additional);
-      List<FileIngester> inputs =
-          FileIngester.createAll(
-              client,
-              settings,
-              tables,
-              input.hasSeparateTables(),
-              connection.getSettings().siteUrls().keySet());
-      ingestInputs(new CommandIngester(client, requests, settings, inputs), settings, inputs);
+      checkDistinctFiles();
+      var requests = new SiteRequests(client, connection.getRetryTimeout(), parallelism);
+      sendLoads(requests, planLoads(requests, arena));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void validateOptions() {
-    if (site != null && spread) {
-      throw Validation.createError("pass only one of --site and --spread");
-    }
-    if (replaceDates && (spread || replace || additional)) {
-      throw Validation.createError("--replace-dates excludes --spread, --replace and --additional");
-    }
-    if (batchId != null && (site == null || source != null)) {
-      throw Validation.createError("--batch-id needs --site and excludes --source");
-    }
-    if ((batchId != null || source != null) && files.size() > 1) {
-      throw Validation.createError("--batch-id and --source need exactly one FILE");
-    }
-    if (source != null && !source.matches("[\\w.-]{1,64}")) {
-      throw Validation.createError(
-          "--source must have 1 to 64 ASCII letters, digits, '.', '_' or '-', but is '"
-              + source
-              + "'");
-    }
-    if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
-      throw Validation.createError(
-          "--parallelism must be from 1 to %d, but is %d".formatted(MAX_PARALLELISM, parallelism));
-    }
-  }
-
-  private SpooledInput readInput(BasketReader reader, Arena arena) throws IOException {
-    SpooledInput baskets;
-    try (var _ = new ProgressLine(() -> formatProgress(reader))) {
-      baskets = InputSpool.readInput(reader, spread, arena);
-    }
-    reader.getReport().forEach(System.err::println);
-    return baskets;
-  }
-
-  private void ingestInputs(
-      CommandIngester ingester, FileIngester.Settings settings, List<FileIngester> inputs) {
-    if (site != null && batchId != null) {
-      String targetSite = site;
-      String id = batchId;
-      FileIngester only = inputs.getFirst();
-      runUpload(
-          List.of(new Summary(only.getFile().toString(), only.getUploader(), () -> "batch " + id)),
-          () -> {
-            only.ingestSingleBatch(
-                targetSite,
-                id,
-                replaceDates ? ingester.prepareSingleReplacement(targetSite, id) : null);
-            ingester.countOmittedBaskets();
-          });
-    } else if (replaceDates) {
-      String name =
-          inputs.getFirst().getFile()
-              + (inputs.size() == 1 ? "" : " and %d more".formatted(inputs.size() - 1));
-      String combinedSource = FileIngester.combineSources(inputs);
-      var uploader = new BatchUploader(settings);
-      runUpload(
-          List.of(new Summary(name, uploader, () -> formatReference(inputs, combinedSource))),
-          () -> ingester.replaceDates(combinedSource, uploader));
-    } else {
-      runUpload(
-          inputs.stream()
-              .map(table ->
-                  new Summary(
-                      table.getFile().toString(),
-                      table.getUploader(),
-                      () -> formatReference(List.of(table), table.formatSources())))
-              .toList(),
-          ingester::ingestInputs);
-    }
-  }
-
-  private static String formatReference(List<FileIngester> inputs, String usedSource) {
-    return inputs.stream().allMatch(table -> table.getPartitions().isEmpty())
-        ? "empty input"
-        : "source " + usedSource;
-  }
-
-  /** One line of the command's output. */
-  private record Summary(String name, BatchUploader uploader, Supplier<String> reference) {
-    String formatLine() {
-      return name + ": " + uploader.formatCounts() + " (" + reference.get() + ")";
-    }
-  }
-
-  private static void runUpload(List<Summary> summaries, Runnable upload) {
-    try (var _ =
-        new ProgressLine(() ->
-            summaries.stream().mapToLong(summary -> summary.uploader.getInsertedCount()).sum()
-                + " baskets written")) {
-      upload.run();
-    } catch (BordermineException e) {
-      List<Summary> started =
-          summaries.stream().filter(summary -> summary.uploader.getInsertedCount() > 0).toList();
-      started.forEach(summary -> System.err.println(summary.formatLine()));
-      if (!started.isEmpty()) {
-        System.err.println("Fix the error below and repeat the command to insert the others.");
+  /** Baskets without ids would count once for each path that leads to their file. */
+  private void checkDistinctFiles() throws IOException {
+    Set<Path> realPaths = new HashSet<>();
+    for (Path file : files) {
+      if ((Files.isRegularFile(file) || Files.isDirectory(file))
+          && !realPaths.add(resolvePath(file))) {
+        throw Validation.createError(file + " is named twice");
       }
-      throw e;
     }
-    summaries.forEach(summary -> System.out.println(summary.formatLine()));
+    for (Path path : realPaths) {
+      for (Path parent = path.getParent(); parent != null; parent = parent.getParent()) {
+        if (realPaths.contains(parent)) {
+          throw Validation.createError("%s is named twice: it is in %s".formatted(path, parent));
+        }
+      }
+    }
+  }
+
+  private static Path resolvePath(Path file) {
+    try {
+      return file.toRealPath();
+    } catch (IOException _) {
+      // /dev/stdin can be an unlinked file, which has no real path.
+      return file;
+    }
+  }
+
+  private SortedMap<String, SiteLoad> planLoads(SiteRequests requests, Arena arena)
+      throws IOException {
+    List<String> sites = connection.getSettings().siteUrls().keySet().stream().sorted().toList();
+    var siteSelector = new SiteSelector(options.site, Set.copyOf(sites));
+    List<String> ruleSites =
+        options.site != null ? List.of(options.site) : options.spread ? sites.subList(0, 1) : sites;
+    var dayRules = new DayRules(input, ruleSites, requests);
+    var rules =
+        new LoadRules(
+            cell ->
+                dayRules.resolveReaderRule(
+                    options.spread ? sites.getFirst() : siteSelector.selectSite(cell)),
+            options.dates.getFromDate(),
+            options.dates.getToDate());
+    boolean keepsIds = !options.spread && !input.hasSeparateTables();
+    int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    try (ExecutorService parsers = Executors.newCachedThreadPool();
+        var spool = new InputSpool(keepsIds, options.batchId != null)) {
+      var collector = new InputCollector(options, keepsIds, siteSelector, spool);
+      var context = new ScanContext(parsers, parserThreads, () -> false);
+      for (BasketReader reader : input.createReaders(files, itemFormatting, context)) {
+        try (var _ = new ProgressLine(() -> formatProgress(reader))) {
+          collector.readTable(reader, rules);
+        }
+        reader.getReport().forEach(System.err::println);
+      }
+      return new LoadPlanner(options, sites, spool.finishInput(arena), dayRules)
+          .planLoads(collector, input.hasSeparateTables());
+    }
+  }
+
+  private void sendLoads(SiteRequests requests, SortedMap<String, SiteLoad> loads) {
+    var tasks = new SiteTasks<>(requests, loads, IngestCommand::formatCounts);
+    SortedMap<String, BordermineException> failures;
+    try (var _ = new ProgressLine(() -> countSentBaskets(loads.values()) + " baskets sent")) {
+      if (options.spread) {
+        // Any site may hold a share of the same baskets.
+        tasks.checkAllSites();
+      } else {
+        tasks.checkReachableSites();
+      }
+      if (options.spread && !options.replaceDates) {
+        // Of two concurrent commands, the one that the first site refuses has claimed nothing.
+        tasks.runFirstSiteFirst(SiteLoad::claimPartitions);
+      }
+      failures = tasks.sendWrites();
+    }
+    tasks.reportOutcomes(failures);
+  }
+
+  private static long countSentBaskets(Collection<SiteLoad> loads) {
+    return loads.stream().mapToLong(load -> load.counts.getSentCount()).sum();
+  }
+
+  private static String formatCounts(Collection<SiteLoad> loads) {
+    return LoadCounts.formatSum(loads.stream().map(load -> load.counts).toList());
   }
 
   private static String formatProgress(BasketReader reader) {
     double progress = reader.getProgress();
     return Double.isNaN(progress) ? "reading" : "%.0f%% read".formatted(100 * progress);
-  }
-
-  static final class DateConverter implements ITypeConverter<LocalDate> {
-    @Override
-    public LocalDate convert(String text) {
-      try {
-        return LocalDate.parse(text);
-      } catch (DateTimeParseException malformed) {
-        throw new TypeConversionException("'" + text + "' is not a date of the form YYYY-MM-DD");
-      }
-    }
   }
 }

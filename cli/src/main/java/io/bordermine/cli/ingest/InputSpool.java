@@ -8,9 +8,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.BasketChunk;
-import io.bordermine.formats.EmptyReceipt;
 import io.bordermine.formats.SpillFile;
-import io.bordermine.formats.reader.BasketReader;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.BatchCodec;
 import io.bordermine.site.log.BatchContent;
@@ -20,14 +18,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -39,100 +31,75 @@ final class InputSpool implements Closeable {
   private static final byte[] ITEMS_FIELD = ",\"items\":".getBytes(UTF_8);
   private static final byte[] ARRAY_END = "]\n".getBytes(UTF_8);
   private static final byte[] OBJECT_END = "]}\n".getBytes(UTF_8);
+  private static final byte[] VOID_END = "[]}\n".getBytes(UTF_8);
   private static final byte BYTE_ORDER_MARK_START = (byte) 0xEF;
   private static final int BUFFER_BYTES = 1 << 18;
 
   private final SpillFile lines = new SpillFile();
   private final SpillFile rows = new SpillFile();
-  private final boolean qualifiesIds;
-  private final List<Partition> partitions = new ArrayList<>();
-  private final BitSet fileStarts = new BitSet();
-  private final NavigableMap<Integer, Path> filesByStart = new TreeMap<>();
-
-  /** The running sums that form a row of {@link SpooledInput}. */
-  private final long[] sums = new long[SpooledInput.COLUMN_COUNT];
+  private final ByteBuffer rowBuffer =
+      ByteBuffer.allocate(Long.BYTES * SpooledInput.COLUMN_COUNT << 12);
+  private final BitSet voids = new BitSet();
+  private final BitSet exchanges = new BitSet();
+  private final boolean writesIds;
 
   private byte[] buffer = new byte[0];
-  private @Nullable Path lastFile;
   private int bufferSize;
+  private long flushedBytes;
   private int basketCount;
-  private boolean hasIds;
-  private boolean needsJson;
-
-  private InputSpool(boolean qualifiesIds) throws IOException {
-    this.qualifiesIds = qualifiesIds;
-    rows.getOutput().write(new byte[Long.BYTES * sums.length]);
-  }
+  private int firstJsonBasket;
 
   /**
-   * Returns the input, which is valid until {@code arena} is closed.
-   *
-   * @param qualifiesIds whether an id starts with the site column, because sites will be mixed
+   * @param writesIds false if ids are only hashed, and no site gets them
+   * @param singleEncoding true if the whole input becomes one request
    */
-  static SpooledInput readInput(BasketReader reader, boolean qualifiesIds, Arena arena)
-      throws IOException {
-    try (InputSpool spool = new InputSpool(qualifiesIds)) {
-      reader.readChunks(
-          new io.bordermine.formats.LoadRules(_ -> io.bordermine.formats.DayRule.NONE, null, null),
-          chunk -> spool.addChunk(chunk, null),
-          spool::addEmptyReceipt);
-      return spool.finishInput(arena, reader);
-    }
+  InputSpool(boolean writesIds, boolean singleEncoding) throws IOException {
+    this.writesIds = writesIds;
+    firstJsonBasket = singleEncoding ? 0 : Integer.MAX_VALUE;
   }
 
-  private void addChunk(BasketChunk chunk, @Nullable Path file) {
-    if (chunk.basketIds() == null && !Objects.equals(file, lastFile)) {
-      fileStarts.set(basketCount);
-      if (file != null) {
-        filesByStart.put(basketCount, file);
+  /** Returns the index of the next basket. */
+  int getBasketCount() {
+    return basketCount;
+  }
+
+  void addChunk(BasketChunk chunk) {
+    BasketBatch batch = chunk.baskets();
+    BatchLimits.INGESTION.checkNewItem(findMaxLength(batch.packedNames()), 1);
+    BasketHashes hashes = BasketHashes.of(new BatchContent(batch, chunk.basketIds()));
+    PackedNames ids = writesIds && chunk.basketIds() != null ? escapeIds(chunk.basketIds()) : null;
+    if (ids != null || !isPlainText(batch.packedNames())) {
+      firstJsonBasket = Math.min(firstJsonBasket, basketCount);
+    }
+    boolean json = basketCount >= firstJsonBasket;
+    PackedNames names = json ? escapeNames(batch.packedNames()) : batch.packedNames();
+    chunk.basketsWithReturns().stream().forEach(basket -> exchanges.set(basketCount + basket));
+    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
+      if (json) {
+        appendJsonLine(batch, names, ids, basket);
+      } else {
+        appendTextLine(batch, basket);
       }
-      lastFile = file;
+      endBasket(
+          hashes.itemHashes()[basket],
+          chunk.basketIds() == null ? BasketHashes.NO_ID : hashes.normalizedIdHashes()[basket]);
     }
-    int chunkSize = chunk.baskets().getBasketCount();
-    if (chunkSize > MAX_BASKET_COUNT - basketCount) {
-      throw new BordermineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the input exceeds the limit of " + MAX_BASKET_COUNT + " baskets; split it");
-    }
-    try {
-      writeBaskets(new BatchContent(chunk.baskets(), getIds(chunk)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    Partition.appendPartition(
-        partitions,
-        new Partition(chunk.site(), chunk.date(), basketCount, basketCount + chunkSize));
-    basketCount += chunkSize;
-    hasIds |= chunk.basketIds() != null;
   }
 
-  private void addEmptyReceipt(EmptyReceipt receipt) {
-    String id = qualifyId(receipt.site(), receipt.id());
-    BatchCodec.checkIdSize(id.getBytes(UTF_8).length);
-    var partition = new Partition(receipt.site(), receipt.date(), basketCount, basketCount);
-    partition.emptyIds().add(id);
-    Partition.appendPartition(partitions, partition);
-    hasIds = true;
+  void addVoid(String id) {
+    PackedNames ids = PackedNames.of(new String[] {id});
+    firstJsonBasket = Math.min(firstJsonBasket, basketCount);
+    appendId(escapeIds(ids), 0);
+    appendBytes(VOID_END);
+    voids.set(basketCount);
+    endBasket(0, BasketHashes.hashIds(ids)[0]);
   }
 
-  private String qualifyId(@Nullable String site, String id) {
-    return qualifiesIds && site != null ? site + '\u001F' + id : id;
-  }
-
-  private SpooledInput finishInput(Arena arena, BasketReader reader) throws IOException {
+  /** Returns the input, which is valid until {@code arena} is closed. */
+  SpooledInput finishInput(Arena arena) throws IOException {
+    flushBuffers();
     return new SpooledInput(
-        lines.mapContent(arena),
-        rows.mapContent(arena),
-        partitions,
-        java.util.Map.of(),
-        hasIds,
-        hasIds || needsJson,
-        fileStarts,
-        filesByStart,
-        false,
-        false,
-        false,
-        false);
+        lines.mapContent(arena), rows.mapContent(arena), firstJsonBasket, voids, exchanges);
   }
 
   @Override
@@ -142,49 +109,41 @@ final class InputSpool implements Closeable {
     }
   }
 
-  private @Nullable PackedNames getIds(BasketChunk chunk) {
-    PackedNames ids = chunk.basketIds();
-    if (ids == null || !qualifiesIds || chunk.site() == null) {
-      return ids;
+  private void endBasket(long itemHash, long idHash) {
+    if (++basketCount > MAX_BASKET_COUNT) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the input exceeds the limit of " + MAX_BASKET_COUNT + " baskets; split it");
     }
-    return PackedNames.of(
-        Arrays.stream(ids.getStrings())
-            .map(id -> qualifyId(chunk.site(), id))
-            .toArray(String[]::new));
+    rowBuffer.putLong(flushedBytes + bufferSize).putLong(itemHash).putLong(idHash);
+    if (bufferSize >= BUFFER_BYTES || !rowBuffer.hasRemaining()) {
+      flushBuffers();
+    }
   }
 
-  private void writeBaskets(BatchContent content) throws IOException {
-    BasketBatch batch = content.baskets();
-    BatchLimits.INGESTION.checkNewItem(findMaxLength(batch.packedNames()), 1);
-    BatchCodec.checkIdSize(content.ids() == null ? 0 : findMaxLength(content.ids()));
-    PackedNames names = escapeNames(batch.packedNames());
-    PackedNames ids = content.ids() == null ? null : escapeNames(content.ids());
-    BasketHashes hashes = BasketHashes.of(content);
-    ByteBuffer newRows = ByteBuffer.allocate(Long.BYTES * sums.length * batch.getBasketCount());
-    for (int basket = 0; basket < batch.getBasketCount(); basket++) {
-      int lineStart = bufferSize;
-      appendLine(batch, names, ids, basket);
-      sums[SpooledInput.LINE_BYTES] += bufferSize - lineStart;
-      sums[SpooledInput.CONTENT_HASH] += hashes.itemHashes()[basket];
-      sums[SpooledInput.RECEIPT_HASH] += hashes.getReceiptHash(basket);
-      sums[SpooledInput.ID_HASH] += ids == null ? 0 : hashes.idHashes()[basket];
-      for (long sum : sums) {
-        newRows.putLong(sum);
-      }
-      if (bufferSize >= BUFFER_BYTES || basket == batch.getBasketCount() - 1) {
-        lines.getOutput().write(buffer, 0, bufferSize);
-        bufferSize = 0;
-      }
+  private void flushBuffers() {
+    try {
+      lines.getOutput().write(buffer, 0, bufferSize);
+      rows.getOutput().write(rowBuffer.array(), 0, rowBuffer.position());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    rows.getOutput().write(newRows.array());
+    flushedBytes += bufferSize;
+    bufferSize = 0;
+    rowBuffer.clear();
   }
 
-  private void appendLine(
+  private void appendTextLine(BasketBatch batch, int basket) {
+    int end = batch.offsets()[basket + 1];
+    for (int index = batch.offsets()[basket]; index < end; index++) {
+      appendName(batch.packedNames(), batch.items()[index], index == end - 1 ? '\n' : ' ');
+    }
+  }
+
+  private void appendJsonLine(
       BasketBatch batch, PackedNames names, @Nullable PackedNames ids, int basket) {
     if (ids != null) {
-      appendBytes(ID_FIELD);
-      appendString(':', ids, basket);
-      appendBytes(ITEMS_FIELD);
+      appendId(ids, basket);
     }
     int start = batch.offsets()[basket];
     for (int index = start; index < batch.offsets()[basket + 1]; index++) {
@@ -193,15 +152,26 @@ final class InputSpool implements Closeable {
     appendBytes(ids == null ? ARRAY_END : OBJECT_END);
   }
 
+  private void appendId(PackedNames ids, int index) {
+    appendBytes(ID_FIELD);
+    appendString(':', ids, index);
+    appendBytes(ITEMS_FIELD);
+  }
+
   private void appendString(char separator, PackedNames names, int index) {
-    int start = names.getOffsets()[index];
-    int length = names.getOffsets()[index + 1] - start;
-    buffer = ByteArrays.grow(buffer, bufferSize + length + 3);
+    buffer = ByteArrays.grow(buffer, bufferSize + 2);
     buffer[bufferSize++] = (byte) separator;
     buffer[bufferSize++] = '"';
+    appendName(names, index, '"');
+  }
+
+  private void appendName(PackedNames names, int index, char terminator) {
+    int start = names.getOffsets()[index];
+    int length = names.getOffsets()[index + 1] - start;
+    buffer = ByteArrays.grow(buffer, bufferSize + length + 1);
     System.arraycopy(names.getBytes(), start, buffer, bufferSize, length);
     bufferSize += length;
-    buffer[bufferSize++] = '"';
+    buffer[bufferSize++] = (byte) terminator;
   }
 
   private void appendBytes(byte[] bytes) {
@@ -210,12 +180,24 @@ final class InputSpool implements Closeable {
     bufferSize += bytes.length;
   }
 
-  /** Returns {@code names} with JSON escapes, and notes whether plain text could hold them. */
-  private PackedNames escapeNames(PackedNames names) {
+  private static boolean isPlainText(PackedNames names) {
     for (byte value : names.getBytes()) {
-      needsJson |= value == ' ' || value == BYTE_ORDER_MARK_START;
+      if ((value >= 0 && value <= ' ') || value == BYTE_ORDER_MARK_START) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static PackedNames escapeIds(PackedNames ids) {
+    BatchCodec.checkIdSize(findMaxLength(ids));
+    return escapeNames(ids);
+  }
+
+  /** Returns {@code names} with JSON escapes. */
+  private static PackedNames escapeNames(PackedNames names) {
+    for (byte value : names.getBytes()) {
       if (value == '"' || value == '\\' || (value >= 0 && value < ' ')) {
-        needsJson = true;
         return PackedNames.of(
             Arrays.stream(names.getStrings()).map(InputSpool::escapeText).toArray(String[]::new));
       }

@@ -4,140 +4,112 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Runs the requests of many sites with bounded parallelism. A request that is being retried does
- * not count against the bound, so a site that is down delays no other.
+ * Sends the requests of many sites with bounded parallelism. A request that is being retried does
+ * not count against the bound, so a site that is down delays no other. Thread-safe.
  */
-final class SiteRequests implements AutoCloseable {
+final class SiteRequests {
   static final int DEFAULT_PARALLELISM = 16;
 
-  private static final int MAX_REPORTED_FAILURES = 5;
+  /** A site that is silent or fails for this long is unreachable. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final BordermineClient client;
   private final BordermineClient singleAttemptClient;
-  private final int parallelism;
+  private final Duration retryTimeout;
   private final Semaphore permits;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final int workersPerSite;
+  private final boolean probing;
 
-  SiteRequests(BordermineClient client, int parallelism) {
-    this.client = client;
-    this.parallelism = parallelism;
+  SiteRequests(BordermineClient client, Duration retryTimeout, int parallelism) {
+    this(client, retryTimeout, new Semaphore(parallelism, true), parallelism, false);
+  }
+
+  private SiteRequests(
+      BordermineClient client,
+      Duration retryTimeout,
+      Semaphore permits,
+      int workersPerSite,
+      boolean probing) {
+    this.client = client.withRetryTimeout(retryTimeout);
+    this.retryTimeout = retryTimeout;
+    this.permits = permits;
+    this.workersPerSite = workersPerSite;
+    this.probing = probing;
     singleAttemptClient = client.withRetryTimeout(Duration.ZERO);
-    permits = new Semaphore(parallelism, true);
   }
 
-  /** Asks each site once, and returns the replies that arrive within {@code timeout}. */
-  <T> Map<String, T> collectReplies(
-      Collection<String> sites, Duration timeout, BiFunction<BordermineClient, String, T> request) {
-    Map<String, T> replies = new ConcurrentHashMap<>();
-    startTasks(sites, site -> replies.put(site, request.apply(singleAttemptClient, site)))
-        .exceptionally(_ -> null)
-        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-    return new TreeMap<>(replies);
+  /** Returns a view whose requests fail as soon as their site is unreachable. */
+  SiteRequests withProbeTimeout() {
+    Duration timeout = Collections.min(List.of(retryTimeout, PROBE_TIMEOUT));
+    return new SiteRequests(client, timeout, permits, workersPerSite, true);
   }
 
-  /** Returns the reply of each site, with retries, or throws. */
-  <T> Map<String, T> requireReplies(
-      Collection<String> sites, BiFunction<BordermineClient, String, T> request) {
-    Map<String, T> replies = new ConcurrentHashMap<>();
-    runRequests(
-        sites, site -> List.of(siteClient -> replies.put(site, request.apply(siteClient, site))));
-    return new TreeMap<>(replies);
+  /** Returns a view that divides the parallelism among {@code siteCount} sites. */
+  SiteRequests withSiteCount(int siteCount) {
+    int workerCount = Math.ceilDiv(workersPerSite, Math.max(1, siteCount));
+    return new SiteRequests(client, retryTimeout, permits, workerCount, probing);
   }
 
-  /**
-   * Runs the idempotent requests that {@code planner} returns for each site, and then throws their
-   * failures. A site's other requests continue after a conflict or a refused date.
-   */
-  void runRequests(
-      Collection<String> sites, Function<String, List<Consumer<BordermineClient>>> planner) {
-    Queue<BordermineException> failures = new ConcurrentLinkedQueue<>();
-    CompletableFuture.allOf(
-            startPhases(sites, site -> List.of(planner.apply(site)), failures)
-                .values()
-                .toArray(CompletableFuture<?>[]::new))
-        .join();
-    if (!failures.isEmpty()) {
-      throw summarizeFailures(failures);
-    }
+  /** Starts a request with a small body and reply, which needs no permit. */
+  <T> CompletableFuture<T> startRequest(Function<BordermineClient, T> request) {
+    CompletableFuture<T> reply = startTask(() -> request.apply(client));
+    return probing ? reply.orTimeout(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS) : reply;
   }
 
-  /**
-   * Like {@link #runRequests}, but returns the task of each site, which adds its errors to {@code
-   * failures}. Each list of a site's requests starts when the previous one has ended.
-   */
-  Map<String, CompletableFuture<?>> startPhases(
-      Collection<String> sites,
-      Function<String, List<List<Consumer<BordermineClient>>>> planner,
-      Queue<BordermineException> failures) {
-    int workersPerSite = Math.ceilDiv(parallelism, Math.max(1, sites.size()));
-    Consumer<String> task =
-        site -> {
-          List<Queue<Consumer<BordermineClient>>> phases = new ArrayList<>();
-          recordFailure(
-              site,
-              phases,
-              failures,
-              () ->
-                  planner
-                      .apply(site)
-                      .forEach(phase -> phases.add(new ConcurrentLinkedQueue<>(phase))));
-          for (Queue<Consumer<BordermineClient>> phase : phases) {
-            startTasks(
-                    Collections.nCopies(workersPerSite, site),
-                    _ -> drainRequests(site, phase, phases, failures))
-                .join();
+  /** Returns the reply of {@link #startRequest}. */
+  <T> T sendRequest(Function<BordermineClient, T> request) {
+    return joinTask(startRequest(request));
+  }
+
+  /** Sends one request for each of a site's {@code elements}. The first failure ends it. */
+  <T> void sendRequests(Collection<T> elements, BiConsumer<BordermineClient, T> request) {
+    Queue<T> remaining = new ConcurrentLinkedQueue<>(elements);
+    Supplier<Boolean> worker =
+        () -> {
+          try {
+            Stream.generate(remaining::poll)
+                .takeWhile(Objects::nonNull)
+                .forEach(element -> sendWithPermit(sender -> request.accept(sender, element)));
+            return true;
+          } finally {
+            remaining.clear();
           }
         };
-    Map<String, CompletableFuture<?>> tasks = new TreeMap<>();
-    sites.forEach(site -> tasks.put(site, startTasks(List.of(site), task)));
-    return tasks;
+    joinTask(
+        CompletableFuture.allOf(
+            Stream.generate(() -> startTask(worker))
+                .limit(Math.min(workersPerSite, elements.size()))
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
-  @Override
-  public void close() {
-    threads.shutdownNow();
-  }
-
-  private void drainRequests(
-      String site,
-      Queue<Consumer<BordermineClient>> requests,
-      List<? extends Queue<?>> phases,
-      Queue<BordermineException> failures) {
-    Stream.generate(requests::poll)
-        .takeWhile(Objects::nonNull)
-        .forEach(request -> recordFailure(site, phases, failures, () -> sendRequest(request)));
-  }
-
-  private void sendRequest(Consumer<BordermineClient> request) {
+  private void sendWithPermit(Consumer<BordermineClient> request) {
     permits.acquireUninterruptibly();
     try {
       request.accept(singleAttemptClient);
       return;
     } catch (BordermineException e) {
-      if (e.getCode().getHttpStatus() != ErrorCode.UNAVAILABLE.getHttpStatus()) {
+      if (!isUnavailable(e)) {
         throw e;
       }
     } finally {
@@ -146,41 +118,46 @@ final class SiteRequests implements AutoCloseable {
     request.accept(client);
   }
 
-  private void recordFailure(
-      String site,
-      List<? extends Queue<?>> remainingRequests,
-      Queue<BordermineException> failures,
-      Runnable task) {
-    try {
-      task.run();
-    } catch (BordermineException e) {
-      failures.add(new BordermineException(e.getCode(), "site " + site + ": " + e.getMessage()));
-      if (e.getCode() != ErrorCode.BATCH_CONFLICT && e.getCode() != ErrorCode.OUTSIDE_WINDOW) {
-        remainingRequests.forEach(Queue::clear);
+  /** Runs {@code task} for all {@code sites} concurrently, and returns their failures. */
+  static SortedMap<String, BordermineException> runAtSites(
+      Collection<String> sites, Consumer<String> task) {
+    Map<String, CompletableFuture<?>> tasks = new TreeMap<>();
+    for (String site : sites) {
+      tasks.put(
+          site, CompletableFuture.runAsync(() -> task.accept(site), Thread::startVirtualThread));
+    }
+    SortedMap<String, BordermineException> failures = new TreeMap<>();
+    tasks.forEach((site, started) -> {
+      try {
+        joinTask(started);
+      } catch (BordermineException e) {
+        failures.put(site, e);
       }
+    });
+    return failures;
+  }
+
+  /** Returns whether {@code failure} leaves the outcome of a write unknown. */
+  static boolean isUnavailable(BordermineException failure) {
+    return failure.getCode().getHttpStatus() == ErrorCode.UNAVAILABLE.getHttpStatus();
+  }
+
+  /** Returns the result of {@code task}, or throws its failure. */
+  static <T> T joinTask(CompletableFuture<T> task) {
+    try {
+      return task.join();
+    } catch (CompletionException e) {
+      throw switch (e.getCause()) {
+        case BordermineException failure -> failure;
+        case TimeoutException _ ->
+            new BordermineException(
+                ErrorCode.UNAVAILABLE, "no reply in %d s".formatted(PROBE_TIMEOUT.toSeconds()));
+        case null, default -> e;
+      };
     }
   }
 
-  /** Joins {@code failures}, which is not empty, under the code of the first. */
-  static BordermineException summarizeFailures(Queue<BordermineException> failures) {
-    List<String> messages =
-        failures.stream()
-            .map(failure -> String.valueOf(failure.getMessage()))
-            .distinct()
-            .sorted()
-            .toList();
-    String message =
-        messages.stream().limit(MAX_REPORTED_FAILURES).collect(Collectors.joining("\n  "));
-    if (messages.size() > MAX_REPORTED_FAILURES) {
-      message += "\n  and %d more".formatted(messages.size() - MAX_REPORTED_FAILURES);
-    }
-    return new BordermineException(failures.element().getCode(), message);
-  }
-
-  private CompletableFuture<?> startTasks(Collection<String> sites, Consumer<String> task) {
-    return CompletableFuture.allOf(
-        sites.stream()
-            .map(site -> CompletableFuture.runAsync(() -> task.accept(site), threads))
-            .toArray(CompletableFuture<?>[]::new));
+  private static <T> CompletableFuture<T> startTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
   }
 }

@@ -1,184 +1,102 @@
 package io.bordermine.cli.ingest;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
- * The baskets of one input, by index. Thread-safe.
+ * The baskets of a command, by index. Thread-safe.
  *
- * @param lines the NDJSON line of each basket
- * @param rows for each index up to the basket count, each column's sum over the earlier baskets
- * @param partitions by the values of the input's own site and date columns
- * @param unassignedSites the values of each column with the name of a site column, but not its role
- * @param fileStarts without ids, the first basket of each file
- * @param filesByStart the file of each of {@code fileStarts}
- * @param datedByDirectories whether it has dates that the releases before 0.4.0 ignored
- * @param belowDateDirectories whether its directories state a date in parts, or an unread one
- * @param hasConvertedHour24 whether the releases before 0.4.0 may have dated rows a day earlier
- * @param hasDroppedIds whether {@code lines} have ids that must not be sent
+ * @param lines the line of each basket in a request's body
+ * @param rows for each basket, the cells {@link #LINE_END}, {@link #ITEM_HASH} and {@link #ID_HASH}
+ * @param firstJsonBasket the lines before it are plain text, which sites parse faster
+ * @param voids the receipts without items
+ * @param exchanges the baskets that also have an item whose lines sum below zero
  */
 record SpooledInput(
-    MemorySegment lines,
-    MemorySegment rows,
-    List<Partition> partitions,
-    Map<String, Set<String>> unassignedSites,
-    boolean hasIds,
-    boolean needsJson,
-    BitSet fileStarts,
-    NavigableMap<Integer, Path> filesByStart,
-    boolean datedByDirectories,
-    boolean belowDateDirectories,
-    boolean hasConvertedHour24,
-    boolean hasDroppedIds) {
-  // The columns of a row.
-  static final int LINE_BYTES = 0;
-  static final int CONTENT_HASH = 1;
-  static final int RECEIPT_HASH = 2;
-  static final int ID_HASH = 3;
-  static final int COLUMN_COUNT = 4;
+    MemorySegment lines, MemorySegment rows, int firstJsonBasket, BitSet voids, BitSet exchanges) {
+  static final int LINE_END = 0;
+  static final int ITEM_HASH = 1;
+  static final int ID_HASH = 2;
+  static final int COLUMN_COUNT = 3;
+
+  static final int MAX_BATCH_BASKETS = 50_000;
+  private static final int MAX_BATCH_BYTES = 8 << 20;
 
   private static final ValueLayout.OfLong CELL =
       ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
-  /** A quote within an id is escaped, so the first match of the field name is the field. */
-  private static final Pattern RECEIPT_LINE =
-      Pattern.compile(
-          "^\\{\"id\":.*?,\"items\":(\\[.*\\])\\}$", Pattern.MULTILINE | Pattern.UNIX_LINES);
-
-  /** The text form of each byte outside a string, then inside one; 0 if it is dropped. */
-  private static final byte[] TEXT_BYTES = new byte[512];
-
-  static {
-    TEXT_BYTES[','] = ' ';
-    TEXT_BYTES['\n'] = '\n';
-    for (int value = 0; value < 256; value++) {
-      TEXT_BYTES[256 + value] = (byte) value;
-    }
-  }
-
-  /** Returns the same baskets without their ids. */
-  SpooledInput dropIds() {
-    List<Partition> withoutIds =
-        partitions.stream()
-            .map(old -> new Partition(old.site(), old.date(), old.start(), old.end()))
-            .toList();
-    return new SpooledInput(
-        lines,
-        rows,
-        withoutIds,
-        unassignedSites,
-        false,
-        needsJson,
-        fileStarts,
-        filesByStart,
-        datedByDirectories,
-        belowDateDirectories,
-        hasConvertedHour24,
-        hasIds);
-  }
-
-  boolean hasSeveralFiles() {
-    return !hasIds && !hasDroppedIds && filesByStart.size() > 1;
-  }
-
-  /** Requires {@link #hasSeveralFiles}. */
-  Path getFile(int basket) {
-    return requireNonNull(filesByStart.floorEntry(basket)).getValue();
-  }
-
-  /** Returns the index of the first file that starts after {@code basket}, or {@code end}. */
-  int findFileEnd(int basket, int end) {
-    int next = fileStarts.nextSetBit(basket + 1);
-    return next < 0 ? end : Math.min(next, end);
-  }
-
-  /** Returns the baskets that each file has in {@code partition}. */
-  List<Partition> splitByFile(Partition partition) {
-    List<Partition> files = new ArrayList<>();
-    for (int start = partition.start(); start < partition.end(); start = files.getLast().end()) {
-      files.add(
-          new Partition(
-              partition.site(), partition.date(), start, findFileEnd(start, partition.end())));
-    }
-    return files;
-  }
-
-  int getBasketCount() {
-    return partitions.isEmpty() ? 0 : partitions.getLast().end();
-  }
-
-  /**
-   * Returns the sum of {@code column} over the baskets from {@code start} to before {@code end}.
-   */
-  long sumColumn(int column, long start, long end) {
-    return rows.getAtIndex(CELL, COLUMN_COUNT * end + column)
-        - rows.getAtIndex(CELL, COLUMN_COUNT * start + column);
-  }
-
   long getCell(int column, int basket) {
-    return sumColumn(column, basket, basket + 1L);
+    return rows.getAtIndex(CELL, (long) COLUMN_COUNT * basket + column);
   }
 
-  MemorySegment getLine(int basket) {
-    return lines.asSlice(sumColumn(LINE_BYTES, 0, basket), getCell(LINE_BYTES, basket));
+  /** Returns the hash that a site compares, which ignores the order of baskets and of items. */
+  long computeContentHash(IntList baskets) {
+    return baskets.intStream().mapToLong(basket -> getCell(ITEM_HASH, basket)).sum();
   }
 
-  /** Encodes {@code baskets} as text, which sites parse faster, unless the input needs JSON. */
-  RequestBody encodeBody(IntList baskets, List<String> emptyIds) {
-    List<MemorySegment> runs = new ArrayList<>();
+  long countBytes(IntList baskets) {
+    return baskets.intStream().mapToLong(this::getLineLength).sum();
+  }
+
+  /** Divides {@code partition} into batches that have one encoding and fit a site's limits. */
+  List<Partition> splitBatches(Partition partition) {
+    IntList baskets = partition.baskets();
+    List<Partition> batches = new ArrayList<>();
+    long byteCount = 0;
     for (int start = 0, end = 1; start < baskets.size(); end++) {
-      if (end == baskets.size() || baskets.getInt(end) != baskets.getInt(end - 1) + 1) {
-        long first = baskets.getInt(start);
-        runs.add(
-            lines.asSlice(
-                sumColumn(LINE_BYTES, 0, first),
-                sumColumn(LINE_BYTES, first, first + end - start)));
+      byteCount += getLineLength(baskets.getInt(end - 1));
+      if (end == baskets.size()
+          || end - start == MAX_BATCH_BASKETS
+          || byteCount >= MAX_BATCH_BYTES
+          || isJson(baskets.getInt(end)) != isJson(baskets.getInt(start))) {
+        batches.add(partition.withBaskets(baskets.subList(start, end)));
+        start = end;
+        byteCount = 0;
+      }
+    }
+    return batches;
+  }
+
+  /** Requires that all {@code baskets} have one encoding. */
+  RequestBody encodeBody(IntList baskets) {
+    byte[] body = new byte[Math.toIntExact(countBytes(baskets))];
+    int size = 0;
+    for (int start = 0, end = 1; start < baskets.size(); end++) {
+      int last = baskets.getInt(end - 1);
+      if (end == baskets.size() || baskets.getInt(end) != last + 1) {
+        long offset = getLineStart(baskets.getInt(start));
+        int length = (int) (getCell(LINE_END, last) - offset);
+        MemorySegment.copy(lines, ValueLayout.JAVA_BYTE, offset, body, size, length);
+        size += length;
         start = end;
       }
     }
-    runs.add(
-        MemorySegment.ofArray(
-            RequestBody.ofReceipts(emptyIds.stream().map(id -> new Receipt(id, List.of())).toList())
-                .content()));
-    byte[] body = new byte[Math.toIntExact(runs.stream().mapToLong(MemorySegment::byteSize).sum())];
-    ByteBuffer output = ByteBuffer.wrap(body);
-    runs.forEach(run -> output.put(run.asByteBuffer()));
-    if (hasDroppedIds) {
-      return RequestBody.ofNdjson(
-          RECEIPT_LINE.matcher(new String(body, ISO_8859_1)).replaceAll("$1").getBytes(ISO_8859_1));
-    }
-    return needsJson ? RequestBody.ofNdjson(body) : RequestBody.ofText(convertToText(body));
+    return !baskets.isEmpty() && isJson(baskets.getInt(0))
+        ? RequestBody.ofNdjson(body)
+        : RequestBody.ofText(body);
   }
 
-  /** Overwrites {@code json}, which holds arrays of strings without escapes or spaces. */
-  private static byte[] convertToText(byte[] json) {
-    int size = 0;
-    int quoted = 0;
-    // Branch-free, because item lengths are unpredictable.
-    for (byte value : json) {
-      int isQuote = (((value & 0xFF) ^ '"') - 1) >>> 31;
-      quoted ^= isQuote;
-      byte replacement = TEXT_BYTES[(quoted & ~isQuote) << Byte.SIZE | (value & 0xFF)];
-      json[size] = replacement;
-      size += -(replacement & 0xFF) >>> 31;
-    }
-    return Arrays.copyOf(json, size);
+  String decodeLine(int basket) {
+    return new String(encodeBody(IntList.of(basket)).content(), UTF_8).strip();
+  }
+
+  private boolean isJson(int basket) {
+    return basket >= firstJsonBasket;
+  }
+
+  private long getLineStart(int basket) {
+    return basket == 0 ? 0 : getCell(LINE_END, basket - 1);
+  }
+
+  private long getLineLength(int basket) {
+    return getCell(LINE_END, basket) - getLineStart(basket);
   }
 }

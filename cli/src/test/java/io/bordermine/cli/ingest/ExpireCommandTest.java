@@ -1,148 +1,112 @@
 package io.bordermine.cli.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.Receipt;
-import io.bordermine.client.RequestBody;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.LocalDate;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
-@Timeout(120)
-final class ExpireCommandTest {
-  private static final LocalDate DATE = LocalDate.of(2024, 3, 1);
-  private static final String UNSHARED_ID = "ingest.first.00000000-0123456789abcdef";
-  private static final String SHARED_ID = "ingest.first.00000001-0123456789abcdef";
-
-  @TempDir Path directory;
-
-  @ParameterizedTest
-  @ValueSource(strings = {"--source=first", "--site=a " + UNSHARED_ID + " " + SHARED_ID})
-  void failureReportsTheExpiredBatches(String arguments) throws Exception {
-    try (var sites = new InProcessSites(directory, "a")) {
-      var body = RequestBody.ofReceipts(List.of(new Receipt("1", List.of("tea"))));
-      sites.getClient().insertBatch("a", UNSHARED_ID, DATE, body);
-      sites.getClient().insertBatch("a", SHARED_ID, DATE.plusDays(1), body);
-      sites.getClient().insertBatch("a", "later", DATE.plusDays(1), body);
-      Files.writeString(
-          directory.resolve("cluster.json"),
-          """
-          {"queryUrls": ["%1$s"], "processes": [{"id": "host", "url": "%1$s"}],
-           "sites": [{"id": "a", "primary": "host", "replica": "host"}]}
-          """
-              .formatted(sites.getUrl()));
-
-      String message = runRefusedExpiry(arguments);
-      assertTrue(message.contains("1 baskets in 1 batches expired"), message);
-      assertEquals(
-          !arguments.contains("--source"), message.contains("with new batch ids"), message);
-      assertEquals(List.of("tea"), sites.readBaskets());
-      assertFalse(runRefusedExpiry(arguments).contains("batches expired"));
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoUndatedLoadsOfOneDayNeedAnOption(boolean earlierRelease) throws Exception {
-    try (var sites = new InProcessSites(directory, "a")) {
-      String format = earlierRelease ? "ingest.night.%08x00000000" : "ingest.night.80000000-%016x";
-      for (int run = 1; run <= 2; run++) {
-        var body = RequestBody.ofReceipts(List.of(new Receipt("" + run, List.of("tea"))));
-        sites.getClient().insertBatch("a", format.formatted(run), DATE, body);
-      }
-      String message =
-          assertThrows(BordermineException.class, () -> runExpire(sites, "--source=night"))
-              .toString();
-      assertTrue(message.contains("--all-dates") && message.contains(format.formatted(2)), message);
-      assertEquals(List.of("tea", "tea"), sites.readBaskets());
-      runExpire(sites, "--source=night --date=" + DATE);
-      assertEquals(List.of(), sites.readBaskets());
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"a, 1c07e29b5d3f6a81, 73a9f0c2e48b1d56", "b, 0000000100000000, 0000000200000000"})
-  void oneNightOfAnEarlierReleaseNeedsNoOption(String site, String firstRun, String secondRun)
-      throws Exception {
-    try (var sites = new InProcessSites(directory, "a", "b")) {
-      for (String run : List.of(firstRun, secondRun)) {
-        var body = RequestBody.ofReceipts(List.of(new Receipt(run, List.of("tea"))));
-        sites
-            .getClient()
-            .insertBatch(run.equals(firstRun) ? "a" : site, "ingest.night." + run, DATE, body);
-      }
-      Path clusterFile = directory.resolve("cluster.json");
-      Files.writeString(
-          clusterFile,
-          """
-          {"queryUrls": ["%1$s"], "processes": [{"id": "host", "url": "%1$s"}], "sites": [
-            {"id": "a", "primary": "host", "replica": "host"},
-            {"id": "b", "primary": "host", "replica": "host"}]}
-          """
-              .formatted(sites.getUrl()));
-      CommandLine.populateCommand(new ExpireCommand(), "--source=night", "--cluster=" + clusterFile)
-          .run();
-      assertEquals(List.of(), sites.readBaskets());
-    }
+final class ExpireCommandTest extends CommandFixture {
+  @Test
+  void datesExpireAtAllSitesOrOne() throws IOException {
+    writeFile(
+        "x.csv", HEADER + formatRows("a,2024-03-0%1$d,1,%1$d\nb,2024-03-0%1$d,1,b%1$d\n", 1, 5));
+    runCommand("ingest x.csv");
+    assertEquals(
+        """
+        a: 1 baskets in 1 batches expired
+        b: 1 baskets in 1 batches expired
+        c: 0 baskets in 0 batches expired
+        total: 2 baskets in 2 batches expired
+        """,
+        runCommand("expire --date=2024-03-01"));
+    assertUnchanged("total: 0 baskets", "expire --date=2024-03-01");
+    assertOutput("b: 2 baskets", "expire --site=b --from-date=2024-03-02 --to-date=2024-03-03");
+    assertBaskets("2\n3\n4\nb4");
+    assertOutput("total: 4 baskets inserted, 4 already present", "ingest x.csv");
   }
 
   @Test
-  void twoNightsOfAnEarlierReleaseWithoutIdsNeedAnOption() throws Exception {
-    try (var sites = new InProcessSites(directory, "a")) {
-      for (String hash : List.of("1c07e29b5d3f6a81", "73a9f0c2e48b1d56")) {
-        var body = RequestBody.ofText(hash.getBytes(UTF_8));
-        sites.getClient().insertBatch("a", "ingest.night." + hash, DATE, body);
-      }
-      runExpire(sites, "--source=night");
-      assertEquals(List.of(), sites.readBaskets());
-      abort("known bug L62: both nights are expired");
-    }
+  void allDatesEndATrial() throws IOException {
+    writeFile("x.dat", formatBaskets(0, 2));
+    writeFile("y.dat", formatBaskets(2, 9));
+    runCommand("ingest x.dat --spread" + FIMI);
+    assertOutput("total: 2 baskets", "expire --all-dates");
+    runCommand("ingest y.dat --spread" + FIMI);
+    assertBaskets(formatBaskets(2, 9));
+  }
+
+  /** L2 and L62: a file's name is no source, so two nights share one only if the user says so. */
+  @Test
+  void sourceExpiresOnlyWhatWasLoadedUnderItsName() throws IOException {
+    writeFile("export.csv", HEADER + formatReceipts(0, 50));
+    runCommand("ingest export.csv");
+    writeFile("export.csv", HEADER + formatReceipts(50, 51) + "a,2024-03-02,1,51\n");
+    runCommand("ingest export.csv --source=night");
+    writeFile("export.csv", HEADER + "a,2024-03-03,1,tea\n");
+    runCommand("ingest export.csv --source=night.2");
+    assertUnchanged("total: 0 baskets", "expire --source=export.csv");
+    assertOutput("total: 1 baskets", "expire --source=night --date=2024-03-02");
+    assertBaskets(formatBaskets(0, 51) + "tea");
+    runCommand("expire --source=night");
+    assertBaskets(formatBaskets(0, 50) + "tea");
   }
 
   @Test
-  void repeatedUndatedLoadNeedsNoOption() throws Exception {
-    try (var sites = new InProcessSites(directory, "a")) {
-      var body = RequestBody.ofReceipts(List.of(new Receipt("1", List.of("tea"))));
-      for (int run = 1; run <= 2; run++) {
-        sites
-            .getClient()
-            .insertBatch("a", "ingest.night.80000000-%016x".formatted(run), DATE, body);
-      }
-      runExpire(sites, "--source=night");
-      assertEquals(List.of(), sites.readBaskets());
+  void correctionExpiresTogetherWithItsOriginal() throws IOException {
+    writeFile("x.csv", HEADER + "a,2024-03-01,1,tea\nb,2024-03-01,1,jam\n");
+    writeFile("fix.csv", HEADER + "b,2024-03-01,1,egg\nc,2024-03-01,1,ham\n");
+    runCommand("ingest x.csv --source=day");
+    runCommand("ingest fix.csv --source=fix --replace");
+    assertRefused("site b", "expire --source=fix");
+    runCommand("expire --source=fix --source=day");
+    assertBaskets("");
+  }
+
+  @Test
+  void forceExpiresSharedReceipts() throws IOException {
+    writeFile("1.csv", HEADER + formatReceipts(0, 5));
+    writeFile("2.csv", HEADER + formatReceipts(3, 9));
+    runCommand("ingest 1.csv --source=first");
+    runCommand("ingest 2.csv --source=second");
+    assertRefused("site a", "expire --source=first");
+    runCommand("expire --source=first --force");
+    assertBaskets(formatBaskets(5, 9));
+  }
+
+  @Test
+  void failureReportsTheExpiredBatches() throws IOException {
+    var receipt = new Receipt("1", List.of("tea"));
+    insertReceipts("unshared", DATE, receipt);
+    insertReceipts("shared", DATE.plusDays(1), receipt);
+    insertReceipts("later", DATE.plusDays(1), receipt);
+    assertRefused("NOT_FOUND", "expire --site=a unshared misspelled");
+    assertFails("later", "expire --site=a unshared shared");
+    assertEquals("a: failed after 1 baskets in 1 batches expired\n", lastOutput);
+    assertOutput("1 baskets in 2 batches", "expire --site=a unshared shared later");
+    assertBaskets("");
+  }
+
+  @Test
+  void absentSiteFailsTheCommandAfterTheOthersHaveExpired() throws IOException {
+    writeFile("x.csv", HEADER + "a,2024-03-01,1,tea\nb,2024-03-01,1,jam\n");
+    runCommand("ingest x.csv --source=day");
+    sites.stopReplica("a");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(1, assertFails("site a", "expire --source=day").getCode().getExitStatus());
+      assertContains("a: failed after 0", lastOutput);
     }
+    assertBaskets("tea");
   }
 
-  private static void runExpire(InProcessSites sites, String arguments) {
-    String[] words = (arguments + " --site=a --url=" + sites.getUrl()).split(" ", -1);
-    CommandLine.populateCommand(new ExpireCommand(), words).run();
-  }
-
-  /** Returns the message of the refusal. */
-  private String runRefusedExpiry(String arguments) {
-    String[] words =
-        (arguments.replace(' ', '\n') + "\n--cluster=" + directory.resolve("cluster.json"))
-            .split("\n", -1);
-    var failure =
-        assertThrows(
-            BordermineException.class,
-            CommandLine.populateCommand(new ExpireCommand(), words)::run);
-    assertEquals(ErrorCode.BATCH_CONFLICT, failure.getCode());
-    return failure.toString();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", " --site=a", " till", " --from-date=2024-03-01", " --site=a --all-dates till"})
+  void incompleteSelectionIsRefused(String arguments) {
+    insertReceipts("till", DATE, new Receipt("1", List.of("tea")));
+    assertRefused("INVALID_ARGUMENT", "expire" + arguments);
   }
 }

@@ -6,9 +6,6 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ItemDictionary;
-import io.bordermine.counting.ScanContext;
-import io.bordermine.formats.InputSettings;
-import io.bordermine.formats.reader.BasketReader;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.system.FileDisk;
@@ -22,7 +19,6 @@ import io.bordermine.site.ingestion.SiteRoutes;
 import io.bordermine.site.log.LogIndex;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +27,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The two copies of each of several sites, with real sockets, threads and files. */
@@ -103,42 +98,6 @@ final class InProcessSites implements AutoCloseable {
 
   BordermineClient getClient() {
     return client;
-  }
-
-  /** Runs {@code ingest} through {@code siteClient}, and returns the counts that it would print. */
-  static List<String> ingestFiles(
-      BordermineClient siteClient,
-      FileIngester.Settings settings,
-      BasketReader.Grouping grouping,
-      Path... files)
-      throws IOException {
-    try (var requests = new SiteRequests(siteClient, 1);
-        var arena = Arena.ofShared()) {
-      List<FileIngester.Table> tables = new ArrayList<>();
-      for (BasketReader reader :
-          BasketReader.createReaders(
-              List.of(files), grouping, InputSettings.DEFAULT, ScanContext.SEQUENTIAL)) {
-        tables.add(
-            new FileIngester.Table(
-                reader.getPaths().getFirst(),
-                InputSpool.readInput(reader, settings.spread(), arena)));
-      }
-      List<FileIngester> inputs =
-          FileIngester.createAll(
-              siteClient,
-              settings,
-              tables,
-              grouping == BasketReader.Grouping.SEPARATE_TABLES,
-              Set.copyOf(siteClient.getSites()));
-      var ingester = new CommandIngester(siteClient, requests, settings, inputs);
-      if (settings.replaceDates()) {
-        var uploader = new BatchUploader(settings);
-        ingester.replaceDates(FileIngester.combineSources(inputs), uploader);
-        return List.of(uploader.formatCounts());
-      }
-      ingester.ingestInputs();
-      return inputs.stream().map(input -> input.getUploader().formatCounts()).toList();
-    }
   }
 
   URI getUrl() {

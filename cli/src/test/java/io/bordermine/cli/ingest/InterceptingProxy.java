@@ -1,9 +1,11 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.bordermine.core.ErrorCode;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -17,7 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
-/** Forwards HTTP requests, and runs a task just before one of the PUT requests. */
+/** Forwards HTTP requests, and runs a task just before one of the writes. */
 final class InterceptingProxy implements AutoCloseable {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -26,13 +28,17 @@ final class InterceptingProxy implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final URI target;
   private final AtomicInteger remainingWrites;
-  private final AtomicInteger maxBodyBytes = new AtomicInteger();
   private final Runnable task;
-  private final List<String> methods = new CopyOnWriteArrayList<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
   private volatile boolean taskCompleted;
-  private volatile Predicate<String> unavailablePaths = _ -> false;
+  private volatile Predicate<String> failingRequests = _ -> false;
+  private volatile ErrorCode errorCode = ErrorCode.UNAVAILABLE;
 
-  /** The first PUT request has the {@code writeNumber} 1. */
+  InterceptingProxy(URI target) throws IOException {
+    this(target, 0, () -> {});
+  }
+
+  /** The first write has the {@code writeNumber} 1. */
   InterceptingProxy(URI target, int writeNumber, Runnable task) throws IOException {
     this.target = target;
     this.task = task;
@@ -46,33 +52,36 @@ final class InterceptingProxy implements AutoCloseable {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
   }
 
-  /** Returns the methods of all requests so far. */
-  List<String> getMethods() {
-    return methods;
+  /** Returns the method, path and query of all requests so far. */
+  List<String> getRequests() {
+    return requests;
   }
 
-  /** Replies with 503 to the requests whose path and query match {@code predicate}. */
-  void setUnavailablePaths(Predicate<String> predicate) {
-    unavailablePaths = predicate;
-  }
-
-  int getMaxBodyBytes() {
-    return maxBodyBytes.get();
+  /** Replies with {@code code} to the requests whose method, path and query match. */
+  void setFailingRequests(ErrorCode code, Predicate<String> predicate) {
+    errorCode = code;
+    failingRequests = predicate;
   }
 
   boolean hasRunTask() {
     return taskCompleted;
   }
 
+  static boolean isWrite(String request) {
+    return request.startsWith("PUT ") && !request.contains("dryRun=true");
+  }
+
   private void forwardRequest(HttpExchange exchange) throws IOException {
-    methods.add(exchange.getRequestMethod());
+    String line = exchange.getRequestMethod() + " " + exchange.getRequestURI();
+    requests.add(line);
     try (exchange) {
-      if (unavailablePaths.test(exchange.getRequestURI().toString())) {
-        exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAVAILABLE, -1);
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      if (failingRequests.test(line)) {
+        exchange.sendResponseHeaders(errorCode.getHttpStatus(), 0);
+        String error = "{\"error\": {\"code\": \"%s\", \"message\": \"injected\"}}";
+        exchange.getResponseBody().write(error.formatted(errorCode).getBytes(UTF_8));
         return;
       }
-      byte[] body = exchange.getRequestBody().readAllBytes();
-      maxBodyBytes.accumulateAndGet(body.length, Math::max);
       HttpRequest.Builder request =
           HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
               .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
@@ -80,7 +89,7 @@ final class InterceptingProxy implements AutoCloseable {
       if (contentType != null) {
         request.header("Content-Type", contentType);
       }
-      if (exchange.getRequestMethod().equals("PUT") && remainingWrites.decrementAndGet() == 0) {
+      if (isWrite(line) && remainingWrites.decrementAndGet() == 0) {
         task.run();
         taskCompleted = true;
       }

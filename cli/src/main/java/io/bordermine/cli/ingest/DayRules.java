@@ -1,0 +1,103 @@
+package io.bordermine.cli.ingest;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.bordermine.cli.options.InputOptions;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.DayRule;
+import io.bordermine.client.Load;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Completes {@code --time-zone} and {@code --day-start} with each site's stored rule. The rule of
+ * an unreachable site is assumed, so that the other sites load, and verified before that site does.
+ */
+final class DayRules {
+  private final InputOptions options;
+  private final List<String> sites;
+  private final SiteRequests readerRequests;
+  private final boolean waitsForSites;
+  private final Map<String, CompletableFuture<DayRule>> fetches = new HashMap<>();
+  private final Map<String, DayRule> siteRules = new ConcurrentHashMap<>();
+  private final Map<String, DayRule> assumedRules = new ConcurrentHashMap<>();
+  private DayRule lastRule = new DayRule(ZoneOffset.UTC, LocalTime.MIDNIGHT);
+
+  /** {@code sites} are those whose rules the input may need. */
+  DayRules(InputOptions options, List<String> sites, SiteRequests requests) {
+    this.options = options;
+    this.sites = sites;
+    waitsForSites = sites.size() == 1;
+    readerRequests = waitsForSites ? requests : requests.withProbeTimeout();
+  }
+
+  /** Returns the rule that dates the rows of {@code site}. */
+  synchronized io.bordermine.formats.DayRule resolveReaderRule(String site) {
+    // A file with a second site may have hundreds, which are asked concurrently.
+    for (String next : fetches.isEmpty() || fetches.containsKey(site) ? List.of(site) : sites) {
+      fetches.computeIfAbsent(next, _ -> readerRequests.startRequest(createRequest(next)));
+    }
+    try {
+      lastRule = SiteRequests.joinTask(requireNonNull(fetches.get(site)));
+      siteRules.put(site, lastRule);
+    } catch (BordermineException e) {
+      if (waitsForSites || !SiteRequests.isUnavailable(e)) {
+        throw new BordermineException(e.getCode(), "site " + site + ": " + e.getMessage());
+      }
+      assumedRules.put(site, lastRule);
+    }
+    return createReaderRule(lastRule);
+  }
+
+  /** Returns {@code load} with the rule of {@code site}, if the input or an option states one. */
+  Load addRule(Load load, String site, SiteRequests requests) {
+    DayRule assumed = assumedRules.get(site);
+    boolean stated =
+        options.hasTimeColumn() || options.getTimeZone() != null || options.getDayStart() != null;
+    if (!stated && assumed == null) {
+      return load;
+    }
+    DayRule rule = siteRules.get(site);
+    rule = rule != null ? rule : requests.sendRequest(createRequest(site));
+    if (assumed != null && !createReaderRule(assumed).equals(createReaderRule(rule))) {
+      throw new BordermineException(
+          ErrorCode.PRECONDITION_FAILED,
+          "it was unreachable while the input was read, and its day rule (%s, %s) is not the assumed one; repeat the command"
+              .formatted(rule.timeZone(), rule.dayStart()));
+    }
+    return stated ? load.withDayRule(rule) : load;
+  }
+
+  /** UTC is the default of a cluster without a zone, so it converts no time until it is stated. */
+  private io.bordermine.formats.DayRule createReaderRule(DayRule rule) {
+    ZoneId zone = rule.timeZone().normalized();
+    boolean hasZone =
+        rule.stored() || options.getTimeZone() != null || !zone.equals(ZoneOffset.UTC);
+    return new io.bordermine.formats.DayRule(hasZone ? zone : null, rule.dayStart());
+  }
+
+  private Function<BordermineClient, DayRule> createRequest(String site) {
+    ZoneId timeZone = options.getTimeZone();
+    LocalTime dayStart = options.getDayStart();
+    if (timeZone != null && dayStart != null) {
+      return _ -> new DayRule(timeZone, dayStart);
+    }
+    return client -> {
+      DayRule rule = client.getLoader(site).getDayRule();
+      return new DayRule(
+          requireNonNullElse(timeZone, rule.timeZone()),
+          requireNonNullElse(dayStart, rule.dayStart()),
+          rule.stored());
+    };
+  }
+}

@@ -1,0 +1,103 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.client.Load;
+import io.bordermine.client.Load.Operation;
+import io.bordermine.core.Validation;
+import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of {@code ingest} that select the partitions and the operation. */
+final class LoadOptions {
+  @Option(names = "--site", paramLabel = "SITE", description = "Default: the site column.")
+  @Nullable String site;
+
+  @Option(names = "--spread", description = "Divide the baskets among all sites, for a trial.")
+  boolean spread;
+
+  @Mixin DateOptions dates;
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "Add the input to what its dates have, once, under this name.")
+  private @Nullable String source;
+
+  @Option(
+      names = "--replace",
+      description = "Replace loaded receipts that have other items, and void those that have none.")
+  boolean replace;
+
+  @Option(
+      names = "--replace-dates",
+      description = "Make the input the whole content of the named dates at its sites.")
+  boolean replaceDates;
+
+  @Option(
+      names = "--additional",
+      description = "The receipts repeat none of the baskets without ids that their dates have.")
+  private boolean additional;
+
+  @Option(
+      names = "--batch-id",
+      paramLabel = "ID",
+      description = "Send the input to --site as one batch with this id.")
+  @Nullable String batchId;
+
+  @Option(
+      names = "--change-day-rule",
+      description = "Replace the sites' stored --time-zone and --day-start.")
+  private boolean changeDayRule;
+
+  void validateOptions() {
+    dates.validateOptions();
+    Validation.checkArgument(
+        !spread || (site == null && !replace), "--spread excludes --site and --replace");
+    Validation.checkArgument(
+        !replaceDates || (!replace && !additional && source == null),
+        "--replace-dates excludes --replace, --additional and --source");
+    Validation.checkArgument(
+        batchId == null || (site != null && source == null),
+        "--batch-id needs --site and excludes --source");
+    if (source != null && !source.matches("[\\w.-]{1,64}")) {
+      throw Validation.createError(
+          "--source must have 1 to 64 ASCII letters, digits, '.', '_' or '-', but is '%s'"
+              .formatted(source));
+    }
+  }
+
+  /** Returns the parameters that the requests to all sites share. */
+  Load createLoad(List<String> idFields) {
+    Load load = Load.of(selectOperation(!idFields.isEmpty()));
+    LocalDate fromDate = dates.getFromDate();
+    LocalDate toDate = dates.getToDate();
+    if (replaceDates && fromDate != null && toDate != null) {
+      load = load.withDates(fromDate, toDate);
+    }
+    load = idFields.isEmpty() ? load : load.withIdFields(idFields);
+    load = source == null ? load : load.withSource(source);
+    load = additional ? load.withAdditional() : load;
+    return changeDayRule ? load.withDayRuleChange() : load;
+  }
+
+  private Operation selectOperation(boolean hasIds) {
+    if (replaceDates) {
+      return Operation.OVERWRITE;
+    }
+    if (hasIds) {
+      return replace ? Operation.UPSERT : Operation.INSERT;
+    }
+    Validation.checkArgument(
+        !replace,
+        "--replace needs a basket column, and excludes --separate-tables; for other input, pass --replace-dates");
+    if (source != null || batchId != null) {
+      return Operation.APPEND;
+    }
+    Validation.checkArgument(
+        !additional,
+        "the input has no ids, so a repeated command could not recognize it; pass --source NAME in place of --additional");
+    return Operation.CREATE;
+  }
+}

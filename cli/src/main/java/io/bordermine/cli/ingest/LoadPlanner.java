@@ -1,0 +1,116 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.cli.ingest.LoadCounts.Outcome;
+import io.bordermine.cli.ingest.SiteLoad.SiteInput;
+import io.bordermine.client.Load;
+import io.bordermine.client.Load.Operation;
+import io.bordermine.core.Validation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Turns the partitions of an input into one load for each site, without any request.
+ *
+ * @param clusterSites sorted; empty if only the URL of one site is known
+ */
+record LoadPlanner(
+    LoadOptions options, List<String> clusterSites, SpooledInput spool, DayRules dayRules) {
+
+  /** With {@code separateTables}, equal ids are different receipts. */
+  SortedMap<String, SiteLoad> planLoads(InputCollector input, boolean separateTables) {
+    List<Partition> partitions = new ArrayList<>(input.listPartitions());
+    Map<String, Long> repeatCounts = new HashMap<>();
+    for (Partition partition : separateTables ? List.<Partition>of() : partitions) {
+      long repeatCount = RepeatedReceipts.removeRepeats(spool, partition);
+      repeatCounts.merge(getRuleSite(partition.site()), repeatCount, Long::sum);
+    }
+    if (options.spread) {
+      partitions = Spread.divideBaskets(partitions, clusterSites);
+    }
+    if (options.replaceDates) {
+      prepareOverwrite(partitions);
+    }
+    SortedMap<String, List<Partition>> partitionsBySite = new TreeMap<>();
+    for (Partition partition : partitions) {
+      partitionsBySite.computeIfAbsent(partition.site(), _ -> new ArrayList<>()).add(partition);
+    }
+    SortedMap<String, SiteLoad> loads = new TreeMap<>();
+    if (!partitions.isEmpty()) {
+      Load load = createLoad(input.getIdFields(), partitions, partitionsBySite.keySet());
+      partitionsBySite.forEach(
+          (site, sitePartitions) -> loads.put(site, createSiteLoad(load, site, sitePartitions)));
+    }
+    addCounts(loads, Outcome.PRESENT, repeatCounts);
+    addCounts(loads, Outcome.RETURNED, input.getReturnCounts());
+    return loads;
+  }
+
+  /** A site that has only returns gets a line of output, and no request. */
+  private void addCounts(Map<String, SiteLoad> loads, Outcome outcome, Map<String, Long> counts) {
+    counts.forEach((site, count) ->
+        loads
+            .computeIfAbsent(
+                site,
+                _ ->
+                    new ReceiptLoad(
+                        new SiteInput(site, List.of(), spool, _ -> Load.of(Operation.INSERT))))
+            .counts
+            .addCount(outcome, count));
+  }
+
+  private void prepareOverwrite(List<Partition> partitions) {
+    LocalDate toDate = options.dates.getToDate();
+    for (Partition partition : partitions) {
+      Validation.checkArgument(
+          partition.date() == null || toDate != null,
+          "--replace-dates needs the dates to replace; pass --date, or --from-date and --to-date");
+      Validation.checkArgument(
+          partition.date() != null || toDate == null,
+          "the input has no date column; pass --date in place of --from-date and --to-date");
+      partition.baskets().removeIf((int basket) -> spool.voids().get(basket));
+    }
+    if (partitions.isEmpty() && options.site != null && toDate != null) {
+      partitions.add(new Partition(options.site, toDate, new IntArrayList()));
+    }
+  }
+
+  private Load createLoad(List<String> idFields, List<Partition> partitions, Set<String> sites) {
+    Load load = options.createLoad(idFields);
+    if (options.replaceDates && sites.equals(Set.copyOf(clusterSites))) {
+      load = load.withAllSites();
+    }
+    return options.spread ? load.withClaim(Spread.computeClaim(spool, partitions)) : load;
+  }
+
+  private SiteLoad createSiteLoad(Load load, String site, List<Partition> partitions) {
+    if (partitions.size() > 1 && partitions.getFirst().date() == null) {
+      throw Validation.createError(
+          "the input has baskets of site %s with and without a date; load the undated files by themselves, with --date"
+              .formatted(site));
+    }
+    var input =
+        new SiteInput(
+            site,
+            partitions,
+            spool,
+            requests -> dayRules.addRule(load, getRuleSite(site), requests));
+    if (options.batchId != null) {
+      return new SingleBatchLoad(input, options.batchId);
+    }
+    return load.getOperation() == Operation.INSERT || load.getOperation() == Operation.UPSERT
+        ? new ReceiptLoad(input)
+        : new CommitLoad(input);
+  }
+
+  /** The first site stands for a whole spread input. */
+  private String getRuleSite(String site) {
+    return options.spread ? clusterSites.getFirst() : site;
+  }
+}

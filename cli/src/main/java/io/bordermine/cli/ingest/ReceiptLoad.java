@@ -1,0 +1,123 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.Load;
+import io.bordermine.client.Load.Operation;
+import io.bordermine.client.LoadAction;
+import io.bordermine.client.PartitionInput;
+import io.bordermine.client.RequestBody;
+import io.bordermine.client.SiteLoader;
+import io.bordermine.client.WriteReply;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+
+/** Inserts or upserts receipts. Each has its own key, so the batches are independent. */
+final class ReceiptLoad extends SiteLoad {
+  /** {@code exchanges} is true for those of an upsert, which are inserted instead. */
+  private record Batch(String id, Load load, Partition content, boolean exchanges) {}
+
+  private final List<Batch> batches = new ArrayList<>();
+
+  /** By batch id, the replies of the dry runs that would change nothing. */
+  private final Map<String, WriteReply> unchangedReplies = new ConcurrentHashMap<>();
+
+  ReceiptLoad(SiteInput input) {
+    super(input);
+  }
+
+  @Override
+  public void checkWrites(SiteRequests requests) {
+    if (partitions.isEmpty()) {
+      return;
+    }
+    batches.clear();
+    unchangedReplies.clear();
+    Load load = loadFactory.apply(requests);
+    List<PartitionInput> inputs =
+        partitions.stream()
+            .map(partition -> new PartitionInput(partition.date(), partition.baskets().size()))
+            .toList();
+    List<LoadAction> actions =
+        requests.sendRequest(client -> client.getLoader(site).checkLoad(load, inputs));
+    List<Batch> compared = new ArrayList<>();
+    for (int index = 0; index < partitions.size(); index++) {
+      List<Batch> planned = planBatches(load, partitions.get(index));
+      batches.addAll(planned);
+      if (actions.get(index) == LoadAction.COMPARE) {
+        compared.addAll(planned);
+      }
+    }
+    requests.sendRequests(
+        compared,
+        (client, batch) -> {
+          WriteReply reply = sendBatch(client, batch, true);
+          if (reply.duplicate()) {
+            unchangedReplies.put(batch.id, reply);
+          }
+        });
+  }
+
+  @Override
+  public void sendWrites(SiteRequests requests) {
+    unchangedReplies.values().forEach(counts::addSkipped);
+    requests.sendRequests(
+        batches.stream().filter(batch -> !unchangedReplies.containsKey(batch.id)).toList(),
+        (client, batch) -> {
+          counts.addWrite(sendBatch(client, batch, false));
+          counts.addSentBaskets(batch.content.baskets().size());
+        });
+  }
+
+  private List<Batch> planBatches(Load load, Partition partition) {
+    List<Batch> planned = new ArrayList<>();
+    IntPredicate isExchange = spool.exchanges()::get;
+    if (load.getOperation() == Operation.UPSERT && !spool.exchanges().isEmpty()) {
+      // Lines that sum below zero are a late part of a receipt, so they must not replace it.
+      addBatches(
+          planned,
+          load.withOperation(Operation.INSERT),
+          filterBaskets(partition, isExchange),
+          true);
+      addBatches(planned, load, filterBaskets(partition, isExchange.negate()), false);
+    } else {
+      addBatches(planned, load, partition, false);
+    }
+    return planned;
+  }
+
+  private void addBatches(List<Batch> planned, Load load, Partition partition, boolean exchanges) {
+    for (Partition content : spool.splitBatches(partition)) {
+      planned.add(new Batch(createBatchId(), load, content, exchanges));
+    }
+  }
+
+  private static Partition filterBaskets(Partition partition, IntPredicate predicate) {
+    return partition.withBaskets(
+        IntArrayList.toList(partition.baskets().intStream().filter(predicate)));
+  }
+
+  private WriteReply sendBatch(BordermineClient client, Batch batch, boolean dryRun) {
+    SiteLoader loader = client.getLoader(site);
+    RequestBody body = spool.encodeBody(batch.content.baskets());
+    try {
+      return dryRun
+          ? loader.previewBatch(batch.load, batch.id, batch.content.date(), body)
+          : loader.writeBatch(batch.load, batch.id, batch.content.date(), body);
+    } catch (BordermineException e) {
+      if (!batch.exchanges || e.getCode() != ErrorCode.BATCH_CONFLICT) {
+        throw e;
+      }
+      throw new BordermineException(
+          e.getCode(),
+          e.getMessage()
+              + ". But this receipt has an item whose lines sum below zero, so it is only a part and"
+              + " replaces nothing; add its sale lines, or pass the whole date with --replace-dates");
+    }
+  }
+}
