@@ -65,7 +65,7 @@ final class UpgradeTest {
 
       cluster.startProcesses();
       assertAnswerUnchanged(client);
-      runCommand("ingest", directory.resolve("receipts.csv"), "--source=receipts");
+      assertIngestRefused("adopt --from-date", "receipts.csv", "--source=receipts");
       if (!release.equals("0.1.0")) {
         assertDocumentsUnchanged(client);
       }
@@ -87,6 +87,54 @@ final class UpgradeTest {
       cluster.startProcesses();
       assertAnswerUnchanged(client);
       assertNextWriteSurvivesRestart(cluster, client);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  void loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption(String release) throws Exception {
+    ReleaseArchive.extractArchive(release + "/single.zip", directory);
+    String site = "--site=" + SITE;
+    try (var _ = reserveStoredPorts(12_800);
+        var cluster = ClusterFixture.openDirectory(directory);
+        BordermineClient client = cluster.createClient()) {
+      cluster.startProcesses();
+      assertIngestRefused("adopt --from-date", "receipts.csv");
+      assertIngestRefused("adopt --from-date", "receipts.csv", "--spread");
+      assertIngestRefused(
+          "adopt --from-date", "receipts.csv", "--replace-dates", "--date=2024-03-04");
+      assertIngestRefused("adopt --from-date", "batch.dat", site, "--date=2024-03-06");
+      assertIngestRefused(SITE, "batch.dat", site);
+      assertAnswerUnchanged(client);
+
+      runCommand("adopt", "--from-date=2024-03-05");
+      assertIngestRefused("adopt --from-date", "receipts.csv");
+      assertIngestSkipped(2, "batch.dat", site, "--date=2024-03-06");
+      assertIngestSkipped(2, "batch.dat", site, "--date=2024-03-05", "--batch-id=live");
+      assertIngestRefused("differ", "batch.dat", site, "--date=2024-03-05");
+
+      runCommand("adopt", "--from-date=2024-03-04");
+      if (release.equals("0.1.0")) {
+        // That release stored no ids.
+        assertIngestRefused(SITE, "receipts.csv");
+        assertIngestRefused(SITE, "receipts.csv", "--source=receipts");
+      } else {
+        assertIngestSkipped(600, "receipts.csv");
+        assertIngestSkipped(600, "receipts.csv", "--source=receipts");
+        assertIngestSkipped(2, "corrected.csv", site, "--replace");
+      }
+      assertIngestRefused(SITE, "receipts.csv", "--spread");
+      assertItemsetsUnchanged();
+
+      runCommand(
+          "ingest", directory.resolve("receipts.csv"), "--replace-dates", "--date=2024-03-04");
+      for (String processId : SITE_PROCESSES) {
+        cluster.killProcess(processId);
+      }
+      cluster.startProcesses();
+      assertIngestSkipped(600, "receipts.csv");
+      assertIngestSkipped(2, "batch.dat", site, "--date=2024-03-06");
+      assertItemsetsUnchanged();
     }
   }
 
@@ -226,6 +274,10 @@ final class UpgradeTest {
         readExpectedCut(),
         convertCut(
             client.runQuery(QUERY, answer -> assertEquals(readExpectedCut(), convertCut(answer)))));
+    assertItemsetsUnchanged();
+  }
+
+  private void assertItemsetsUnchanged() throws Exception {
     Path output = directory.resolve("itemsets.csv");
     runCommand("query", "--min-count=5", "--names", "--output", output);
     assertEquals(
@@ -269,13 +321,35 @@ final class UpgradeTest {
     return ranges.getFirst();
   }
 
+  private void assertIngestRefused(String messagePart, String fileName, String... options)
+      throws Exception {
+    runIngest(fileName, options).assertFailure(2, messagePart);
+  }
+
+  private void assertIngestSkipped(int basketCount, String fileName, String... options)
+      throws Exception {
+    String output = runIngest(fileName, options).assertSuccess();
+    assertTrue(
+        output.endsWith(": 0 baskets inserted, %d already present\n".formatted(basketCount)), output);
+  }
+
+  private Commands.Result runIngest(String fileName, String... options) throws Exception {
+    List<Object> command = new ArrayList<>(List.of("ingest", directory.resolve(fileName)));
+    command.addAll(List.of(options));
+    return runOnCluster(command);
+  }
+
   private void runCommand(Object... arguments) throws Exception {
-    List<Object> command = new ArrayList<>(List.of(arguments));
+    runOnCluster(List.of(arguments)).assertSuccess();
+  }
+
+  private Commands.Result runOnCluster(List<Object> arguments) throws Exception {
+    List<Object> command = new ArrayList<>(arguments);
     command.add("--cluster=" + directory.resolve("cluster.json"));
     if (Files.exists(getTokenFile("administrator"))) {
       command.add("--token-file=" + getTokenFile("administrator"));
     }
-    Commands.runBordermine(command.toArray()).assertSuccess();
+    return Commands.runBordermine(command.toArray());
   }
 
   private BordermineClient createClient(String tokenName) throws IOException {
