@@ -45,6 +45,9 @@ public final class HttpServer implements AutoCloseable {
   /** Reads a 10-minute batch in two system calls; Jetty's default of 8 KiB takes nine. */
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
+  /** Holds a list of 1,000 sites or items in a URL, unlike Jetty's default of 8 KiB. */
+  static final int MAX_REQUEST_HEADER_BYTES = 32 << 10;
+
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final String ROUTE_ATTRIBUTE = "bordermine.route";
 
@@ -164,6 +167,7 @@ public final class HttpServer implements AutoCloseable {
     config.jetty.addConnector(this::createConnector);
     config.jetty.modifyServer(
         server -> server.insertHandler(new DirectRouter(routes, guard, latencies)));
+    config.jetty.modifyServer(server -> server.setErrorHandler(new ProtocolErrorHandler()));
     config.requestLogger.http(this::recordLatency);
     configureRoutes(config.routes);
   }
@@ -231,6 +235,7 @@ public final class HttpServer implements AutoCloseable {
       return request;
     });
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
+    http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
     var factory = new HttpConnectionFactory(http);
     factory.addEventListener(
         new Connection.Listener() {

@@ -91,6 +91,24 @@ final class HttpServerTest {
   }
 
   @Test
+  void oversizedOrMalformedRequestGetsJsonError() throws IOException {
+    assertResponse(sendGet("/echo/a?include=" + "b".repeat(30_000)), "HTTP/1.1 200");
+    String text = "b".repeat(33_000);
+    for (String response :
+        List.of(
+            sendGet("/echo/a?include=" + text),
+            sendRequest("PUT /echo/a", "localhost", "Cookie: " + text))) {
+      assertResponse(
+          response,
+          "HTTP/1.1 413",
+          "application/json",
+          "\"code\":\"LIMIT_EXCEEDED\"",
+          "32768 bytes");
+    }
+    assertResponse(sendGet("/echo/%u0041"), "HTTP/1.1 400", "\"code\":\"INVALID_ARGUMENT\"");
+  }
+
+  @Test
   void streamsAtEachFlushAndAbortsAfterFailure() throws IOException {
     try (InputStream body = server.getUrl().resolve("/stream").toURL().openStream()) {
       assertEquals('a', body.read());
