@@ -43,3 +43,14 @@ columns = {
 pq.write_table(pa.table(columns), "types.parquet")
 nested = {"items": [["egg", "ham"]], "header": [{"store": "east"}], "quantities": [[1, -1]]}
 pq.write_table(pa.table(nested), "nested.parquet")
+local = lines.head(2).assign(timestamp=pd.to_datetime(["2025-06-02 00:45", "2025-06-02 01:15"]))
+local.to_parquet("int96-local.parquet", use_deprecated_int96_timestamps=True)
+local.to_parquet("int96-unknown.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+ids = {
+    "bill": [7],
+    "at": pa.array([datetime.datetime(2025, 6, 1, 9, 30)], pa.timestamp("us")),
+    "elapsed": pa.array([datetime.timedelta(hours=9)]),
+    "key": pa.array([b"\x00\xff"], pa.binary(2)),
+    "sku": ["egg"],
+}
+pq.write_table(pa.table(ids), "ids.parquet")

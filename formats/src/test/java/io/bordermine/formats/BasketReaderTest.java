@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.formats.parsing.JsonLinesParser;
@@ -61,7 +62,7 @@ final class BasketReaderTest {
         Arguments.of("a", "[\"tea\",\"jam\"]\n\n[]\n[\"tea\"]\r\n[\"jam\",\"rye\",\"tea\"]"),
         Arguments.of(
             "a.jsonl",
-            "{\"items\":[\"tea\",\"jam\"],\"x\":{}}\n{\"items\":[\"tea\"]}\n{\"items\":[\"jam\",\"rye\",\"tea\"]}"),
+            "{\"items\":[\"tea\",\"jam\"],\"notes\":{}}\n{\"items\":[\"tea\"]}\n{\"items\":[\"jam\",\"rye\",\"tea\"]}"),
         Arguments.of(
             "a.jsonl",
             RECEIPT_ROWS.replaceAll("(\\d),(\\w+)", "{\"item\":\"$2\",\"basketId\":$1}")));
@@ -591,6 +592,36 @@ final class BasketReaderTest {
     assertEquals(EXPECTED, readBaskets(file, InputSettings.DEFAULT).toString());
     Files.write(file, Arrays.copyOf(bytes.toByteArray(), bytes.size() - 5));
     assertRejected("a.csv.zst", () -> readBaskets(file, InputSettings.DEFAULT));
+  }
+
+  @Test
+  void readsZstandardFrameWithTheLargestWindow() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var output = new ZstdOutputStreamNoFinalizer(bytes)) {
+      output.write("tea,jam\ntea\njam,rye,tea\n".getBytes(UTF_8));
+    }
+    byte[] frame = bytes.toByteArray();
+    // The window descriptor that zstd --long=31 writes for a stream
+    frame[5] = (byte) ((31 - 10) << 3);
+    Path file = Files.write(directory.resolve("a.csv.zst"), frame);
+    assertEquals(EXPECTED, readBaskets(file, InputSettings.DEFAULT).toString());
+  }
+
+  @Test
+  void rejectsParquetFileWithFewerRowsThanItsFooterStates() throws IOException {
+    String content = Files.readString(Path.of("src/test/resources/gzip.parquet"), ISO_8859_1);
+    // In Thrift's compact protocol: the field num_rows with the value 4, and a list of one row
+    // group
+    String rowCount = "\u0016\u0008\u0019\u001C";
+    assertTrue(content.contains(rowCount));
+    Path file =
+        Files.writeString(
+            directory.resolve("a.parquet"),
+            content.replace(rowCount, "\u0016\u000C\u0019\u001C"),
+            ISO_8859_1);
+    assertRejected(
+        "only 4 rows were read, but the Parquet footer states 6",
+        () -> readBaskets(file, InputSettings.DEFAULT));
   }
 
   @Test

@@ -33,7 +33,7 @@ public final class TestFiles {
     return createSettings(format, null, headerRows, Map.of(), null, null);
   }
 
-  static InputSettings createSettings(
+  public static InputSettings createSettings(
       @Nullable InputFormat format,
       @Nullable Character separator,
       @Nullable Integer headerRows,
@@ -94,7 +94,7 @@ public final class TestFiles {
     return bytes.toByteArray();
   }
 
-  static void assertRejected(String expectedText, Executable action) {
+  public static void assertRejected(String expectedText, Executable action) {
     BordermineException error = assertThrows(BordermineException.class, action);
     assertEquals(ErrorCode.INVALID_ARGUMENT, error.getCode());
     assertTrue(String.valueOf(error.getMessage()).contains(expectedText), error.getMessage());

@@ -245,6 +245,9 @@ public final class DateParser {
   }
 
   private Map<DateOrder, LocalDate> parseDateText(String text) {
+    if (SPREADSHEET_SERIAL.matcher(text).matches()) {
+      return createCandidates(SPREADSHEET_EPOCH.plusDays(Long.parseLong(text, 0, 5, 10)));
+    }
     Map<DateOrder, LocalDate> candidates = parseCandidates(text);
     // By convention, 01.02.24 starts with the day.
     if (settings.order() == null
@@ -306,12 +309,14 @@ public final class DateParser {
     boolean isUtc = zone.normalized().equals(ZoneOffset.UTC);
     ZoneId targetZone = rule.zone();
     if (targetZone == null) {
-      if (isUtc && datesUsed) {
-        throw statedRole == null
-            ? createDetectedTimeError(
-                text, "a time in UTC needs --time-zone, such as America/Chicago or UTC")
-            : new InputException(
-                "a time in UTC does not determine the local date; pass --time-zone, such as America/Chicago or UTC");
+      // A load stores its zone, so a later one would convert what this one takes as written.
+      if (datesUsed && statedRole == ColumnRole.TIME) {
+        throw new InputException(
+            "a time in UTC or with an offset does not determine the local date; pass --time-zone, such as America/Chicago or UTC");
+      }
+      if (datesUsed && isUtc) {
+        throw createDetectedTimeError(
+            text, "a time in UTC needs --time-zone, such as America/Chicago or UTC");
       }
       return null;
     }

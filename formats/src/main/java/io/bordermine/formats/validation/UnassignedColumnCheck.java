@@ -89,7 +89,7 @@ public final class UnassignedColumnCheck {
       if (problem != null) {
         problems.add("the column '" + name + "' " + problem);
         names.add(name);
-      } else if (getKind(index) == ColumnKind.UNKNOWN && hasIds() && index < fileColumnCount) {
+      } else if (getKind(index) == ColumnKind.UNKNOWN && index < fileColumnCount) {
         // The grouper finds a partition directory that is a part of the id.
         unknownNames.add(name);
       }
@@ -149,11 +149,14 @@ public final class UnassignedColumnCheck {
 
   private String formatAlternative(List<String> names) {
     String advice = "Otherwise pass --ignore-column '" + String.join(",", names) + "'";
-    return hasIds() && layout.itemColumns().length == 1
-        ? "%s, or --basket-column '%s' --item-column '%s' to ignore all other columns"
-            .formatted(
-                advice, layout.formatBasketColumns(), layout.header().get(layout.itemColumns()[0]))
-        : advice;
+    if (layout.itemColumns().length > 1 || fileColumnCount == 1) {
+      return advice;
+    }
+    return "%s, or %s--item-column '%s' to ignore all other columns"
+        .formatted(
+            advice,
+            hasIds() ? "--basket-column '" + layout.formatBasketColumns() + "' " : "",
+            layout.header().get(layout.itemColumns()[0]));
   }
 
   private ColumnKind getKind(int column) {
