@@ -2,14 +2,15 @@
 
 The letter gives the rank: L lost data, W wrong answer, S security, C crash or hang, O another promise, T tests. Each file has the cause, the
 fix and all tests. What is not fixed is in the [known issues](../../docs/known-issues.md).
+A bug that is *gone* was in the comparison of contents that [explicit keys](../decisions/ingest-command.md) have replaced; its file names the tests of that time.
 
 | Id | Bug | State | Test |
 |---|---|---|---|
-| L1 | [`--replace-dates` with several files kept only the last](loading/l1-replace-dates-files.md) | Fixed | `IngestCommandTest.replaceDatesKeepsAllFilesInOneSequence` |
-| L2 | [`expire --source` removed two nights](loading/l2-expire-source.md) | Fixed | `IngestCommandTest.expiryRefusesTwoLoadsOfWhichOneHasEveryDate` |
-| L62 | [`expire --source` removed two undated nights of one day](loading/l62-two-nights-of-one-day.md) | Partly fixed | `ExpireCommandTest.twoUndatedLoadsOfOneDayNeedAnOption`; expected to fail: `ExpireCommandTest.twoNightsOfAnEarlierReleaseWithoutIdsNeedAnOption` |
-| L3 | [Removed baskets were "already present"](loading/l3-replaced-baskets.md) | Fixed | `IngestCommandTest.replacedBasketsAreSkippedOnlyWhileTheReplacementIsUnexpired` |
-| L4 | [Separate tables shared receipt ids](loading/l4-separate-tables.md) | Fixed | `IngestCommandTest.separateTablesKeepReceiptsWithOneId` |
+| L1 | [`--replace-dates` with several files kept only the last](loading/l1-replace-dates-files.md) | Fixed | `OverwriteTest.replaceDatesKeepsAllFilesInOneSequence` |
+| L2 | [`expire --source` removed two nights](loading/l2-expire-source.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
+| L62 | [`expire --source` removed two undated nights of one day](loading/l62-two-nights-of-one-day.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
+| L3 | [Removed baskets were "already present"](loading/l3-replaced-baskets.md) | Gone | `OverwriteTest.removedBasketsAreNeverReportedAsPresent` |
+| L4 | [Separate tables shared receipt ids](loading/l4-separate-tables.md) | Fixed | `SnapshotLoadingTest.separateTablesKeepReceiptsWithOneId` |
 | L5 | [Listings and refusals rested on uncommitted operations](sites/l5-uncommitted-listings.md) | Fixed | `SiteRoutesTest.listingsShowNoUncommittedOperation` |
 | L6 | [A repair destroyed the only intact payload](sites/l6-repair-overwrites-payload.md) | Fixed | `RecoveryTest.recordWithoutPayloadNeverSupersedesAnIntactOne` |
 | L7 | [A site's backup was restored short, or taken from an outdated log](sites/l7-short-backups.md) | Fixed | `LogStoreTest.restoreRefusesABackupThatLacksItsLastRecord`, `LogStoreTest.backupOfAnEarlierReleaseWithoutItsLastSegmentIsRefused` |
@@ -27,8 +28,8 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L19 | [A failed replacement or a restore lost a saved result](results/l19-failed-replace.md) | Fixed | `SingleDiskErrorTest` |
 | L20 | [No directory below raft/ was synced](coordinators/l20-raft-directory-syncs.md) | Fixed | `RaftDirectorySyncTest` |
 | L21 | [Declaring a copy lost discarded the records of a stopped spare](membership/l21-lost-copy-beside-silent-spare.md) | Fixed | `NodeMoveTest.copyIsNotDeclaredLostUntilTheSpareHasReportedOrIsRemoved` |
-| L22 | [An undated correction was dropped](loading/l22-undated-correction.md) | Fixed | `IngestCommandTest.undatedReceiptWhoseIdHasOtherItemsOnOneOfSeveralDatesIsRefused` |
-| L23 | [Separate tables with `--source` lost baskets](loading/l23-separate-tables-with-source.md) | Fixed | `IngestCommandTest.separateTablesShareANamedSource` |
+| L22 | [An undated correction was dropped](loading/l22-undated-correction.md) | Gone | `ReceiptLoadingTest.editedFileWithoutDatesAddsOnlyItsNewReceipt` |
+| L23 | [Separate tables with `--source` lost baskets](loading/l23-separate-tables-with-source.md) | Fixed | `SnapshotLoadingTest.separateTablesShareANamedSource` |
 | L24 | [Renamed hosts exchanged their process ids](membership/l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
 | L25 | [Hosts that returned to the list got other ids](membership/l25-returning-hosts.md) | Fixed | `ClusterInitTest.returningHostsGetTheirFormerProcesses` |
 | L26 | [`restore-site` trusted the last report of a stopped spare](membership/l26-outdated-spare-report.md) | Fixed | `SpareRecoveryTest` |
@@ -36,7 +37,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L28 | [A write that only a follower had heard of was lost without a stop](membership/l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
 | L29 | [A save replaced a working result with one whose rules could not be read](results/l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | L30 | [Renamed hosts got other data directories](membership/l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
-| L31 | [The expiry of one file removed the other files of its directory](loading/l31-source-of-another-file.md) | Fixed | `IngestCommandTest.newFileOfADirectoryDoesNotJoinTheSourceOfALoadedFile` |
+| L31 | [The expiry of one file removed the other files of its directory](loading/l31-source-of-another-file.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
 | L32, L33 | [`cluster init` chose a directory that the operator had left](readers/l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | L34 | [A corrupt `committed` file let a corrupt last record pass as torn](sites/l34-corrupt-commit-file.md) | Fixed | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
 | L35 | [Rebooted copies forgot a jump of their clocks](clocks/l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
@@ -49,28 +50,30 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L44 | [The Java client sent two batch ids as one](clients/l44-surrogate-in-url.md) | Fixed | `BordermineClientTest.rejectsAnUnpairedSurrogateInAUrl` |
 | L42 | [The order of the host list reset a renamed host's directory](membership/l42-packed-successor-directory.md) | Fixed | `ClusterInitTest.renamedPackedHostKeepsItsDirectoryWhicheverLineNamesItFirst` |
 | L43 | [A habitual `--data-dir` selected an abandoned directory](membership/l43-constant-data-directory.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
-| L45 | [A new file joined an unrelated source](loading/l45-new-file-joins-source.md) | Fixed | `PartialOverlapTest.newFileThatStartsWithATinyBatchKeepsItsOwnSource` |
-| L46 | [Appended baskets were skipped if they equalled another source](loading/l46-appended-baskets-skipped.md) | Fixed | `PartialOverlapTest.appendedBasketsThatEqualAnotherSourceAreNotSkipped` |
-| L47 | [`ingest` trusted the listing of a replaced primary](membership/l47-replaced-primary-lists.md) | Fixed | `OutdatedListingTest.commandsIgnoreTheListingOfAReplacedPrimary` |
+| L45 | [A new file joined an unrelated source](loading/l45-new-file-joins-source.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
+| L46 | [Appended baskets were skipped if they equalled another source](loading/l46-appended-baskets-skipped.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
+| L47 | [`ingest` trusted the listing of a replaced primary](membership/l47-replaced-primary-lists.md) | Fixed | `SeveralSitesTest.commandsIgnoreTheStateOfAReplacedPrimary` |
 | L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpTest`; expected to fail: `ClockJumpTest.oneRunningNodePreventsExpiry`, `ClockJumpTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](clocks/l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](security/l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
 | L64 | [Removing a former spare abandons the writes of its successor](membership/l64-removal-of-a-former-spare.md) | Open | Expected to fail: `NodeMoveTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
-| L60 | [An id of several columns depended on their order](loading/l60-basket-column-order.md) | Partly fixed | `CompositeIdTest.otherColumnOrderIsRefused`; expected to fail: `CompositeIdTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
+| L60 | [An id of several columns depended on their order](loading/l60-basket-column-order.md) | Gone | `ReceiptLoadingTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
+| L65 | [`--replace-dates` replaced the date of one late receipt](loading/l65-o128-explicit-keys.md) | Fixed | `OverwriteTest.lateReceiptOfThePreviousDayDoesNotReplaceThatDay` |
+| L67 | [A late return line removed its whole receipt](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.lateReturnLineRemovesNoReceipt`, `lateExchangeReplacesNoReceipt` |
 | L61 | [A staged part that was resent with another date replaced its first date](loading/l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
-| L48 | [A correction overwrote the previous day after an upgrade](loading/l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
-| L49 | [Following the advice of two refusals deleted the previous night](loading/l49-advised-date-lost-previous-night.md) | Partly fixed | `ArrivalDateTest.refusalOfReusedIdsNamesTheDayOfArrival`; expected to fail: `ArrivalDateTest.replacementWithNewSalesKeepsThePreviousNight` |
+| L48 | [A correction overwrote the previous day after an upgrade](loading/l48-correction-overwrote-previous-day.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
+| L49 | [Following the advice of two refusals deleted the previous night](loading/l49-advised-date-lost-previous-night.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | L54 | [One primary's old `cluster.json` expired batches](clocks/l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
 | L58 | [A correction that added ids was taken for a repeat](loading/l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
 | L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed | `ClockJumpTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
-| W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
-| W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `IngestCommandTest.spreadReceiptsStayAtTheirSiteAfterASiteIsAdded` |
-| W4 | [Undated receipts counted again on a later day](loading/w4-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsAreRecognizedOnALaterDay` |
-| W5 | [`--additional` did not recognize repeats](loading/w5-additional-repeats.md) | Fixed | `IngestCommandTest.additionalRecognizesTheFilesOfADirectory` |
+| W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
+| W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
+| W4 | [Undated receipts counted again on a later day](loading/w4-undated-receipts.md) | Gone | `ReceiptLoadingTest.editedFileWithoutDatesAddsOnlyItsNewReceipt` |
+| W5 | [`--additional` did not recognize repeats](loading/w5-additional-repeats.md) | Gone | `SnapshotLoadingTest.filesOfADirectoryAreOneSnapshotHoweverTheyAreNamed` |
 | W6 | [Baskets without ids in a batch with ids counted again](loading/w6-mixed-batch.md) | Fixed | `ReceiptIdentityTest.batchWithSomeIdsAlsoNeedsAdditional` |
-| W7 | [A file of an earlier release counted again](loading/w7-upgrade-counts-again.md) | Partly fixed | `IngestCommandTest.editedFileThatAnEarlierReleaseLoadedWithoutDatesIsRefused`; expected to fail: `IngestCommandTest.tinyPartOfAnUndatedLoadIsRefusedWithItsDate` |
+| W7 | [A file of an earlier release counted again](loading/w7-upgrade-counts-again.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W8 | [A moved cluster directory started empty](loading/w8-moved-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | W9 | [Partition directories gave no date to files without columns](readers/w9-partitions-of-basket-files.md) | Fixed | `InputOptionsTest.partitionsAddColumnsToFileWithoutColumns` |
 | W10 | [Eleven files were misread with exit status 0](readers/w10-stricter-grammar.md) | Fixed | `InputOptionsTest` |
@@ -83,7 +86,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W17 | [The metadata of substitutes had a wrong row count](results/w17-substitutes-row-count.md) | Fixed | `ResultLabelsTest.substitutesOfAnAbsentItemAreDescribedWithoutRows` |
 | W18 | [A title was read as a basket](readers/w18-titles.md) | Partly fixed | `BasketReaderTest`; expected to fail: `AmbiguousInputTest` |
 | W19 | [Merged receipts, an accented item, UTF-16 and tiny compressed files](readers/w19-keys-spellings-encodings.md) | Fixed | `InputOptionsTest` |
-| W20 | [Two concurrent loads counted twice](loading/w20-concurrent-loads.md) | Fixed | `IngestCommandTest.loadThatAnotherHasOvertakenIsComparedAgain` |
+| W20 | [Two concurrent loads counted twice](loading/w20-concurrent-loads.md) | Fixed | `SnapshotLoadingTest.loadThatAnEqualOneOvertakesCountsOnce` |
 | W21 | [Intervals were printed as exact](queries/w21-exact-intervals.md) | Fixed | `ResultLabelsTest.rulesOfAnExactResultWaitForASlowSite` |
 | W22 | [`status` showed a cut that was not durable](queries/w22-status-cut.md) | Fixed | `MonotonicCutTest.statusShowsNoCutThatTheDiskHasRefused` |
 | W23 | [The Java client read a comparison with intervals as empty](clients/w23-java-interval-comparison.md) | Fixed | `ResultParserTest` |
@@ -99,64 +102,67 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Partly fixed | `NodeMoveTest`; expected to fail: `NodeMoveTest.replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
-| W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
-| W36 | [Separate tables counted again](loading/w36-separate-tables-count-again.md) | Fixed | `IngestCommandTest.separateTablesAreRecognizedAfterTheyHaveReplacedADate` |
-| W37 | [A partition that an earlier release had loaded counted again](loading/w37-partition-after-upgrade.md) | Fixed | `IngestCommandTest.partitionOfADirectoryThatAnEarlierReleaseLoadedIsRefused` |
-| W38 | [The removal of direction marks split an item across the upgrade](loading/w38-formatting-across-upgrade.md) | Fixed | `IngestCommandTest.itemStoredWithDirectionMarksStaysOneItem` |
-| W39 | [An undated copy beside its dated file counted twice](loading/w39-undated-beside-dated.md) | Fixed | `IngestCommandTest.undatedCopyBesideItsDatedFileCountsOnce` |
-| W40 | [A file that was removed twice was inserted again](loading/w40-twice-replaced-file.md) | Fixed | `IngestCommandTest.fileThatWasRemovedTwiceIsSkipped` |
-| W41 | [`--additional` still repeated unchanged files](loading/w41-additional-repeats-files.md) | Fixed | `IngestCommandTest.additionalRecognizesAFileOfADirectoryWithADateColumn` |
+| W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
+| W36 | [Separate tables counted again](loading/w36-separate-tables-count-again.md) | Fixed | `SnapshotLoadingTest.separateTablesKeepReceiptsWithOneId` |
+| W37 | [A partition that an earlier release had loaded counted again](loading/w37-partition-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
+| W38 | [The removal of direction marks split an item across the upgrade](loading/w38-formatting-across-upgrade.md) | Fixed | `ReceiptLoadingTest.itemStoredWithDirectionMarksStaysOneItem` |
+| W39 | [An undated copy beside its dated file counted twice](loading/w39-undated-beside-dated.md) | Fixed | `ReceiptLoadingTest.undatedCopyBesideItsDatedFileIsRefused` |
+| W40 | [A file that was removed twice was inserted again](loading/w40-twice-replaced-file.md) | Gone | `OverwriteTest.removedBasketsAreNeverReportedAsPresent` |
+| W41 | [`--additional` still repeated unchanged files](loading/w41-additional-repeats-files.md) | Gone | `SnapshotLoadingTest.filesOfADirectoryAreOneSnapshotHoweverTheyAreNamed` |
 | W42 | [A printed NumPy array with a missing value was misread](readers/w42-numpy-missing-values.md) | Fixed | `InputOptionsTest` |
 | W43, W45 | [A clock that was wrong at the start misdated batches after its correction](clocks/w43-corrected-clocks.md) | Fixed | `AutomaticWindowTest.clockThatWasWrongAtTheStartMisdatesNoBatchWithoutAWindow` |
 | W44 | [An old coordinator disk answered from a site's abandoned history](membership/w44-old-coordinator-disk-after-restore.md) | Fixed | `LostHistoryTest.oldCoordinatorDiskAnswersNothingFromTheHistoryBeforeARestore` |
-| W46 | [Files below `year=/month=/day=` got the day of their arrival](readers/w46-numeric-date-partitions.md) | Fixed | `InputOptionsTest`, `IngestCommandTest.dayOfADirectoryThatAnEarlierReleaseLoadedWithoutDatesIsRefused` |
+| W46 | [Files below `year=/month=/day=` got the day of their arrival](readers/w46-numeric-date-partitions.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W47 | [Any absent site disabled the check for lists of items](results/w47-item-lists-during-outage.md) | Fixed | `ItemSpellingsTest` |
-| W49 | [A directory of small files counted twice](loading/w49-directory-of-small-files.md) | Fixed | `IngestCommandTest.renamedDirectoryOfSmallFilesIsRecognized` |
-| W50 | [A loaded prefix counted twice beside its appended version](loading/w50-loaded-prefix.md) | Fixed | `IngestCommandTest.loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion` |
-| W51 | [Removed files returned with `--additional`](loading/w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
+| W49 | [A directory of small files counted twice](loading/w49-directory-of-small-files.md) | Gone | `SnapshotLoadingTest.filesOfADirectoryAreOneSnapshotHoweverTheyAreNamed` |
+| W50 | [A loaded prefix counted twice beside its appended version](loading/w50-loaded-prefix.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
+| W51 | [Removed files returned with `--additional`](loading/w51-removed-files-return.md) | Gone | `OverwriteTest.removedBasketsAreNeverReportedAsPresent` |
 | W52 | [A former copy made a superseded process serve again](membership/w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
 | W53 | [`status` showed a lower cut while a site was uncertain](queries/w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
-| W54 | [Small files counted twice if new ones sorted between them](loading/w54-interleaved-small-files.md) | Partly fixed | `IngestCommandTest.interleavedSmallFilesCountOnce`; expected to fail: `IngestCommandTest.repeatOfFewerThanEightBasketsCountsOnce` |
-| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](loading/w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`, `IngestCommandTest.manyInterleavedFilesOfOneBatchCountOnce` |
+| W54 | [Small files counted twice if new ones sorted between them](loading/w54-interleaved-small-files.md) | Gone | `SnapshotLoadingTest.filesOfADirectoryAreOneSnapshotHoweverTheyAreNamed` |
+| W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](loading/w55-listed-files-of-one-batch.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W56 | [A clock reading of 0.3.0 misdated batches after the upgrade](clocks/w56-earlier-clock-reading.md) | Fixed | `AutomaticWindowTest.wrongReadingOfAnEarlierReleaseMisdatesNoBatch` |
 | W57 | [Other names of numeric dates were ignored](readers/w57-other-numeric-dates.md) | Fixed | `InputOptionsTest.numericDateWithoutRoleNeedsAnOption` |
 | W58 | [`--saved` read a list of items as one item](results/w58-saved-item-lists.md) | Fixed | `CommandArgumentsTest.refusesAmbiguousArguments` |
 | W59 | [Python stripped a line separator that `ingest` keeps](readers/w59-python-line-separators.md) | Partly fixed | `test_line_separator_that_ingest_keeps_is_refused`; expected to fail: `test_line_separator_is_read_as_by_ingest` |
-| W63 | [A loaded file counted twice below a date directory](readers/w63-file-below-date-directory.md) | Fixed | `IngestCommandTest.loadedFileIsRefusedBelowADateDirectory` |
-| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](loading/w64-advised-replacement.md) | Fixed | `IngestCommandTest.replacementOfDatesThatAnEarlierReleaseHasIgnoredIsRefused`, `IngestCommandTest.replacementByAPartOfAnEarlierBatchIsRefused` |
-| W65 | [Appended baskets joined another file's source and counted twice](loading/w65-appended-baskets-source.md) | Fixed | `IngestCommandTest.appendedBasketsDoNotJoinTheSourceOfALaterFile` |
-| W66 | [Removed files returned when their directory gained a file](loading/w66-removed-files-with-new-file.md) | Fixed | `IngestCommandTest.removedFilesOfADirectoryDoNotReturnWithANewFile` |
-| W67 | [A directory's small source counted twice under another name](loading/w67-small-source-of-directory.md) | Fixed | `IngestCommandTest.appendedConcatenationOfTwoSourcesCountsOnce` |
-| W68 | [`--replace-dates` repeated a file that was loaded undated](loading/w68-replacement-of-undated-file.md) | Fixed | `IngestCommandTest.replacementByAFileThatWasLoadedUndatedIsRefused` |
+| W63 | [A loaded file counted twice below a date directory](readers/w63-file-below-date-directory.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
+| W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](loading/w64-advised-replacement.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
+| W65 | [Appended baskets joined another file's source and counted twice](loading/w65-appended-baskets-source.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
+| W66 | [Removed files returned when their directory gained a file](loading/w66-removed-files-with-new-file.md) | Gone | `OverwriteTest.removedBasketsAreNeverReportedAsPresent` |
+| W67 | [A directory's small source counted twice under another name](loading/w67-small-source-of-directory.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
+| W68 | [`--replace-dates` repeated a file that was loaded undated](loading/w68-replacement-of-undated-file.md) | Gone | `SnapshotLoadingTest.undatedFileIsRefusedWithAWindowOrBesideDates` |
 | W73 | [The clients replaced a correctly spelled item](loading/w73-stored-spelling-replaced.md) | Fixed | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
 | W74 | [Unix times and serials in unused columns were ignored](readers/w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
-| W75 | [Receipts at 24:00 counted twice after the upgrade](loading/w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
-| W87 | [Plain ids counted again beside ids with marks](loading/w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
-| W97 | [Concurrent loads of two spellings of an id counted twice](loading/w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
+| W75 | [Receipts at 24:00 counted twice after the upgrade](loading/w75-hour-24-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
+| W87 | [Plain ids counted again beside ids with marks](loading/w87-plain-ids-beside-marked-ids.md) | Fixed | `ReceiptLoadingTest.idThatATillStoredWithDirectionMarksCountsOnce` |
+| W97 | [Concurrent loads of two spellings of an id counted twice](loading/w97-concurrent-id-spellings.md) | Fixed | `ReceiptLoadingTest.concurrentLoadOfTheSameReceiptsCountsOnce` |
 | W107 | [A coordinator's old configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
-| W122 | [A time in a receipt id has another text in each reader](loading/w122-time-in-receipt-id.md) | Open | Expected to fail: `CompositeIdTest.otherSpellingOfATimeCountsOnce` |
+| W122 | [A time in a receipt id has another text in each reader](loading/w122-time-in-receipt-id.md) | Gone | `ReceiptLoadingTest.otherSpellingOfATimeCountsOnce` |
 | W123 | [Expiring a superseded replacement let removed receipts return](loading/w123-superseded-replacement.md) | Fixed | `DateReplacementTest.lastReplacementKeepsTheOriginalOutdated` |
-| W124 | [Receipts of small undated batches counted twice](loading/w124-small-undated-batches.md) | Fixed | `ArrivalDateTest.receiptsOfSmallUndatedBatchesAreRefused` |
-| W125 | [A refused undated load inserted its new ids](loading/w125-refused-undated-night.md) | Fixed | `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing` |
+| W124 | [Receipts of small undated batches counted twice](loading/w124-small-undated-batches.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
+| W125 | [A refused undated load inserted its new ids](loading/w125-refused-undated-night.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | W131 | [An old primary that reported first paired with its replaced replica](membership/w131-primary-reports-first.md) | Open | Expected to fail: `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` |
 | W76 | [A view whose type was in capitals was ignored](results/w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](membership/w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](queries/w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
 | W79 | [A watch missed its loss of exactness](queries/w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
 | W86, W95 | [A former coordinator disk answered from an outdated catalog](coordinators/w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest` |
-| W84 | [A large part of an undated load counted twice](loading/w84-reordered-part.md) | Partly fixed | `PartialOverlapTest.datedReceiptsOfAnUndatedLoadAreRefusedInAnyOrder`; expected to fail: `PartialOverlapTest.interleavedPartOfTwoBatchesIsRefused`, `PartialOverlapTest.partThatWasSpreadToAnotherSiteIsRefused` |
-| W85 | [`--replace-dates` repeated an edited file of another date](loading/w85-replacement-by-edited-file.md) | Fixed | `PartialOverlapTest.replacementByAnEditedFileOfAnotherDateIsRefused` |
-| W91 | [A dated load counted twice beside a concurrent undated one](loading/w91-overtaken-dated-load.md) | Fixed | `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`, `loadIsRefusedIfAnEarlierReleaseOvertakesIt` |
-| W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Partly fixed | `test_day_start.py`; expected to fail: `test_half_of_the_receipts_stored_one_day_early_is_refused`, `ArrivalDateTest.receiptsThatPythonStoredOneDayEarlyAreRefused` |
+| W84 | [A large part of an undated load counted twice](loading/w84-reordered-part.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
+| W85 | [`--replace-dates` repeated an edited file of another date](loading/w85-replacement-by-edited-file.md) | A limit | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
+| W91 | [A dated load counted twice beside a concurrent undated one](loading/w91-overtaken-dated-load.md) | Gone | `SpreadTest.spreadLoadThatACopyOvertakesSendsNoBasket` |
+| W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_padded_date_among_times_is_refused`, and 3 baskets in `test_few_or_mixed_padded_dates_are_refused` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](clocks/w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | W104 | [An old disk and bundle gave answers without an added site](membership/w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](coordinators/w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
-| W92 | [A dated reload counted twice if either load used Python](loading/w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.reloadOfHalfOfAnUndatedBatchOfAnotherClientIsRefused`, `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
-| W93 | [A correction of every receipt hid an undated load](loading/w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
-| W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](loading/w103-replacement-with-batch-id.md) | Partly fixed | `ArrivalDateTest.replacementWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.loadIsRefusedIfACopyOvertakesIt`; expected to fail: `OutdatedListingTest.loadIsRefusedIfAReplacementWithABatchIdOvertakesIt` |
-| W109 | [After `--spread`, the advised replacement counted baskets twice](loading/w109-replacement-after-spread.md) | Partly fixed | `OutdatedListingTest.replacementIsRefusedIfAnotherSiteKeepsItsBaskets`; expected to fail: `OutdatedListingTest.loadWithASiteTokenIsRefusedIfAnotherSiteKeepsItsBaskets` |
-| W133 | [A correction of spread receipts added copies](loading/w133-correction-of-spread-receipts.md) | Open | Expected to fail: `FileIngesterTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
+| W92 | [A dated reload counted twice if either load used Python](loading/w92-python-dated-reload.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
+| W93 | [A correction of every receipt hid an undated load](loading/w93-correction-hid-undated-load.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
+| W103 | [`--replace-dates` with `--batch-id` skipped the check of other dates](loading/w103-replacement-with-batch-id.md) | Gone | `SpreadTest.spreadLoadThatACopyOvertakesSendsNoBasket` |
+| W109 | [After `--spread`, the advised replacement counted baskets twice](loading/w109-replacement-after-spread.md) | Gone | `SpreadTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
+| W133 | [A correction of spread receipts added copies](loading/w133-correction-of-spread-receipts.md) | Gone | `SpreadTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
+| W136 | [An export counted again with a till column, padded ids or another time zone](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.exportWithAnAddedTillColumnIsRefused`, `paddedIdsCountOnce`, `DayRulesTest.exportWithAnotherTimeZoneIsRefused` |
+| W137 | [A sale counted after its void](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.voidBeforeItsSaleKeepsTheSaleOut` |
+| W138 | [A removed receipt returned with its file](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.receiptThatATillHasRemovedDoesNotReturnWithItsFile`, `voidWithAWrongDateIsReported` |
 | W110 | [A Parquet duration named `timestamp` became the date column](readers/w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
 | W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](readers/w111-time-zone-padded-dates.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `test_time_zone_refuses_padded_dates`; expected to fail: `test_padded_dates_at_another_offset_are_refused` |
 | W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Fixed | `InputOptionsTest.dateOptionsApplyToUnusedDates`, `dateOptionsApplyToUnusedNumbers` |
@@ -186,7 +192,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | S19 | [Clients sent their token to a revoked server](security/s19-client-revocations.md) | Fixed | `ClusterInitTest.clientSkipsACoordinatorWithARevokedCertificate` |
 | S20 | [A restored authority could not revoke a later token](security/s20-unlisted-serial-number.md) | Fixed | `ClusterInitTest.restoredAuthorityRevokesALaterToken` |
 | S21 | [Back restored the token through an error page](console/s21-token-after-error-page.md) | Fixed | `sign-out.test.js` |
-| S22 | [The lookup of overlaps revealed baskets](security/s22-overlap-lookup-reveals-baskets.md) | Partly fixed | `OverlapLookupTest.replyDoesNotConfirmBasketsBesideKnownBlocks`; expected to fail: `OverlapLookupTest.replyDoesNotConfirmTheLastBasketOfABlock` |
+| S22 | [The lookup of overlaps revealed baskets](security/s22-overlap-lookup-reveals-baskets.md) | Gone | None: the endpoint is deleted |
 | S23 | [The bound of an included item revealed its masked count](security/s23-included-item-bound.md) | Fixed | `DisclosureTest.boundOfAnIncludedItemRevealsNoSmallCountOfAnAbsentSite` |
 | S24 | [An analyst's answer inherited the rows of a withheld one](security/s24-inherited-rows.md) | Fixed | `DisclosureTest.rowsOfALowerThresholdDoNotReachAnalystsThroughALaterAnswer` |
 | S25 | [An administrator's result id opened a refused scope](security/s25-retained-result-scope.md) | Fixed | `DisclosureTest.resultIdOfAnAdministratorOpensOnlyAPermittedScope` |
@@ -246,7 +252,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
-| O4 | [A bad row in a later file inserted the earlier ones](loading/o4-later-bad-row.md) | Fixed | `IngestCommandTest.badRowOrRefusalInALaterFileInsertsNothing` |
+| O4 | [A bad row in a later file inserted the earlier ones](loading/o4-later-bad-row.md) | Fixed | `SeveralSitesTest.badRowInALaterFileInsertsNothing` |
 | O5 | [Python raised built-in exceptions, and `InvalidInputError` after an insert](clients/o5-python-errors.md) | Fixed | `test_errors.py` |
 | O6 | [A failed write truncated a linked output, and statuses were wrong](clients/o6-output-and-exit-status.md) | Fixed | `OutputOptionsTest` |
 | O7 | [An answer with `include` could not be saved](results/o7-include-answer-save.md) | Fixed | `ResultLabelsTest.answerWhoseSubsetsAreRefusedCanBeSaved` |
@@ -272,9 +278,9 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O22 | [Rules expire when their batches are reclaimed](results/o22-reclaimed-subsets.md) | Open | expected to fail: `ScopeResolutionTest.subsetsAreCountedAfterTheirBatchesAreReclaimed` |
 | O23 | [A copy with an empty disk was ready](membership/o23-empty-copy-ready.md) | Fixed | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyWithoutItsAssignment` |
 | O24 | [The second failure of an aggregator cut off its sites](membership/o24-shared-aggregator.md) | Fixed | `SiteAvailabilityTest.aggregatorsFailInTurnWithoutCuttingOffASite` |
-| O25 | [A nightly dated file was refused after the upgrade](loading/o25-nightly-file-after-upgrade.md) | Fixed | `IngestCommandTest.nightlyFileWithADateColumnIsAcceptedAfterUpgrade` |
-| O26 | [A site that was down delayed the others in loads without ids](loading/o26-down-site-delays-loads.md) | Partly fixed | `IngestCommandTest.outdatedSiteIsPlannedAgainWhileAnotherIsDown`; expected to fail: `IngestCommandTest.spreadLoadReachesTheOtherSitesWhileOneIsDown` |
-| O27 | [`expire --source` was refused because of its own batches](loading/o27-expire-own-replacement.md) | Fixed | `IngestCommandTest.sourceWithManyLoadsExpiresWithItsCorrection` |
+| O25 | [A nightly dated file was refused after the upgrade](loading/o25-nightly-file-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
+| O26 | [A site that was down delayed the others in loads without ids](loading/o26-down-site-delays-loads.md) | Documented | `SpreadTest.spreadLoadNeedsEverySite` |
+| O27 | [`expire --source` was refused because of its own batches](loading/o27-expire-own-replacement.md) | Fixed | `ExpireCommandTest.correctionExpiresTogetherWithItsOriginal` |
 | O28 | [Clean input that 0.3.0 read was refused](readers/o28-clean-input-newly-refused.md) | Partly fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles`; expected to fail: `AmbiguousInputTest` |
 | O29 | [A repeated `replace-node` removed the spare of a busy site](membership/o29-repeated-replacement.md) | Fixed | `NodeMoveTest.repeatedReplacementUnderLoadKeepsTheFormerCopy` |
 | O30 | [The second lost spare of a site could not be removed](membership/o30-second-lost-spare.md) | Fixed | `NodeMoveTest.spareThatIsAddedAgainCanBeRemovedAgain` |
@@ -288,7 +294,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O39 | [`backup` and `restore` in a copied local directory used the original](sites/o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | O40 | [A saved result that was corrupt on all three disks kept both followers unready](results/o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
 | O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](membership/o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
-| O43 | [Files that `--replace-dates` loaded together are refused afterwards](loading/o43-replaced-tables-refused.md) | Fixed | `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
+| O43 | [Files that `--replace-dates` loaded together are refused afterwards](loading/o43-replaced-tables-refused.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
 | O44 | [A node that moves to a removed spare's host gets the spare's id](membership/o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](membership/o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
 | O46 | [A watch waited for a site without naming it](queries/o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
@@ -302,8 +308,8 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O60 | [A packed process refuses a fork for the counts that it shares](queries/o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
 | O61 | [With a site down, a lower threshold got `OVERLOADED`](queries/o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
 | O62 | [A refused fork discards an absent site's vector](queries/o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
-| O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](loading/o63-appended-undated-receipts.md) | Fixed | `IngestCommandTest.undatedReceiptsOfTheFirstReleaseCanBeAppendedToOnTheSameDay` |
-| O64 | [A late receipt was refused after an upgrade](loading/o64-late-receipt-after-upgrade.md) | Fixed | `IngestCommandTest.lateReceiptIsAcceptedIfItsFileAlsoHasItOnTheLaterDate` |
+| O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](loading/o63-appended-undated-receipts.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
+| O64 | [A late receipt was refused after an upgrade](loading/o64-late-receipt-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | O67 | [A slow `restore-site` ran twice](membership/o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
 | O69 | [The results of a cut-off leader got 410](results/o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | O73 | [A watch kept a tier of obsolete itemsets in memory](queries/o73-watch-keeps-obsolete-itemsets.md) | Open | expected to fail: `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
@@ -311,18 +317,18 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O76 | [Python refused rows that `ingest` loads](readers/o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](results/o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
 | O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Fixed | `test_parquet_duration_is_no_date` |
-| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Open | Expected to fail: `PartialOverlapTest.replacementMayConsistMostlyOfStandingOrders`, `PartialOverlapTest.replacementOfMostItemsOfEarlierNightlyRunsNeedsFewLookups`, `PartialOverlapTest.changedDateMayRepeatTheStandingOrdersOfAnEarlierRelease` |
+| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
 | O92 | [A leader with a full disk ended watches with a permanent error](coordinators/o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
 | O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Fixed | `InputOptionsTest.unusedDateEqualsTheStatedDateInAnySpelling` |
 | O95 | [At a level, an existing category was refused as unknown](results/o95-category-at-a-level.md) | Partly fixed | `ItemCatalogTest`, `ResultLabelsTest`; expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` |
 | O96 | [A retired site that keeps running acknowledges writes](membership/o96-retired-site-accepts-writes.md) | No bug; now documented | None |
-| O99 | [A paused copy of another site delayed each plan of `ingest`](queries/o99-paused-site-delays-each-plan.md) | Fixed | `OutdatedListingTest.onlyTheFirstPlanWaitsForASiteWithoutACurrentListing` |
-| O102 | [An appended file of a loaded directory is refused when it is listed](loading/o102-appended-file-of-directory.md) | Open | Expected to fail: `PartialOverlapTest.appendedFileOfALoadedDirectoryMayBeListed` |
-| O103 | [A dated load got 503 while the site's clocks disagreed](loading/o103-dated-load-needed-clocks.md) | Fixed | `IngestCommandTest.datedInputNeedsNoUndatedLookup` |
+| O99 | [A paused copy of another site delayed each plan of `ingest`](queries/o99-paused-site-delays-each-plan.md) | Gone | `SeveralSitesTest.siteThatIsDownDoesNotStopTheOthers` |
+| O102 | [An appended file of a loaded directory is refused when it is listed](loading/o102-appended-file-of-directory.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
+| O103 | [A dated load got 503 while the site's clocks disagreed](loading/o103-dated-load-needed-clocks.md) | Gone | `ReceiptLoadingTest.nightlyFileSendsTheSameRequestsToAFullWindowAsToAnEmptyOne` |
 | O107 | [`getBatch` with an empty id returned another batch](clients/o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
-| O109 | [Another site's equal baskets refuse a replacement](loading/o109-unrelated-replacement-refused.md) | Open | Expected to fail: `OutdatedListingTest.knownBugUniformBasketsOfAnotherSiteAreNoCopy` |
+| O109 | [Another site's equal baskets refuse a replacement](loading/o109-unrelated-replacement-refused.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
 | O122 | [A restricted query exceeded the result limit](queries/o122-restricted-result-limit.md) | Fixed | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier` |
-| O108 | [Eight standing orders refused a dated backfill](loading/o108-standing-orders-refused-backfill.md) | Partly fixed | `ArrivalDateTest.standingOrdersDoNotRefuseABackfill`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.standingOrdersBesideASmallBatchDoNotRefuseABackfill` |
+| O108 | [Eight standing orders refused a dated backfill](loading/o108-standing-orders-refused-backfill.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | O120 | [A packed site that an earlier release had retired could not return](membership/o120-retired-packed-site.md) | Open | Expected to fail: `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
 | O121 | [A click on a tab was lost after a typed threshold](console/o121-lost-tab-click.md) | Fixed | `input.test.js` |
 | O123 | [Real sales at 00:00 or at UTC midnight were refused](readers/o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option`, `InputOptionsTest.unusedMidnightBesideOtherTimesEqualsStatedDate` |
@@ -332,7 +338,8 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](membership/o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](queries/o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
-| O87 | [Three faults around refusals of overlaps](loading/o87-overlap-lookup-limits.md) | Partly fixed | `PartialOverlapTest.lookupFitsTheBodyLimitOfASmallHeap`; expected to fail: `PartialOverlapTest.refusalByALateSiteInsertsNothing` |
+| O87 | [Three faults around refusals of overlaps](loading/o87-overlap-lookup-limits.md) | Documented | `SeveralSitesTest.siteThatReturnsIsCheckedAndReportedByItself` |
+| O128 | [A part of a file was inserted before its refusal](loading/l65-o128-explicit-keys.md) | Fixed | `SeveralSitesTest.rowOutsideTheWindowInsertsNothing`, `conflictAtOneSiteStopsAllWrites`, `SecurityTest.tokenOfOneSiteLoadsNoPartOfAFileWithTwo` |
 | O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Fixed | `test_undated_insert_of_an_earlier_release_can_be_repeated` |
 | T1 | [Seeds that failed](tests/t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](tests/t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |

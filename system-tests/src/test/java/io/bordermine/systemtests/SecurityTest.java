@@ -148,6 +148,23 @@ final class SecurityTest {
   }
 
   @Test
+  void tokenOfOneSiteLoadsNoPartOfAFileWithTwo() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("two-stores.csv"),
+            "store,date,receipt,item\nsite-000,2024-03-01,1,tea\nsite-001,2024-03-01,1,jam\n");
+    Commands.runBordermine(
+            "ingest",
+            file,
+            "--cluster=" + directory.resolve("cluster.json"),
+            "--token-file=" + directory.resolve("tokens/ingestion-site-000.token"))
+        .assertFailure(1, "PERMISSION_DENIED: site site-001");
+    try (BordermineClient client = createAdministratorClient(directory)) {
+      assertEquals(List.of(), client.listBatches("site-000", Map.of("toDate", "2024-03-01")));
+    }
+  }
+
+  @Test
   void everyNodeServiceRefusesCertificateOfAnotherSite() throws Exception {
     String otherSite = "site-001-primary";
     String replica = "site-000-replica";

@@ -52,7 +52,7 @@ final class InputCollector {
         chunk -> addBaskets(chunk.site(), chunk.date(), () -> spool.addChunk(chunk)),
         this::addEmptyReceipt);
     // An empty file fits any table.
-    if (keepsIds && spool.getBasketCount() > firstBasket) {
+    if (keepsIds && (spool.getBasketCount() > firstBasket || !reader.getIdFields().isEmpty())) {
       checkIdFields(reader);
     }
   }

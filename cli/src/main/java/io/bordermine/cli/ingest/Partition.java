@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Baskets of one site and date: all that the input has, or those of one request.
  *
+ * @param site empty for a spread input without a site column, until it is divided
  * @param date null for the site's undated partition
  * @param baskets indexes in the {@link SpooledInput}
  */
@@ -17,6 +18,6 @@ record Partition(String site, @Nullable LocalDate date, IntList baskets) {
 
   /** Returns the start of a message about this partition. */
   String formatName() {
-    return "site " + site + ", " + (date == null ? "no date" : date);
+    return (site.isEmpty() ? "" : "site " + site + ", ") + (date == null ? "no date" : date);
   }
 }

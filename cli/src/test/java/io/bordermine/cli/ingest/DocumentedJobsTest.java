@@ -19,9 +19,11 @@ final class DocumentedJobsTest extends CommandFixture {
 
   @Test
   void nightlyJobsNeedOneCommandEach() throws IOException {
-    writeFile("export.csv", HEADER + "a,2026-03-01,1,tea\na,2026-03-01,1,jam\nb,2026-03-01,1,rye\n");
+    writeFile(
+        "export.csv", HEADER + "a,2026-03-01,1,tea\na,2026-03-01,1,jam\nb,2026-03-01,1,rye\n");
     runJob("A nightly export");
-    writeFile("export.csv", HEADER + "a,2026-03-02,1,egg\na,2026-03-01,2,late\nb,2026-03-01,1,rye\n");
+    writeFile(
+        "export.csv", HEADER + "a,2026-03-02,1,egg\na,2026-03-01,2,late\nb,2026-03-01,1,rye\n");
     runJob("A nightly export");
     assertBaskets("jam tea\nrye\negg\nlate");
 

@@ -330,7 +330,8 @@ final class UpgradeTest {
       throws Exception {
     String output = runIngest(fileName, options).assertSuccess();
     assertTrue(
-        output.endsWith(": 0 baskets inserted, %d already present\n".formatted(basketCount)), output);
+        output.endsWith(": 0 baskets inserted, %d already present\n".formatted(basketCount)),
+        output);
   }
 
   private Commands.Result runIngest(String fileName, String... options) throws Exception {
