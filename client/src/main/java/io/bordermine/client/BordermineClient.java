@@ -1,12 +1,10 @@
 package io.bordermine.client;
 
 import static io.bordermine.client.ApiRequest.encodeComponent;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
-import io.bordermine.core.Surrogates;
 import io.bordermine.core.Validation;
 import java.io.EOFException;
 import java.net.URI;
@@ -16,7 +14,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,19 +111,7 @@ public final class BordermineClient implements AutoCloseable {
       @Nullable LocalDate date,
       RequestBody body,
       InsertOption... options) {
-    return insertBatchIf(null, site, batchId, date, body, options);
-  }
-
-  /** Throws {@code PRECONDITION_FAILED} unless {@code condition} holds or is null. */
-  public WriteReply insertBatchIf(
-      @Nullable InsertCondition condition,
-      String site,
-      String batchId,
-      @Nullable LocalDate date,
-      RequestBody body,
-      InsertOption... options) {
-    Map<String, Object> parameters =
-        new TreeMap<>(condition == null ? Map.of() : condition.getParameters());
+    Map<String, Object> parameters = new TreeMap<>();
     if (date != null) {
       parameters.put("date", date);
     }
@@ -146,12 +131,7 @@ public final class BordermineClient implements AutoCloseable {
    * on.
    */
   public WriteReply replaceDates(String site, String batchId, List<DatedBody> parts) {
-    stageParts(site, batchId, parts);
-    return activatePartsIf(null, site, batchId, parts);
-  }
-
-  /** The first step of {@link #replaceDates}: stages all {@code parts} but the last. */
-  public void stageParts(String site, String batchId, List<DatedBody> parts) {
+    Validation.checkArgument(!parts.isEmpty(), "parts is empty, so it names no date to replace");
     for (int number = 1; number < parts.size(); number++) {
       DatedBody part = parts.get(number - 1);
       putBatch(
@@ -160,19 +140,9 @@ public final class BordermineClient implements AutoCloseable {
           Map.of("date", part.date(), "stage", true),
           part.body().get());
     }
-  }
-
-  /**
-   * The second step of {@link #replaceDates}. Throws {@code PRECONDITION_FAILED} unless {@code
-   * condition} holds or is null; the parts then stay staged.
-   */
-  public WriteReply activatePartsIf(
-      @Nullable InsertCondition condition, String site, String batchId, List<DatedBody> parts) {
-    Validation.checkArgument(!parts.isEmpty(), "parts is empty, so it names no date to replace");
     DatedBody last = parts.getLast();
     Map<String, Object> parameters =
-        new TreeMap<>(condition == null ? Map.of() : condition.getParameters());
-    parameters.putAll(Map.of("date", last.date(), "replaceDates", true, "parts", parts.size() - 1));
+        Map.of("date", last.date(), "replaceDates", true, "parts", parts.size() - 1);
     return putBatch(site, batchId, parameters, last.body().get());
   }
 
@@ -212,36 +182,6 @@ public final class BordermineClient implements AutoCloseable {
     Map<String, Object> parameters = new TreeMap<>(filters);
     parameters.putIfAbsent("current", true);
     return readLines(site, getSitePath(site) + "/batches", parameters, BatchEntry.class);
-  }
-
-  /** Finds the receipts of {@code body} among those of {@code date}, or of all dates if null. */
-  public ReceiptMatches findReceipts(String site, @Nullable LocalDate date, RequestBody body) {
-    return callSite(
-        site,
-        ApiRequest.create(
-            "POST",
-            getSitePath(site) + "/receipts/lookup",
-            date == null ? Map.of() : Map.of("date", date),
-            body),
-        reply -> Json.MAPPER.readValue(reply.readAllBytes(), ReceiptMatches.class));
-  }
-
-  /** Compares the baskets with {@code basketHashes}, in that order, with those of some batches. */
-  public BatchOverlaps findOverlaps(String site, long[] basketHashes, Iterable<String> batchIds) {
-    var text = new StringBuilder();
-    for (long hash : basketHashes) {
-      text.append(HexFormat.of().toHexDigits(hash));
-    }
-    batchIds.forEach(
-        batchId -> text.append('\n').append(Surrogates.checkPaired("batchId", batchId)));
-    return callSite(
-        site,
-        ApiRequest.create(
-            "POST",
-            getSitePath(site) + "/overlaps/lookup",
-            Map.of(),
-            RequestBody.ofText(text.toString().getBytes(UTF_8))),
-        reply -> Json.MAPPER.readValue(reply.readAllBytes(), BatchOverlaps.class));
   }
 
   /** Returns the last operation of a batch, or throws {@code NOT_FOUND}. */

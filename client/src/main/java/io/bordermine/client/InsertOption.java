@@ -1,12 +1,14 @@
 package io.bordermine.client;
 
-/** A flag of an insert with receipt ids. */
+/** A flag of a till's insert. */
 public enum InsertOption {
   /** A receipt with other items replaces the one in the window, and one with none removes it. */
   REPLACE("replace"),
-  /** The receipts are not among the baskets of their date that have no ids. */
+  /** The baskets are not among those of another kind, or of an overwrite, on their date. */
   ADDITIONAL("additional"),
-  /** A new id that differs only in invisible characters from one of its date is a conflict. */
+  /**
+   * Ids that differ only in padding or invisible characters are one receipt, whatever their items.
+   */
   CHECK_ID_SPELLINGS("checkIdSpellings");
 
   private final String parameterName;

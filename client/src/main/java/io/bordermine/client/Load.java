@@ -59,7 +59,8 @@ public final class Load {
 
   /** States the rule that gave the baskets their dates. */
   public Load withDayRule(DayRule rule) {
-    return withOption("timeZone", rule.timeZone()).withOption("dayStart", rule.dayStart());
+    Load load = withOption("dayStart", rule.dayStart());
+    return rule.timeZone() == null ? load : load.withOption("timeZone", rule.timeZone());
   }
 
   /** Lets the rule of {@link #withDayRule} replace the site's. */

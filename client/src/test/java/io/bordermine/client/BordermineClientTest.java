@@ -77,7 +77,8 @@ final class BordermineClientTest {
         assertInvalid("surrogate", () -> client.expireBatch("s", id));
         assertInvalid("surrogate", () -> client.listBatches("s", Map.of("prefix", id)));
         assertInvalid("surrogate", () -> client.readResult(id));
-        assertInvalid("surrogate", () -> client.findOverlaps("s", new long[0], List.of(id)));
+        assertInvalid(
+            "surrogate", () -> client.getLoader("s").expirePartitions(Map.of("source", id)));
       }
       assertEquals(List.of(), requests);
       client.expireBatch("s", "a\ud83c\udf75");

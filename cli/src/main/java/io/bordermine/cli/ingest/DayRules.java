@@ -11,7 +11,6 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,7 @@ final class DayRules {
   private final Map<String, CompletableFuture<DayRule>> fetches = new HashMap<>();
   private final Map<String, DayRule> siteRules = new ConcurrentHashMap<>();
   private final Map<String, DayRule> assumedRules = new ConcurrentHashMap<>();
-  private DayRule lastRule = new DayRule(ZoneOffset.UTC, LocalTime.MIDNIGHT);
+  private DayRule lastRule = new DayRule(null, LocalTime.MIDNIGHT);
 
   /** {@code sites} are those whose rules the input may need. */
   DayRules(InputOptions options, List<String> sites, SiteRequests requests) {
@@ -59,12 +58,18 @@ final class DayRules {
     return createReaderRule(lastRule);
   }
 
-  /** Returns {@code load} with the rule of {@code site}, if the input or an option states one. */
+  /**
+   * Returns {@code load} with the rule of {@code site}, if the input has times or an option states
+   * one.
+   */
   Load addRule(Load load, String site, SiteRequests requests) {
     DayRule assumed = assumedRules.get(site);
     boolean stated =
-        options.hasTimeColumn() || options.getTimeZone() != null || options.getDayStart() != null;
-    if (!stated && assumed == null) {
+        siteRules.containsKey(site)
+            || assumed != null
+            || options.getTimeZone() != null
+            || options.getDayStart() != null;
+    if (!stated) {
       return load;
     }
     DayRule rule = siteRules.get(site);
@@ -75,15 +80,13 @@ final class DayRules {
           "it was unreachable while the input was read, and its day rule (%s, %s) is not the assumed one; repeat the command"
               .formatted(rule.timeZone(), rule.dayStart()));
     }
-    return stated ? load.withDayRule(rule) : load;
+    return load.withDayRule(rule);
   }
 
-  /** UTC is the default of a cluster without a zone, so it converts no time until it is stated. */
-  private io.bordermine.formats.DayRule createReaderRule(DayRule rule) {
-    ZoneId zone = rule.timeZone().normalized();
-    boolean hasZone =
-        rule.stored() || options.getTimeZone() != null || !zone.equals(ZoneOffset.UTC);
-    return new io.bordermine.formats.DayRule(hasZone ? zone : null, rule.dayStart());
+  private static io.bordermine.formats.DayRule createReaderRule(DayRule rule) {
+    ZoneId zone = rule.timeZone();
+    return new io.bordermine.formats.DayRule(
+        zone == null ? null : zone.normalized(), rule.dayStart());
   }
 
   private Function<BordermineClient, DayRule> createRequest(String site) {
@@ -95,7 +98,7 @@ final class DayRules {
     return client -> {
       DayRule rule = client.getLoader(site).getDayRule();
       return new DayRule(
-          requireNonNullElse(timeZone, rule.timeZone()),
+          timeZone != null ? timeZone : rule.timeZone(),
           requireNonNullElse(dayStart, rule.dayStart()),
           rule.stored());
     };

@@ -12,6 +12,8 @@ import io.bordermine.formats.SpillFile;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.BatchCodec;
 import io.bordermine.site.log.BatchContent;
+import io.bordermine.site.log.IdFields;
+import io.bordermine.site.log.ReceiptKeys;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.Closeable;
 import java.io.IOException;
@@ -82,7 +84,7 @@ final class InputSpool implements Closeable {
       }
       endBasket(
           hashes.itemHashes()[basket],
-          chunk.basketIds() == null ? BasketHashes.NO_ID : hashes.normalizedIdHashes()[basket]);
+          chunk.basketIds() == null ? BasketHashes.NO_ID : hashes.keys().keys()[basket]);
     }
   }
 
@@ -92,7 +94,7 @@ final class InputSpool implements Closeable {
     appendId(escapeIds(ids), 0);
     appendBytes(VOID_END);
     voids.set(basketCount);
-    endBasket(0, BasketHashes.hashIds(ids)[0]);
+    endBasket(0, ReceiptKeys.of(ids, IdFields.UNSTATED).keys()[0]);
   }
 
   /** Returns the input, which is valid until {@code arena} is closed. */

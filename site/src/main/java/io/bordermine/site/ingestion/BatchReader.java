@@ -6,10 +6,13 @@ import io.bordermine.core.Validation;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.formats.Gzip;
+import io.bordermine.server.JsonExchange;
 import io.bordermine.site.ingestion.BodyBudget.Buffer;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.IdFields;
 import io.bordermine.site.ndjson.NdjsonParser;
+import io.javalin.http.Header;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +49,15 @@ final class BatchReader {
    *
    * @param contentLength negative if unknown
    */
-  record Body(InputStream stream, long contentLength, String contentType, String encoding) {}
+  record Body(InputStream stream, long contentLength, String contentType, String encoding) {
+    static Body of(JsonExchange exchange) {
+      return new Body(
+          exchange.getBody(),
+          exchange.getContentLength(),
+          exchange.getHeader(Header.CONTENT_TYPE),
+          exchange.getHeader(Header.CONTENT_ENCODING));
+    }
+  }
 
   interface ContentHandler<T> {
     T handleContent(byte[] content) throws InterruptedException;
@@ -73,7 +84,7 @@ final class BatchReader {
     return (int) ((HEAP_PER_BODY_BYTE * bodyBytes + HEAP_PER_DISTINCT_ITEM * distinctItems) / 1024);
   }
 
-  EncodedBatch readBatch(Body body) throws InterruptedException {
+  EncodedBatch readBatch(Body body, IdFields idFields) throws InterruptedException {
     checkSize(body.contentLength);
     try (Buffer buffer = bodies.openBuffer()) {
       byte[] content = readContent(body, buffer);
@@ -82,7 +93,7 @@ final class BatchReader {
         throw BodyBudget.createOverloadedError();
       }
       try {
-        return encodeContent(content, body.contentType);
+        return encodeContent(content, body.contentType, idFields);
       } finally {
         parserKibibytes.release(kibibytes);
       }
@@ -97,12 +108,12 @@ final class BatchReader {
     }
   }
 
-  private EncodedBatch encodeContent(byte[] content, String contentType)
+  private EncodedBatch encodeContent(byte[] content, String contentType, IdFields idFields)
       throws InterruptedException {
     int permitCount = content.length <= MAX_SMALL_BODY_BYTES ? 1 : 0;
     smallBodyParsers.acquire(permitCount);
     try {
-      return EncodedBatch.of(parseContent(content, contentType));
+      return EncodedBatch.of(parseContent(content, contentType), idFields);
     } finally {
       smallBodyParsers.release(permitCount);
     }

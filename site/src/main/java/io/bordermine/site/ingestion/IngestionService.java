@@ -1,19 +1,33 @@
 package io.bordermine.site.ingestion;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.partitions.Content;
+import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.Load;
+import io.bordermine.site.partitions.LoadAction;
+import io.bordermine.site.partitions.WritePlanner;
+import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.replication.WriteRequest;
-import io.bordermine.site.replication.WriteResult;
 import io.bordermine.site.window.AutomaticWindow;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +70,10 @@ public final class IngestionService {
     return settings.getSite();
   }
 
+  public ZoneId getTimeZone() {
+    return settings.timeZone();
+  }
+
   public ReplicatedLog getLog() {
     return log;
   }
@@ -71,10 +89,60 @@ public final class IngestionService {
     return insertBatch(batchId, date, batch, InsertOptions.DEFAULT);
   }
 
+  /** In a load, a null {@code date} means the undated partition. */
   public CompletableFuture<WriteResult> insertBatch(
       String batchId, @Nullable LocalDate date, EncodedBatch batch, InsertOptions options) {
-    return submitWrite(
-        new WriteRequest.Insert(batchId, batch, () -> window.resolveDate(date), date, options));
+    Load load = options.load();
+    IntSupplier epochDay =
+        () -> {
+          if (load == null) {
+            return window.resolveDate(date);
+          }
+          checkWindow(load, List.of(DayRange.toEpochDay(date)));
+          return DayRange.toEpochDay(date);
+        };
+    return submitWrite(new WriteRequest.Insert(batchId, batch, epochDay, date, options));
+  }
+
+  /** Fails with the refusal that a load would get, or returns its action for each epoch day. */
+  public CompletableFuture<Map<Integer, LoadAction>> checkLoad(
+      Load load, NavigableMap<Integer, Content> inputs) {
+    return runCommand(
+        () -> checkWindow(load, inputs.keySet()), planner -> planner.checkLoad(load, inputs));
+  }
+
+  /** Runs {@code command} in log order, and replies once all that it has seen is committed. */
+  public <T> CompletableFuture<T> runCommand(WritePlanner.Command<T> command) {
+    return runCommand(() -> {}, command);
+  }
+
+  private <T> CompletableFuture<T> runCommand(
+      Runnable precondition, WritePlanner.Command<T> command) {
+    var result = new CompletableFuture<T>();
+    return log.submitWrite(
+            new WriteRequest.PartitionCommand(
+                precondition, planner -> result.complete(command.runCommand(planner))))
+        .thenCompose(_ -> result);
+  }
+
+  private void checkWindow(Load load, Collection<Integer> epochDays) {
+    DayRange range = load.range();
+    epochDays.forEach(this::checkWindow);
+    if (range != null) {
+      checkWindow(range.firstDay());
+      checkWindow(range.lastDay());
+    }
+  }
+
+  private void checkWindow(int epochDay) {
+    if (epochDay != RecordHeader.UNDATED) {
+      window.resolveDate(LocalDate.ofEpochDay(epochDay));
+    } else if (settings.windowDays() > 0) {
+      throw new BordermineException(
+          ErrorCode.OUTSIDE_WINDOW,
+          "site %s has a window of %d days, so the input needs a date; pass --date, or name its date column"
+              .formatted(settings.getSite(), settings.windowDays()));
+    }
   }
 
   public CompletableFuture<WriteResult> expireBatch(String batchId) {
@@ -83,16 +151,6 @@ public final class IngestionService {
 
   public CompletableFuture<WriteResult> expireBatch(WriteRequest.Expiry expiry) {
     return submitWrite(expiry);
-  }
-
-  /**
-   * Returns the date that a batch without one would get. If the clocks disagree, returns {@code
-   * fallback}, or fails if that is null.
-   */
-  public CompletableFuture<LocalDate> getToday(@Nullable LocalDate fallback) {
-    CompletableFuture<LocalDate> today =
-        CompletableFuture.supplyAsync(() -> LocalDate.ofEpochDay(window.resolveDate(null)), loop);
-    return fallback == null ? today : today.exceptionally(_ -> fallback);
   }
 
   /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */

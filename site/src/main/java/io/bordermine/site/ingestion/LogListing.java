@@ -8,6 +8,7 @@ import io.bordermine.site.log.BatchSummary;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.partitions.DayRange;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -128,11 +129,14 @@ final class LogListing {
 
   private static JsonGenerator startLine(
       JsonGenerator json, long sequence, RecordHeader header, int basketCount) {
-    return json.writeStartObject()
+    json.writeStartObject()
         .writeNumberProperty("sequence", sequence)
         .writeStringProperty("type", header.isInsert() ? "insert" : "expire")
         .writeStringProperty("batchId", header.batchId())
-        .writeNumberProperty("basketCount", basketCount)
-        .writeStringProperty("date", LocalDate.ofEpochDay(header.epochDay()).toString());
+        .writeNumberProperty("basketCount", basketCount);
+    LocalDate date = DayRange.toDate(header.epochDay());
+    return date == null
+        ? json.writeNullProperty("date")
+        : json.writeStringProperty("date", date.toString());
   }
 }

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryParameters {
   private static final String DATE_FORMAT = "YYYY-MM-DD";
   private static final Set<String> REPEATABLE_NAMES =
-      Set.of("prefix", "pattern", "ignore", "ignorePrefix");
+      Set.of("prefix", "source", "ignore", "ignorePrefix");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
   private final Map<String, List<String>> valuesByName;
@@ -26,9 +27,13 @@ final class QueryParameters {
    * Rejects other names, because a misspelled {@code date} would expire a batch on the wrong day.
    */
   QueryParameters(Map<String, List<String>> valuesByName, String... expectedNames) {
+    this(valuesByName, List.of(expectedNames));
+  }
+
+  QueryParameters(Map<String, List<String>> valuesByName, List<String> expectedNames) {
     this.valuesByName = valuesByName;
     valuesByName.forEach((name, values) -> {
-      if (!Arrays.asList(expectedNames).contains(name)) {
+      if (!expectedNames.contains(name)) {
         throw createError("a parameter name", name, String.join(" or ", expectedNames));
       }
       if (values.size() > 1 && !REPEATABLE_NAMES.contains(name)) {
@@ -71,7 +76,18 @@ final class QueryParameters {
     return text == null ? 0 : Long.parseLong(text);
   }
 
-  private @Nullable String findValue(String name) {
+  /** Parses a required parameter that names one of {@code constants} in lower case. */
+  <T extends Enum<T>> T parseConstant(String name, T[] constants) {
+    List<String> names =
+        Arrays.stream(constants).map(constant -> constant.name().toLowerCase(Locale.ROOT)).toList();
+    String text = requireNonNullElse(findValue(name), "");
+    if (!names.contains(text)) {
+      throw createError(name, text, String.join(" or ", names));
+    }
+    return constants[names.indexOf(text)];
+  }
+
+  @Nullable String findValue(String name) {
     List<String> values = valuesByName.get(name);
     return values == null ? null : values.getFirst();
   }

@@ -1,27 +1,24 @@
 package io.bordermine.site.ingestion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.Validation;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.server.Access;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertCondition;
-import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.log.ReceiptSummary;
+import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.WriteRequest;
-import io.bordermine.site.replication.WriteResult;
 import io.javalin.http.Context;
-import io.javalin.http.Header;
 import java.io.IOException;
-import java.time.LocalDate;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,28 +26,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints of all site copies in one process. */
 public final class SiteRoutes {
   private static final int MAX_BATCH_ID_BYTES = 256;
-  private static final String BATCH_PATH = "/v1/sites/{site}/batches/{batchId}";
-  private static final int MAX_PART_COUNT = 100_000;
+  private static final String SITE_PATH = "/v1/sites/{site}";
+  private static final String BATCH_PATH = SITE_PATH + "/batches/{batchId}";
   private static final int WRITE_TIMEOUT_SECONDS = 30;
-
-  private static final Map<String, InsertOptions.Mode> MODES_BY_FLAG =
-      Map.of(
-          "replace",
-          InsertOptions.Mode.REPLACE_RECEIPTS,
-          "replaceDates",
-          InsertOptions.Mode.REPLACE_DATES,
-          "stage",
-          InsertOptions.Mode.STAGE);
 
   private final Map<String, IngestionService> sites = new ConcurrentHashMap<>();
   private final BatchReader batches;
   private final ItemLimit itemLimit;
-  private final ReceiptFinder receipts = new ReceiptFinder();
 
   /** A request that only the primary serves. */
   private interface PrimaryHandler {
@@ -79,29 +65,21 @@ public final class SiteRoutes {
   }
 
   public void registerRoutes(Routes routes) {
-    routes.addDirect(
-        "PUT",
-        BATCH_PATH,
-        Access.INGESTION,
-        new DrainingHandler(routeToPrimary(this::insertBatch)));
-    routes.addDirect(
-        "DELETE", BATCH_PATH, Access.INGESTION, routeToPrimary(SiteRoutes::expireBatch));
-    routes.addDirect(
-        "POST",
-        "/v1/sites/{site}/receipts/lookup",
-        Access.INGESTION,
-        new DrainingHandler(routeToPrimary(this::findReceipts)));
-    routes.addDirect(
-        "POST",
-        "/v1/sites/{site}/overlaps/lookup",
-        Access.INGESTION,
-        new DrainingHandler(routeToPrimary(this::findOverlaps)));
+    addPrimaryRoute(routes, "PUT", BATCH_PATH, this::insertBatch);
+    addPrimaryRoute(routes, "DELETE", BATCH_PATH, SiteRoutes::expireBatch);
+    addPrimaryRoute(
+        routes, "POST", SITE_PATH + "/loads/check", new PartitionHandlers(batches)::checkLoad);
+    addPrimaryRoute(routes, "GET", SITE_PATH + "/partitions", PartitionHandlers::listPartitions);
+    addPrimaryRoute(
+        routes, "DELETE", SITE_PATH + "/partitions", PartitionHandlers::expirePartitions);
+    addPrimaryRoute(routes, "GET", SITE_PATH + "/day-rule", PartitionHandlers::getDayRule);
+    addPrimaryRoute(routes, "POST", SITE_PATH + "/adoptions", PartitionHandlers::adoptBatches);
     routes.get(
-        "/v1/sites/{site}/log",
+        SITE_PATH + "/log",
         Access.INGESTION,
         context -> serveListing(context, SiteRoutes::listOperations, "from", "current"));
     routes.get(
-        "/v1/sites/{site}/batches",
+        SITE_PATH + "/batches",
         Access.INGESTION,
         context ->
             serveListing(
@@ -118,9 +96,13 @@ public final class SiteRoutes {
         context -> serveListing(context, SiteRoutes::describeBatch, "current"));
     routes.addDirect(
         "POST",
-        "/v1/sites/{site}/clock/confirm",
+        SITE_PATH + "/clock/confirm",
         Access.ADMINISTRATOR,
         routeToPrimary(SiteRoutes::confirmClock));
+  }
+
+  private void addPrimaryRoute(Routes routes, String method, String path, PrimaryHandler handler) {
+    routes.addDirect(method, path, Access.INGESTION, new DrainingHandler(routeToPrimary(handler)));
   }
 
   private JsonExchange.Handler routeToPrimary(PrimaryHandler handler) {
@@ -183,23 +165,9 @@ public final class SiteRoutes {
   private CompletableFuture<?> insertBatch(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
     String batchId = checkBatchId(exchange.getPathParameter("batchId"));
-    var parameters =
-        new QueryParameters(
-            exchange.getQueryParameters(),
-            "date",
-            "replace",
-            "additional",
-            "checkIdSpellings",
-            "replaceDates",
-            "stage",
-            "parts",
-            "ifNoneAfter",
-            "prefix",
-            "pattern",
-            "except");
-    LocalDate date = parameters.parseDate("date");
-    InsertOptions options = parseInsertOptions(parameters, date != null);
-    EncodedBatch batch = readBatch(exchange);
+    var parameters = WriteParameters.parseInsert(exchange.getQueryParameters());
+    InsertOptions options = parameters.options();
+    EncodedBatch batch = batches.readBatch(BatchReader.Body.of(exchange), options.idFields());
     // A repeat gets its first reply.
     if (site.getLog().getIndex().findInsert(batchId) == null) {
       try {
@@ -209,78 +177,19 @@ public final class SiteRoutes {
         throw e;
       }
     }
-    return site.insertBatch(batchId, date, batch, options).thenApply(SiteRoutes::formatReply);
-  }
-
-  private CompletableFuture<?> findReceipts(IngestionService site, JsonExchange exchange)
-      throws InterruptedException {
-    LocalDate date = new QueryParameters(exchange.getQueryParameters(), "date").parseDate("date");
-    requireCurrentPrimary(site);
-    return CompletableFuture.completedFuture(
-        receipts.findReceipts(site, readBatch(exchange), date));
-  }
-
-  private CompletableFuture<?> findOverlaps(IngestionService site, JsonExchange exchange)
-      throws InterruptedException {
-    var _ = new QueryParameters(exchange.getQueryParameters());
-    requireCurrentPrimary(site);
-    return CompletableFuture.completedFuture(
-        batches.processContent(getBody(exchange), content -> receipts.findOverlaps(site, content)));
-  }
-
-  private EncodedBatch readBatch(JsonExchange exchange) throws InterruptedException {
-    return batches.readBatch(getBody(exchange));
-  }
-
-  private static BatchReader.Body getBody(JsonExchange exchange) {
-    return new BatchReader.Body(
-        exchange.getBody(),
-        exchange.getContentLength(),
-        exchange.getHeader(Header.CONTENT_TYPE),
-        exchange.getHeader(Header.CONTENT_ENCODING));
-  }
-
-  private static InsertOptions parseInsertOptions(QueryParameters parameters, boolean hasDate) {
-    InsertOptions.Mode mode = InsertOptions.Mode.ADD;
-    for (Map.Entry<String, InsertOptions.Mode> flag : MODES_BY_FLAG.entrySet()) {
-      if (parameters.parseFlag(flag.getKey())) {
-        Validation.checkArgument(
-            mode == InsertOptions.Mode.ADD, "pass only one of replace, replaceDates and stage");
-        mode = flag.getValue();
-      }
-    }
-    Validation.checkArgument(
-        hasDate || mode == InsertOptions.Mode.ADD || mode == InsertOptions.Mode.REPLACE_RECEIPTS,
-        "replaceDates and stage need the parameter date");
-    int maxPartCount = mode == InsertOptions.Mode.REPLACE_DATES ? MAX_PART_COUNT : 0;
-    long partCount =
-        parameters.parseNumber(
-            "parts",
-            maxPartCount,
-            "up to " + MAX_PART_COUNT + " staged batches, with replaceDates=true");
-    return new InsertOptions(
-        mode,
-        parameters.parseFlag("additional"),
-        parameters.parseFlag("checkIdSpellings"),
-        (int) partCount,
-        parseCondition(parameters));
-  }
-
-  private static @Nullable InsertCondition parseCondition(QueryParameters parameters) {
-    List<String> prefixes = parameters.getValues("prefix");
-    List<String> patterns = parameters.getValues("pattern");
-    List<String> ownIdParts = parameters.getValues("except");
-    if (parameters.getValues("ifNoneAfter").isEmpty()) {
-      Validation.checkArgument(
-          prefixes.isEmpty() && patterns.isEmpty() && ownIdParts.isEmpty(),
-          "prefix, pattern and except need the parameter ifNoneAfter");
-      return null;
-    }
-    return new InsertCondition(
-        parameters.parseNumber("ifNoneAfter", Long.MAX_VALUE, "a sequence number"),
-        prefixes,
-        ownIdParts.isEmpty() ? "" : ownIdParts.getFirst(),
-        patterns);
+    // Such a part depends on nothing in the log.
+    CompletableFuture<WriteResult> result =
+        options.dryRun() && options.mode() == InsertOptions.Mode.STAGE
+            ? CompletableFuture.completedFuture(new WriteResult(0, 0, false))
+            : site.insertBatch(batchId, parameters.date(), batch, options);
+    return result
+        .thenApply(SiteRoutes::formatReply)
+        .thenApply(reply -> {
+          if (options.dryRun()) {
+            reply.put("contentHash", HexFormat.of().toHexDigits(batch.summary().contentHash()));
+          }
+          return reply;
+        });
   }
 
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
@@ -300,17 +209,22 @@ public final class SiteRoutes {
     reply.put("sequence", result.sequence());
     reply.put("basketCount", result.basketCount());
     reply.put("duplicate", result.duplicate());
-    if (result.receipts().hasIds()) {
-      reply.put("skippedCount", result.receipts().skippedCount());
-      reply.put("replacedCount", result.receipts().getReplacedCount());
+    ReceiptSummary receipts = result.receipts();
+    if (receipts.hasIds() || receipts.skippedCount() > 0) {
+      reply.put("skippedCount", receipts.skippedCount());
+      reply.put("replacedCount", receipts.getReplacedCount());
     }
-    if (result.receipts().getRemovedCount() > 0) {
-      reply.put("removedCount", result.receipts().getRemovedCount());
-    }
-    if (result.receipts().corrections().outdatedCount() > 0) {
-      reply.put("outdatedCount", result.receipts().corrections().outdatedCount());
-    }
+    putIfPositive(reply, "removedCount", receipts.getRemovedCount());
+    putIfPositive(reply, "outdatedCount", receipts.corrections().outdatedCount());
+    putIfPositive(reply, "voidedCount", result.voidedCount());
+    putIfPositive(reply, "unmatchedCount", result.unmatchedCount());
     return reply;
+  }
+
+  private static void putIfPositive(Map<String, Object> reply, String name, int count) {
+    if (count > 0) {
+      reply.put(name, count);
+    }
   }
 
   private static void describeBatch(
@@ -326,10 +240,9 @@ public final class SiteRoutes {
 
   private static void listLiveBatches(
       IngestionService site, Context context, QueryParameters parameters) throws IOException {
-    long firstDay =
-        requireNonNullElse(parameters.parseDate("fromDate"), LocalDate.MIN).toEpochDay();
-    long lastDay = requireNonNullElse(parameters.parseDate("toDate"), LocalDate.MAX).toEpochDay();
-    var filter = new LogListing.Filter(firstDay, lastDay, parameters.getValues("prefix"));
+    DayRange range = DayRange.of(parameters.parseDate("fromDate"), parameters.parseDate("toDate"));
+    var filter =
+        new LogListing.Filter(range.firstDay(), range.lastDay(), parameters.getValues("prefix"));
     var listing = new LogListing(site, context);
     if (parameters.parseFlag("expired")) {
       listing.writeOperations(1, header -> !header.isInsert() && filter.matchesBatch(header));

@@ -1,15 +1,10 @@
 package io.bordermine.site.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.bordermine.core.TextNormalization;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The 64-bit hashes of each basket of a batch. A batch's stored hashes are their sums, which ignore
@@ -17,18 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param itemHashes independent of the order of a basket's items
  * @param idHashes {@link #NO_ID} for a basket without a receipt id; empty if none has one
- * @param normalizedIdHashes of the ids without their invisible differences; the array {@code
- *     idHashes} itself if no id has any
+ * @param keys of the baskets' ids
  * @param absentIdHashes of {@link BatchContent#absentIds}
+ * @param absentKeys of the same
  */
 public record BasketHashes(
-    long[] itemHashes, long[] idHashes, long[] normalizedIdHashes, long[] absentIdHashes) {
+    long[] itemHashes,
+    long[] idHashes,
+    ReceiptKeys keys,
+    long[] absentIdHashes,
+    ReceiptKeys absentKeys) {
   public static final long NO_ID = 0;
 
   private static final long HASH_SEED = 0x9E3779B97F4A7C15L;
-  static final String ID_FIELD_SEPARATOR = "\u001F";
 
   public static BasketHashes of(BatchContent content) {
+    return of(content, IdFields.UNSTATED);
+  }
+
+  public static BasketHashes of(BatchContent content, IdFields idFields) {
     BasketBatch batch = content.baskets();
     long[] nameHashes = hashNames(batch.packedNames());
     int[] offsets = batch.offsets();
@@ -41,12 +43,20 @@ public record BasketHashes(
       }
       itemHashes[basket] = HashCommon.murmurHash3(sum);
     }
-    long[] idHashes = content.ids() == null ? new long[0] : hashIds(content.ids());
+    PackedNames ids = content.ids();
+    long[] idHashes = ids == null ? new long[0] : hashIds(ids);
+    long[] absentIdHashes = hashIds(content.absentIds());
     return new BasketHashes(
         itemHashes,
         idHashes,
-        hashNormalizedIds(content.ids(), idHashes),
-        hashIds(content.absentIds()));
+        ids == null ? ReceiptKeys.NONE : ReceiptKeys.of(ids, idHashes, idFields),
+        absentIdHashes,
+        ReceiptKeys.of(content.absentIds(), absentIdHashes, idFields));
+  }
+
+  /** Returns the {@link ReceiptKeys#valueCount} of all ids. */
+  public int getValueCount() {
+    return ReceiptKeys.combineCounts(keys.valueCount(), absentKeys.valueCount());
   }
 
   /** Returns the hash of a basket's id and items, or 0 if it has no id. */
@@ -56,7 +66,7 @@ public record BasketHashes(
         : hashReceipt(idHashes[basket], itemHashes[basket]);
   }
 
-  static long hashReceipt(long idHash, long itemHash) {
+  public static long hashReceipt(long idHash, long itemHash) {
     return HashCommon.murmurHash3(idHash + itemHash);
   }
 
@@ -70,34 +80,9 @@ public record BasketHashes(
     return hashes;
   }
 
-  /** Decodes one id at a time, because the strings of a whole request may exceed the heap. */
-  static long[] hashNormalizedIds(@Nullable PackedNames ids, long[] idHashes) {
-    if (ids == null || isPrintableAscii(ids.getBytes())) {
-      return idHashes;
-    }
-    int[] offsets = ids.getOffsets();
-    long[] hashes = idHashes.clone();
-    for (int index = 0; index < hashes.length; index++) {
-      var id =
-          new String(ids.getBytes(), offsets[index], offsets[index + 1] - offsets[index], UTF_8);
-      String normalizedId =
-          Arrays.stream(id.split(ID_FIELD_SEPARATOR, -1))
-              .map(TextNormalization::removeFormatting)
-              .collect(Collectors.joining(ID_FIELD_SEPARATOR));
-      if (!normalizedId.equals(id)) {
-        hashes[index] = hashIds(PackedNames.of(new String[] {normalizedId}))[0];
-      }
-    }
-    return Arrays.equals(hashes, idHashes) ? idHashes : hashes;
-  }
-
-  private static boolean isPrintableAscii(byte[] bytes) {
-    for (byte value : bytes) {
-      if (value < ' ' && value != ID_FIELD_SEPARATOR.charAt(0)) {
-        return false;
-      }
-    }
-    return true;
+  static long hashName(byte[] name) {
+    return hashRange(
+        ByteBuffer.wrap(Arrays.copyOf(name, name.length + Long.BYTES)), 0, name.length);
   }
 
   private static long[] hashNames(PackedNames names) {
@@ -106,14 +91,18 @@ public record BasketHashes(
         ByteBuffer.wrap(Arrays.copyOf(names.getBytes(), names.getBytes().length + Long.BYTES));
     long[] hashes = new long[names.size()];
     for (int code = 0; code < hashes.length; code++) {
-      int end = offsets[code + 1];
-      long hash = HASH_SEED;
-      for (int offset = offsets[code]; offset < end; offset += Long.BYTES) {
-        int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - end);
-        hash = HashCommon.murmurHash3(hash + (padded.getLong(offset) >>> excessBits));
-      }
-      hashes[code] = HashCommon.murmurHash3(hash + end - offsets[code]);
+      hashes[code] = hashRange(padded, offsets[code], offsets[code + 1]);
     }
     return hashes;
+  }
+
+  /** {@code padded} has at least seven bytes after {@code end}. */
+  private static long hashRange(ByteBuffer padded, int start, int end) {
+    long hash = HASH_SEED;
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - end);
+      hash = HashCommon.murmurHash3(hash + (padded.getLong(offset) >>> excessBits));
+    }
+    return HashCommon.murmurHash3(hash + end - start);
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ids one for each basket, empty if it has none; null if the batch has no id at all
  * @param absentIds the receipts without a basket: in a request those without items, and in the log
- *     those that were skipped
+ *     those that were skipped, followed by the tombstones
  */
 public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids, PackedNames absentIds) {
   private static final PackedNames NO_IDS = PackedNames.of(new String[0]);
@@ -24,11 +24,27 @@ public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids, Packe
     this(baskets, ids, NO_IDS);
   }
 
-  /** Returns what the log stores: of the baskets at {@code skippedIndexes}, only the ids. */
-  BatchContent skipBaskets(BitSet skippedIndexes) {
+  /**
+   * Returns what the log stores: only the ids of the baskets at {@code skippedIndexes}, and only
+   * the receipts without items at {@code tombstoneIndexes}.
+   */
+  BatchContent skipBaskets(BitSet skippedIndexes, int[] tombstoneIndexes) {
     BatchContent kept = removeBaskets(skippedIndexes);
+    PackedNames skipped = requireNonNull(ids).selectNames(skippedIndexes.stream().toArray());
     return new BatchContent(
-        kept.baskets, kept.ids, requireNonNull(ids).selectNames(skippedIndexes.stream().toArray()));
+        kept.baskets, kept.ids, concatenateIds(skipped, absentIds.selectNames(tombstoneIndexes)));
+  }
+
+  private static PackedNames concatenateIds(PackedNames first, PackedNames second) {
+    int firstBytes = first.getOffsets()[first.size()];
+    int secondBytes = second.getOffsets()[second.size()];
+    byte[] bytes = Arrays.copyOf(first.getBytes(), firstBytes + secondBytes);
+    System.arraycopy(second.getBytes(), 0, bytes, firstBytes, secondBytes);
+    int[] offsets = Arrays.copyOf(first.getOffsets(), first.size() + second.size() + 1);
+    for (int index = 1; index <= second.size(); index++) {
+      offsets[first.size() + index] = firstBytes + second.getOffsets()[index];
+    }
+    return new PackedNames(bytes, offsets);
   }
 
   /** Returns the other baskets, in their order. */

@@ -7,6 +7,7 @@ import io.bordermine.counting.PackedNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,14 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
     return of(new BatchContent(baskets, null));
   }
 
-  /** Compresses and hashes {@code content}. This is too slow for an event loop. */
   public static EncodedBatch of(BatchContent content) {
+    return of(content, IdFields.UNSTATED);
+  }
+
+  /** Compresses and hashes {@code content}. This is too slow for an event loop. */
+  public static EncodedBatch of(BatchContent content, IdFields idFields) {
     byte[] payload = BatchCodec.encodeBatch(content);
-    BasketHashes hashes = BasketHashes.of(content);
+    BasketHashes hashes = BasketHashes.of(content, idFields);
     int basketCount = content.baskets().getBasketCount();
     long contentHash = 0;
     long receiptHash = 0;
@@ -42,42 +47,37 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
         receipts.hasIds() || emptyHash != 0 ? hashes : null);
   }
 
-  /** Returns this request with the payload that {@code outcome} leaves of it. */
-  EncodedBatch applyOutcome(InsertOutcome outcome, boolean staged) throws IOException {
-    long emptyHash = summary.receipts().corrections().emptyHash();
-    EncodedBatch stored =
-        outcome.skipped.isEmpty() && emptyHash == 0
-            ? this
-            : of(BatchCodec.decodeBatch(payload).skipBaskets(outcome.skipped));
-    int storedCount = stored.summary.basketCount();
-    var corrections =
-        new ReceiptSummary.Corrections(
-            emptyHash,
-            outcome.voidedCount,
-            outcome.outdatedCount,
-            staged ? storedCount : ReceiptSummary.Corrections.NOT_STAGED);
+  /** Returns this request with the keys that its ids have under {@code idFields}. */
+  public EncodedBatch withIdFields(IdFields idFields) throws IOException {
     return new EncodedBatch(
-        new BatchSummary(
-            staged ? 0 : storedCount,
-            summary.contentHash(),
-            stored.summary.payloadSize(),
-            stored.summary.payloadCrc(),
-            new ReceiptSummary(
-                summary.receipts().hash(),
-                outcome.skipped.cardinality(),
-                outcome.revisions,
-                corrections)),
-        stored.payload,
-        stored.hashes);
+        summary, payload, BasketHashes.of(BatchCodec.decodeBatch(payload), idFields));
+  }
+
+  /** Returns the batch of {@link BatchContent#skipBaskets}. */
+  public EncodedBatch skipBaskets(BitSet skippedIndexes, int[] tombstoneIndexes, IdFields idFields)
+      throws IOException {
+    return skippedIndexes.isEmpty() && summary.receipts().corrections().emptyHash() == 0
+        ? this
+        : of(
+            BatchCodec.decodeBatch(payload).skipBaskets(skippedIndexes, tombstoneIndexes),
+            idFields);
+  }
+
+  public boolean hasBasketWithoutId() {
+    return hashes == null
+        ? summary.basketCount() > 0
+        : Arrays.stream(hashes.idHashes()).anyMatch(idHash -> idHash == BasketHashes.NO_ID);
   }
 
   /** Returns the id of a basket, or beyond the baskets that of a receipt without items. */
-  String readId(int index) throws IOException {
+  public String readId(int index) throws IOException {
     BatchContent content = BatchCodec.decodeBatch(payload);
     int basketCount = content.baskets().getBasketCount();
-    return index < basketCount
-        ? requireNonNull(content.ids()).getStrings()[index]
-        : content.absentIds().getStrings()[index - basketCount];
+    PackedNames id =
+        index < basketCount
+            ? requireNonNull(content.ids()).selectNames(new int[] {index})
+            : content.absentIds().selectNames(new int[] {index - basketCount});
+    return id.getStrings()[0].replace(ReceiptKeys.SEPARATOR, ',');
   }
 
   public PackedNames decodeItemNames() {
@@ -88,12 +88,11 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A shared array takes its memory once.
   public long getHeapBytes() {
     if (hashes == null) {
       return payload.length;
     }
-    long arrayCount = hashes.normalizedIdHashes() == hashes.idHashes() ? 2 : 3;
+    long arrayCount = hashes.keys().paddings().length == 0 ? 2 : 3;
     return payload.length
         + Long.BYTES * (arrayCount * summary.basketCount() + hashes.absentIdHashes().length);
   }

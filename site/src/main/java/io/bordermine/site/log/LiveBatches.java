@@ -25,6 +25,14 @@ final class LiveBatches {
     }
   }
 
+  int[] findDays(long firstDay, long lastDay) {
+    return bitmaps.tailMap(new Block(firstDay, 0)).keySet().stream()
+        .mapToInt(block -> (int) block.epochDay)
+        .takeWhile(day -> day <= lastDay)
+        .distinct()
+        .toArray();
+  }
+
   /** Returns up to {@code limit} sequences of an inclusive range of days, by date and sequence. */
   long[] findSequences(long firstDay, long lastDay, int limit) {
     return bitmaps.tailMap(new Block(firstDay, 0)).entrySet().stream()

@@ -136,6 +136,11 @@ public final class LogIndex {
     return liveBatches.findSequences(firstDay, lastDay, Integer.MAX_VALUE);
   }
 
+  /** Returns the epoch days of an inclusive range that have unexpired batches, in order. */
+  public synchronized int[] findLiveDays(long firstDay, long lastDay) {
+    return liveBatches.findDays(firstDay, lastDay);
+  }
+
   /** Like {@link #findLiveInserts}, but ignores the records after {@code sequence}. */
   public synchronized long[] findLiveInsertsAt(long firstDay, long lastDay, long sequence) {
     List<RecordHeader> endedLater =
@@ -206,7 +211,7 @@ public final class LogIndex {
   }
 
   /** Returns false for a batch that is still staged, or whose date has since been replaced. */
-  synchronized boolean isActive(RecordHeader insert) {
+  public synchronized boolean isActive(RecordHeader insert) {
     Map.Entry<Long, Revision> last = getRevisionMap(insert.getSequence()).lastEntry();
     return last == null
         ? !insert.summary().receipts().isStaged()
@@ -217,7 +222,7 @@ public final class LogIndex {
    * Returns the payload's baskets that are outside the window after {@code revisionCount}
    * revisions.
    */
-  synchronized BitSet findAbsentBaskets(long insertSequence, int revisionCount) {
+  public synchronized BitSet findAbsentBaskets(long insertSequence, int revisionCount) {
     BitSet absent = new BitSet();
     if (isInChain(insertSequence)) {
       BatchSummary summary = getHeader(insertSequence).summary();
@@ -230,7 +235,7 @@ public final class LogIndex {
   }
 
   /** Returns the payload's baskets that an unexpired batch has taken out of the window. */
-  synchronized BitSet findCorrectedBaskets(long insertSequence) {
+  public synchronized BitSet findCorrectedBaskets(long insertSequence) {
     BitSet corrected = new BitSet();
     RecordHeader insert = getHeader(insertSequence);
     getRevisionMap(insertSequence)

@@ -234,13 +234,14 @@ public final class LogStore implements Closeable {
   }
 
   /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */
-  @Nullable BasketHashes readHashes(long insertSequence) throws IOException {
+  public @Nullable BasketHashes readHashes(long insertSequence, IdFields idFields)
+      throws IOException {
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null ? null : BasketHashes.of(BatchCodec.decodeBatch(payload));
+    return payload == null ? null : BasketHashes.of(BatchCodec.decodeBatch(payload), idFields);
   }
 
-  BasketHashes requireHashes(long insertSequence) throws IOException {
-    BasketHashes hashes = readHashes(insertSequence);
+  public BasketHashes requireHashes(long insertSequence, IdFields idFields) throws IOException {
+    BasketHashes hashes = readHashes(insertSequence, idFields);
     if (hashes == null) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE,

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * An off-heap multimap with linear probing, from a uniformly distributed, nonzero hash to a fixed
  * number of values. A slot is valid until the next addition or removal. Not thread-safe.
  */
-final class NativeHashTable {
-  static final long ABSENT = -1;
+public final class NativeHashTable {
+  public static final long ABSENT = -1;
 
   private static final int MIN_CAPACITY = 64;
   private static final int MIN_MAPPED_CAPACITY = 1 << 16;
@@ -25,13 +25,13 @@ final class NativeHashTable {
   private long size;
 
   /** With a {@code disk}, a large table is mapped from it. */
-  NativeHashTable(int valueCount, @Nullable Disk disk) {
+  public NativeHashTable(int valueCount, @Nullable Disk disk) {
     this.disk = disk;
     slotWords = 1 + valueCount;
     block = new NativeBlock(getByteSize());
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 
@@ -39,12 +39,12 @@ final class NativeHashTable {
     return block;
   }
 
-  long getByteSize() {
+  public long getByteSize() {
     return (mask + 1) * slotWords * Long.BYTES;
   }
 
   /** Returns the first slot with {@code hash}, or {@link #ABSENT}. */
-  long findSlot(long hash) {
+  public long findSlot(long hash) {
     return findNextSlot(hash, hash - 1);
   }
 
@@ -52,7 +52,7 @@ final class NativeHashTable {
    * Returns whether the table may contain each of {@code hashes}. Each needs one read and no
    * branch, so the cache misses overlap, and a later search or addition finds its slot cached.
    */
-  boolean[] findCandidates(long[] hashes) {
+  public boolean[] findCandidates(long[] hashes) {
     boolean[] candidates = new boolean[hashes.length];
     for (int index = 0; index < hashes.length; index++) {
       candidates[index] = getHash(hashes[index] & mask) != 0;
@@ -60,21 +60,7 @@ final class NativeHashTable {
     return candidates;
   }
 
-  /** Returns the first slot with {@code hash}, or a new one whose values the caller must set. */
-  long findOrAddSlot(long hash) {
-    reserveSlots(size + 1);
-    long slot = hash & mask;
-    for (long stored; (stored = getHash(slot)) != 0; slot = (slot + 1) & mask) {
-      if (stored == hash) {
-        return slot;
-      }
-    }
-    size++;
-    setHash(slot, hash);
-    return slot;
-  }
-
-  long findNextSlot(long hash, long previousSlot) {
+  public long findNextSlot(long hash, long previousSlot) {
     for (long slot = (previousSlot + 1) & mask; getHash(slot) != 0; slot = (slot + 1) & mask) {
       if (getHash(slot) == hash) {
         return slot;
@@ -84,7 +70,7 @@ final class NativeHashTable {
   }
 
   /** Grows the table so that it holds {@code entryCount} entries without another resize. */
-  void reserveSlots(long entryCount) {
+  public void reserveSlots(long entryCount) {
     long newMask = mask;
     while (entryCount > newMask - newMask / 4) {
       newMask = 2 * newMask + 1;
@@ -95,7 +81,7 @@ final class NativeHashTable {
   }
 
   /** Returns a new slot, whose values the caller must set. */
-  long addSlot(long hash) {
+  public long addSlot(long hash) {
     reserveSlots(++size);
     long slot = findFreeSlot(hash);
     setHash(slot, hash);
@@ -103,7 +89,7 @@ final class NativeHashTable {
   }
 
   /** Shifts later entries back, so that no tombstones accumulate. */
-  void removeSlot(long slot) {
+  public void removeSlot(long slot) {
     long free = slot;
     for (long next = (free + 1) & mask; getHash(next) != 0; next = (next + 1) & mask) {
       if (((next - getHash(next)) & mask) >= ((next - free) & mask)) {
@@ -117,15 +103,15 @@ final class NativeHashTable {
     }
   }
 
-  long getValue(long slot, int valueIndex) {
+  public long getValue(long slot, int valueIndex) {
     return block.getMemory().getAtIndex(JAVA_LONG, slot * slotWords + 1 + valueIndex);
   }
 
-  void setValue(long slot, int valueIndex, long value) {
+  public void setValue(long slot, int valueIndex, long value) {
     block.getMemory().setAtIndex(JAVA_LONG, slot * slotWords + 1 + valueIndex, value);
   }
 
-  void release() {
+  public void release() {
     block.release();
   }
 

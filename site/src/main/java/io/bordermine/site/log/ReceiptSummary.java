@@ -36,7 +36,7 @@ public record ReceiptSummary(
    * @param stagedCount the baskets that wait for their activation; -1 unless the batch is staged
    */
   public record Corrections(long emptyHash, int voidedCount, int outdatedCount, int stagedCount) {
-    static final int NOT_STAGED = -1;
+    public static final int NOT_STAGED = -1;
     static final Corrections NONE = new Corrections(0, 0, 0, NOT_STAGED);
   }
 

@@ -2,7 +2,9 @@ package io.bordermine.site.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
+import io.bordermine.site.log.wire.RecordFields;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -13,7 +15,8 @@ import java.nio.ByteBuffer;
  *
  * @param position the position after the operation
  * @param insertSequence the sequence that inserted the batch
- * @param epochDay the batch's date, in days since 1970-01-01
+ * @param epochDay the batch's date, in days since 1970-01-01, or {@link #UNDATED}
+ * @param fields the default instance in a record of a release before 0.5.0
  */
 public record RecordHeader(
     SitePosition position,
@@ -22,8 +25,15 @@ public record RecordHeader(
     Stamp stamp,
     int epochDay,
     BatchSummary summary,
-    String batchId) {
+    String batchId,
+    RecordFields fields) {
+  /** The day of the undated partition. No automatic window reaches it. */
+  public static final int UNDATED = Integer.MAX_VALUE;
+
   private static final int FIXED_SIZE = 8 * Long.BYTES + 4 * Integer.BYTES;
+
+  /** Precedes the size and the bytes of the fields. The batch id's UTF-8 cannot contain it. */
+  private static final byte FIELDS_MARKER = (byte) 0xFC;
 
   /**
    * What the primary adds to an operation.
@@ -33,8 +43,14 @@ public record RecordHeader(
   public record Stamp(long timeMillis, long nonce) {}
 
   public static RecordHeader createInsert(
-      SitePosition previous, Stamp stamp, String batchId, int epochDay, BatchSummary summary) {
-    return createHeader(previous, previous.sequence() + 1, stamp, epochDay, summary, batchId);
+      SitePosition previous,
+      Stamp stamp,
+      String batchId,
+      int epochDay,
+      BatchSummary summary,
+      RecordFields fields) {
+    return createHeader(
+        previous, previous.sequence() + 1, stamp, epochDay, summary, batchId, fields);
   }
 
   /** Returns the header that expires this insert, which has {@code basketCount} baskets left. */
@@ -46,7 +62,14 @@ public record RecordHeader(
             summary.payloadSize(),
             summary.payloadCrc(),
             ReceiptSummary.NONE);
-    return createHeader(previous, insertSequence, expiryStamp, epochDay, expired, batchId);
+    return createHeader(
+        previous,
+        insertSequence,
+        expiryStamp,
+        epochDay,
+        expired,
+        batchId,
+        RecordFields.getDefaultInstance());
   }
 
   private static RecordHeader createHeader(
@@ -55,7 +78,8 @@ public record RecordHeader(
       Stamp stamp,
       int epochDay,
       BatchSummary summary,
-      String batchId) {
+      String batchId,
+      RecordFields fields) {
     long sequence = previous.sequence() + 1;
     boolean isInsert = insertSequence == sequence;
     long inserted = previous.insertedBaskets() + (isInsert ? summary.getChangedCount() : 0);
@@ -66,7 +90,14 @@ public record RecordHeader(
                 : summary.basketCount());
     var position = new SitePosition(sequence, 0, inserted, expired);
     return new RecordHeader(
-            position, previous.chainHash(), insertSequence, stamp, epochDay, summary, batchId)
+            position,
+            previous.chainHash(),
+            insertSequence,
+            stamp,
+            epochDay,
+            summary,
+            batchId,
+            fields)
         .withChainHash();
   }
 
@@ -76,7 +107,7 @@ public record RecordHeader(
         new SitePosition(
             getSequence(), hash, position.insertedBaskets(), position.expiredBaskets());
     return new RecordHeader(
-        hashed, previousHash, insertSequence, stamp, epochDay, summary, batchId);
+        hashed, previousHash, insertSequence, stamp, epochDay, summary, batchId, fields);
   }
 
   public long getSequence() {
@@ -110,7 +141,9 @@ public record RecordHeader(
   public byte[] toBytes() {
     byte[] id = batchId.getBytes(UTF_8);
     ReceiptSummary receipts = summary.receipts();
-    int size = FIXED_SIZE + id.length + receipts.getEncodedSize();
+    byte[] encodedFields = fields.toByteArray();
+    int fieldsSize = encodedFields.length == 0 ? 0 : 1 + Short.BYTES + encodedFields.length;
+    int size = FIXED_SIZE + id.length + fieldsSize + receipts.getEncodedSize();
     ByteBuffer output = ByteBuffer.allocate(size);
     output
         .putLong(position.sequence())
@@ -126,6 +159,9 @@ public record RecordHeader(
         .putInt(summary.payloadSize())
         .putInt(summary.payloadCrc())
         .put(id);
+    if (fieldsSize > 0) {
+      output.put(FIELDS_MARKER).putShort((short) encodedFields.length).put(encodedFields);
+    }
     receipts.writeTo(output);
     return output.array();
   }
@@ -136,8 +172,8 @@ public record RecordHeader(
       header =
           parseVerified(
               ByteBuffer.wrap(bytes, offset, length), Checksums.computeHash(bytes, offset, length));
-    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
-      throw new IOException("record header of " + length + " bytes is truncated", e);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new IOException("record header of " + length + " bytes is truncated or malformed", e);
     }
     if (header.insertSequence < 1
         || header.insertSequence > header.getSequence()
@@ -145,6 +181,19 @@ public record RecordHeader(
       throw new IOException("malformed record header at sequence " + header.getSequence());
     }
     return header;
+  }
+
+  private static RecordFields parseFields(ByteBuffer input) {
+    if (!input.hasRemaining() || input.get(input.position()) != FIELDS_MARKER) {
+      return RecordFields.getDefaultInstance();
+    }
+    byte[] bytes = new byte[Short.toUnsignedInt(input.position(input.position() + 1).getShort())];
+    input.get(bytes);
+    try {
+      return RecordFields.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(e);
+    }
   }
 
   /** Reads all of the heap buffer {@code input} as a header whose {@code chainHash} is known. */
@@ -160,14 +209,17 @@ public record RecordHeader(
     int payloadCrc = input.getInt();
     int idStart = input.position();
     int idEnd = idStart;
-    while (idEnd < input.limit() && !ReceiptSummary.isMarker(input.get(idEnd))) {
+    while (idEnd < input.limit()
+        && input.get(idEnd) != FIELDS_MARKER
+        && !ReceiptSummary.isMarker(input.get(idEnd))) {
       idEnd++;
     }
-    var receipts = ReceiptSummary.parseFrom(input.position(idEnd));
+    RecordFields fields = parseFields(input.position(idEnd));
+    var receipts = ReceiptSummary.parseFrom(input);
     var summary = new BatchSummary(basketCount, contentHash, payloadSize, payloadCrc, receipts);
     String batchId =
         new String(input.array(), input.arrayOffset() + idStart, idEnd - idStart, UTF_8);
     return new RecordHeader(
-        position, previousHash, insertSequence, stamp, epochDay, summary, batchId);
+        position, previousHash, insertSequence, stamp, epochDay, summary, batchId, fields);
   }
 }

@@ -25,7 +25,7 @@ public record Revision(long insertSequence, Kind kind, int basketCount, IntList 
   /** Record headers store the index in this list. */
   private static final List<Kind> KINDS = List.of(Kind.REMOVE, Kind.CLEAR, Kind.ACTIVATE);
 
-  static Revision createRemoval(long insertSequence, IntList basketIndexes) {
+  public static Revision createRemoval(long insertSequence, IntList basketIndexes) {
     return new Revision(insertSequence, Kind.REMOVE, basketIndexes.size(), basketIndexes);
   }
 
@@ -38,7 +38,7 @@ public record Revision(long insertSequence, Kind kind, int basketCount, IntList 
     }
   }
 
-  int getEncodedSize(boolean withKind) {
+  public int getEncodedSize(boolean withKind) {
     return Long.BYTES + (withKind ? 1 : 0) + Integer.BYTES * (1 + basketIndexes.size());
   }
 

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFormat {
   /**
-   * Version 1 has no base and no receipt ids, and version 2 no corrections but replaced receipts.
+   * Version 1 has no base and no receipt ids, version 2 no corrections but replaced receipts, and
+   * version 3 no tagged fields.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   static final int FILE_HEADER_SIZE = 20;
   private static final int FILE_MAGIC = 0x424D4C47; // "BMLG"

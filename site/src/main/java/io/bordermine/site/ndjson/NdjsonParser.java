@@ -8,6 +8,8 @@ import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.log.BatchCodec;
 import io.bordermine.site.log.BatchContent;
+import io.bordermine.site.log.ReceiptKeys;
+import java.util.StringJoiner;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -69,7 +71,8 @@ public final class NdjsonParser {
     }
     builder.endBasket();
     if (builder.getBasketCount() > basketCount) {
-      ids.addId(id, 0, id.length);
+      ids.appendValue(id, 0, id.length);
+      ids.endId();
     } else if (id.length > 0) {
       ids.addEmptyReceipt(id);
     }
@@ -101,16 +104,29 @@ public final class NdjsonParser {
   }
 
   private byte[] readId() {
-    if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
-      throw Validation.createError("expected a JSON string or integer as the id");
-    }
-    String text = parser.getString();
+    String text = parser.hasToken(JsonToken.START_ARRAY) ? readIdValues() : readIdValue();
     byte[] id = text.getBytes(UTF_8);
     if (text.isEmpty() || !new String(id, UTF_8).equals(text)) {
       throw Validation.createError("the id is empty or is not valid Unicode");
     }
     BatchCodec.checkIdSize(id.length);
     return id;
+  }
+
+  private String readIdValues() {
+    var values = new StringJoiner(String.valueOf(ReceiptKeys.SEPARATOR));
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      BatchCodec.checkIdSize(values.add(readIdValue()).length());
+    }
+    return values.toString();
+  }
+
+  private String readIdValue() {
+    if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      throw Validation.createError(
+          "expected a JSON string or integer, or an array of those, as the id");
+    }
+    return parser.getString();
   }
 
   private void readItems() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BatchLimits;
-import io.bordermine.site.log.BatchCodec;
 import io.bordermine.site.log.BatchContent;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -91,7 +90,7 @@ final class PlainNdjsonParser {
               && readItems()
               && skipToken('}');
     } else {
-      ids.addId(text, 0, 0);
+      ids.endId();
       valid = readItems();
     }
     return valid
@@ -99,8 +98,19 @@ final class PlainNdjsonParser {
   }
 
   private boolean readId() {
+    boolean isArray = skipToken('[');
+    boolean valid = readIdValue();
+    while (valid && isArray && skipToken(',')) {
+      ids.appendSeparator();
+      valid = readIdValue();
+    }
+    ids.endId();
+    return valid && (!isArray || skipToken(']'));
+  }
+
+  private boolean readIdValue() {
     if (!skipToken('"')) {
-      return readIntegerId();
+      return readIntegerValue();
     }
     int start = offset;
     // A byte outside ASCII is negative.
@@ -110,19 +120,17 @@ final class PlainNdjsonParser {
         && text[offset] != '\\') {
       offset++;
     }
-    BatchCodec.checkIdSize(offset - start);
-    ids.addId(text, start, offset - start);
+    ids.appendValue(text, start, offset - start);
     return offset > start && skipToken('"');
   }
 
   /** Leaves a sign or a leading zero to the general parser. */
-  private boolean readIntegerId() {
+  private boolean readIntegerValue() {
     int start = offset;
     while (offset < text.length && text[offset] >= '0' && text[offset] <= '9') {
       offset++;
     }
-    BatchCodec.checkIdSize(offset - start);
-    ids.addId(text, start, offset - start);
+    ids.appendValue(text, start, offset - start);
     return offset > start && text[start] != '0';
   }
 

@@ -16,6 +16,7 @@ import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.log.Revision;
+import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 import java.time.LocalDate;

@@ -3,52 +3,53 @@ package io.bordermine.site.replication;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
-import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertCondition;
-import io.bordermine.site.log.InsertOptions;
-import io.bordermine.site.log.LogRecord;
-import io.bordermine.site.log.ReceiptIndex;
 import io.bordermine.site.log.RecordHeader;
-import io.bordermine.site.log.SharedReceipts;
+import io.bordermine.site.partitions.WritePlanner;
+import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * New writes that share one sync. It is filled on the event loop and appended in the disk queue,
- * where checking receipts may read the log.
+ * New writes that share one sync. It is filled on the event loop, and decided and appended in the
+ * disk queue, where that may read the log.
  */
 final class WriteGroup {
   private final Copy copy;
-  private final ReceiptIndex receipts;
+  private final WritePlanner planner;
   private final List<Member> members = new ArrayList<>();
   private final Set<String> batchIds = new HashSet<>();
-  private final Set<String> expiredBatchIds = new HashSet<>();
-  private final List<String> insertedBatchIds = new ArrayList<>();
   private final long timeMillis;
-  private SitePosition tail;
+  private final SitePosition tail;
   private long payloadBytes;
   private boolean hasExpiry;
   private boolean hasInsertWithIds;
-  private boolean hasInsertWithoutIds;
-  private boolean hasRevision;
+  private boolean hasExclusiveWrite;
 
-  /** Creates the record that follows {@link #tail}, or throws the write's refusal. */
-  private interface RecordFactory {
-    LogRecord createRecord() throws IOException;
-  }
+  /**
+   * The result or the refusal of a write.
+   *
+   * @param sequence the end of the log that it rests on, which must be committed before the reply
+   * @param hasRecords whether the write has appended any
+   */
+  record Decision(
+      @Nullable WriteResult result,
+      @Nullable BordermineException refusal,
+      long sequence,
+      boolean hasRecords) {}
 
   private record Member(
-      RecordFactory factory,
-      Consumer<RecordHeader> onRecord,
-      Consumer<BordermineException> onRefusal) {}
+      RecordHeader.Stamp stamp,
+      WritePlanner.Command<WriteResult> command,
+      Consumer<Decision> onDecision) {}
 
-  WriteGroup(Copy copy, ReceiptIndex receipts) {
+  WriteGroup(Copy copy, WritePlanner planner) {
     this.copy = copy;
-    this.receipts = receipts;
+    this.planner = planner;
     tail = copy.getIndex().getTail();
     // A node without a stored clock reading trusts the time of the last record.
     timeMillis = copy.clocks().computeMedianMillis();
@@ -61,123 +62,104 @@ final class WriteGroup {
   /** Returns false if the group is full, or if {@code request} must see a member in the log. */
   boolean canAdd(WriteRequest request) {
     boolean dependsOnMembers =
-        hasRevision
+        hasExclusiveWrite
+            || isExclusive(request)
             || batchIds.contains(request.batchId())
             || switch (request) {
               case WriteRequest.Insert insert ->
-                  isRevision(insert)
-                      || (insert.batch().hashes() != null && (hasExpiry || hasInsertWithoutIds));
+                  hasExpiry && (insert.batch().hashes() != null || insert.options().load() != null);
               case WriteRequest.Expiry expiry -> !expiry.force() && hasInsertWithIds;
-              case WriteRequest.Relocation _ -> true;
-              case WriteRequest.ReadBarrier _ -> false;
+              default -> false;
             };
     return isEmpty() || (!dependsOnMembers && payloadBytes < copy.settings().log().groupBytes());
   }
 
-  private static boolean isRevision(WriteRequest.Insert insert) {
-    return insert.options().mode() != InsertOptions.Mode.ADD;
+  private static boolean isExclusive(WriteRequest request) {
+    return request instanceof WriteRequest.Insert insert
+        ? insert.options().revisesBatches()
+        : !(request instanceof WriteRequest.Expiry);
   }
 
   /**
-   * Adds a write that repeats no record. {@link #appendRecords} later reports its outcome.
-   *
-   * @throws BordermineException if its date is refused, or if it expires an unknown batch
+   * Adds a write that repeats no record. {@code onDecision} runs on the event loop: at once if the
+   * write's date or batch id is refused, and else after {@link #appendRecords}.
    */
-  void addWrite(
-      WriteRequest request,
-      Consumer<RecordHeader> onRecord,
-      Consumer<BordermineException> onRefusal) {
+  void addWrite(WriteRequest request, Consumer<Decision> onDecision) {
     var stamp = new RecordHeader.Stamp(timeMillis, copy.runtime().random().nextLong());
-    RecordFactory factory;
-    if (request instanceof WriteRequest.Insert insert) {
-      int epochDay = insert.epochDay().getAsInt();
-      factory = () -> createInsert(insert, epochDay, stamp);
-      payloadBytes += insert.batch().payload().length;
-      hasRevision |= isRevision(insert);
-      hasInsertWithIds |= insert.batch().hashes() != null;
-      hasInsertWithoutIds |= insert.batch().hashes() == null;
-    } else if (request instanceof WriteRequest.Relocation relocation) {
-      factory = () -> createRelocation(relocation, stamp);
-      hasRevision = true;
-    } else {
-      RecordHeader insert = copy.getIndex().findInsert(request.batchId());
-      if (insert == null) {
-        throw new BordermineException(
-            ErrorCode.NOT_FOUND,
-            "site " + copy.settings().getSite() + " has no batch " + request.batchId());
-      }
-      factory = () -> createExpiry((WriteRequest.Expiry) request, insert, stamp);
-      hasExpiry = true;
+    try {
+      members.add(new Member(stamp, prepareCommand(request), onDecision));
+      batchIds.add(request.batchId());
+      hasExclusiveWrite |= isExclusive(request);
+    } catch (BordermineException e) {
+      onDecision.accept(new Decision(null, e, tail.sequence(), false));
     }
-    batchIds.add(request.batchId());
-    members.add(new Member(factory, onRecord, onRefusal));
+  }
+
+  private WritePlanner.Command<WriteResult> prepareCommand(WriteRequest request) {
+    return switch (request) {
+      case WriteRequest.Insert insert -> prepareInsert(insert);
+      case WriteRequest.Expiry expiry -> prepareExpiry(expiry);
+      case WriteRequest.Relocation relocation ->
+          _ -> planner.relocateBatch(relocation.insertSequence());
+      case WriteRequest.PartitionCommand command -> {
+        command.precondition().run();
+        yield _ -> {
+          command.command().runCommand(planner);
+          return new WriteResult(planner.getSequence(), 0, false);
+        };
+      }
+      case WriteRequest.ReadBarrier _ ->
+          throw new IllegalArgumentException("a barrier has no group");
+    };
+  }
+
+  private WritePlanner.Command<WriteResult> prepareInsert(WriteRequest.Insert insert) {
+    int epochDay = insert.epochDay().getAsInt();
+    payloadBytes += insert.batch().payload().length;
+    hasInsertWithIds |= insert.batch().hashes() != null;
+    return _ ->
+        planner.insertBatch(
+            insert.batchId(),
+            insert.batch(),
+            epochDay,
+            insert.statedDate() == null,
+            insert.options());
+  }
+
+  private WritePlanner.Command<WriteResult> prepareExpiry(WriteRequest.Expiry expiry) {
+    RecordHeader insert = copy.getIndex().findInsert(expiry.batchId());
+    if (insert == null) {
+      throw new BordermineException(
+          ErrorCode.NOT_FOUND,
+          "site " + copy.settings().getSite() + " has no batch " + expiry.batchId());
+    }
+    hasExpiry = true;
+    return _ -> planner.expireBatch(insert, expiry.force(), expiry::ignoresBatch);
   }
 
   /** Makes the records durable, and returns the callbacks that the event loop must run. */
   List<Runnable> appendRecords() throws IOException {
-    List<LogRecord> records = new ArrayList<>();
     List<Runnable> callbacks = new ArrayList<>();
-    receipts.startGroup(tail);
+    planner.startGroup(tail);
     for (Member member : members) {
-      try {
-        LogRecord record = member.factory.createRecord();
-        records.add(record);
-        tail = record.header().position();
-        callbacks.add(() -> member.onRecord.accept(record.header()));
-      } catch (BordermineException e) {
-        callbacks.add(() -> member.onRefusal.accept(e));
-      }
+      Decision decision = decideWrite(member);
+      callbacks.add(() -> member.onDecision.accept(decision));
     }
-    copy.store().appendRecords(records);
-    receipts.finishGroup(tail, timeMillis);
+    planner.finishGroup();
     return callbacks;
   }
 
-  private LogRecord createInsert(WriteRequest.Insert insert, int epochDay, RecordHeader.Stamp stamp)
-      throws IOException {
-    InsertCondition condition = insert.options().condition();
-    if (condition != null) {
-      condition.checkLog(copy.getIndex(), insertedBatchIds);
+  private Decision decideWrite(Member member) throws IOException {
+    long previousSequence = planner.getSequence();
+    WriteResult result = null;
+    BordermineException refusal = null;
+    planner.setStamp(member.stamp);
+    try {
+      result = member.command.runCommand(planner);
+    } catch (BordermineException e) {
+      refusal = e;
     }
-    EncodedBatch batch =
-        receipts.resolveBatch(
-            insert.batchId(), insert.batch(), epochDay, insert.options(), timeMillis);
-    var header =
-        RecordHeader.createInsert(tail, stamp, insert.batchId(), epochDay, batch.summary());
-    receipts.addInsert(header, batch.hashes());
-    insertedBatchIds.add(insert.batchId());
-    return new LogRecord(header, batch.payload());
-  }
-
-  private LogRecord createRelocation(WriteRequest.Relocation request, RecordHeader.Stamp stamp)
-      throws IOException {
-    EncodedBatch batch = copy.store().prepareRelocation(request.insertSequence());
-    if (batch == null) {
-      throw new BordermineException(
-          ErrorCode.BATCH_CONFLICT, "record " + request.insertSequence() + " cannot be relocated");
-    }
-    RecordHeader insert = copy.getIndex().getHeader(request.insertSequence());
-    var header =
-        RecordHeader.createInsert(
-            tail, stamp, insert.batchId(), insert.epochDay(), batch.summary());
-    receipts.addRelocation(header);
-    return new LogRecord(header, batch.payload());
-  }
-
-  private LogRecord createExpiry(
-      WriteRequest.Expiry request, RecordHeader insert, RecordHeader.Stamp stamp)
-      throws IOException {
-    if (!request.force()) {
-      new SharedReceipts(copy.store())
-          .checkExpiry(
-              insert,
-              other ->
-                  expiredBatchIds.contains(other.batchId())
-                      || request.ignoresBatch(other.batchId()));
-    }
-    expiredBatchIds.add(insert.batchId());
-    var header = insert.createExpiry(tail, stamp, copy.getIndex().countRemainingBaskets(insert));
-    receipts.addExpiry(insert);
-    return new LogRecord(header, null);
+    long sequence = planner.getSequence();
+    return new Decision(result, refusal, sequence, sequence > previousSequence);
   }
 }

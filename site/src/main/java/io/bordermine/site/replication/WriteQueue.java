@@ -3,9 +3,10 @@ package io.bordermine.site.replication;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.ReceiptIndex;
 import io.bordermine.site.log.RecordHeader;
-import io.bordermine.site.log.RepeatCheck;
+import io.bordermine.site.partitions.RepeatCheck;
+import io.bordermine.site.partitions.WritePlanner;
+import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.CopyState.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class WriteQueue {
 
   private final Copy copy;
   private final LogIndex index;
-  private final ReceiptIndex receipts;
+  private final WritePlanner planner;
 
   /** Every write that has no reply yet. */
   private final List<Write> pending = new ArrayList<>();
@@ -37,18 +38,13 @@ final class WriteQueue {
     final WriteRequest request;
     final CompletableFuture<WriteResult> future;
 
-    /** The record that determines the reply: this write's own, or the one that it repeats. */
-    @Nullable RecordHeader record;
+    /** The earlier record with this write's batch id, which determines the reply. */
+    @Nullable RecordHeader repeatedRecord;
 
-    boolean duplicate;
-
-    @Nullable BordermineException refusal;
+    WriteGroup.@Nullable Decision decision;
 
     /** Whether a request has been sent to the replica since {@link #needsExchange} became true. */
     boolean inExchange;
-
-    /** The end of the log that the refusal may rest on. It is withheld until that is committed. */
-    long refusalSequence;
 
     Write(WriteRequest request, CompletableFuture<WriteResult> future) {
       this.request = request;
@@ -60,7 +56,9 @@ final class WriteQueue {
      * not been replaced.
      */
     boolean needsExchange() {
-      return refusal != null || duplicate || request instanceof WriteRequest.ReadBarrier;
+      return (decision != null && !decision.hasRecords())
+          || repeatedRecord != null
+          || request instanceof WriteRequest.ReadBarrier;
     }
 
     long getSize() {
@@ -71,11 +69,11 @@ final class WriteQueue {
   WriteQueue(Copy copy) {
     this.copy = copy;
     index = copy.getIndex();
-    receipts = new ReceiptIndex(copy.store());
+    planner = new WritePlanner(copy.settings().getSite(), copy.store());
   }
 
   long getReceiptIndexBytes() {
-    return receipts.getOffHeapBytes();
+    return planner.getOffHeapBytes();
   }
 
   void addWrite(WriteRequest request, CompletableFuture<WriteResult> future) {
@@ -129,8 +127,8 @@ final class WriteQueue {
    */
   void acknowledgeWrites(long sequence) {
     confirmedSequence = sequence;
-    pending.removeIf(write ->
-        completeIfConfirmed(write) || completeIfRefused(write) || completeIfBarrier(write));
+    pending.removeIf(
+        write -> completeIfDecided(write) || completeIfRepeated(write) || completeIfBarrier(write));
   }
 
   private boolean completeIfBarrier(Write write) {
@@ -141,28 +139,27 @@ final class WriteQueue {
     return true;
   }
 
-  private void recordRefusal(Write write, BordermineException refusal) {
-    write.refusal = refusal;
-    write.refusalSequence = index.getTail().sequence();
-  }
-
-  private boolean completeIfRefused(Write write) {
-    if (write.refusal == null || !write.inExchange || write.refusalSequence > confirmedSequence) {
+  private boolean completeIfDecided(Write write) {
+    WriteGroup.Decision decision = write.decision;
+    if (decision == null
+        || decision.sequence() > confirmedSequence
+        || (write.needsExchange() && !write.inExchange)) {
       return false;
     }
-    write.future.completeExceptionally(write.refusal);
+    if (decision.refusal() != null) {
+      write.future.completeExceptionally(decision.refusal());
+    } else {
+      write.future.complete(decision.result());
+    }
     return true;
   }
 
-  private boolean completeIfConfirmed(Write write) {
-    RecordHeader record = write.record;
-    if (record == null
-        || record.getSequence() > confirmedSequence
-        || (write.duplicate && !write.inExchange)) {
+  private boolean completeIfRepeated(Write write) {
+    RecordHeader record = write.repeatedRecord;
+    if (record == null || record.getSequence() > confirmedSequence || !write.inExchange) {
       return false;
     }
-    if (write.duplicate
-        && write.request instanceof WriteRequest.Insert insert
+    if (write.request instanceof WriteRequest.Insert insert
         && !new RepeatCheck(index, record)
             .isRepeatedBy(insert.batch().summary(), insert.statedDate(), insert.options())) {
       String message =
@@ -171,12 +168,7 @@ final class WriteQueue {
       write.future.completeExceptionally(
           new BordermineException(ErrorCode.BATCH_CONFLICT, message));
     } else {
-      write.future.complete(
-          new WriteResult(
-              record.getFirstSequence(),
-              record.summary().getFirstChangedCount(),
-              write.duplicate,
-              record.summary().receipts().getFirstOutcome()));
+      write.future.complete(WriteResult.of(record).asDuplicate());
     }
     return true;
   }
@@ -215,21 +207,12 @@ final class WriteQueue {
   }
 
   private WriteGroup collectGroup() {
-    WriteGroup group = new WriteGroup(copy, receipts);
+    WriteGroup group = new WriteGroup(copy, planner);
     while (!unsequenced.isEmpty() && group.canAdd(unsequenced.element().request)) {
       Write write = unsequenced.remove();
-      write.record = findRepeatedRecord(write.request);
-      write.duplicate = write.record != null;
-      if (write.duplicate) {
-        continue;
-      }
-      try {
-        group.addWrite(
-            write.request,
-            record -> write.record = record,
-            refusal -> recordRefusal(write, refusal));
-      } catch (BordermineException e) {
-        recordRefusal(write, e);
+      write.repeatedRecord = findRepeatedRecord(write.request);
+      if (write.repeatedRecord == null) {
+        group.addWrite(write.request, decision -> write.decision = decision);
       }
     }
     return group;

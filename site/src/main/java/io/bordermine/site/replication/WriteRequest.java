@@ -1,7 +1,8 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.WritePlanner;
 import java.time.LocalDate;
 import java.util.Set;
 import java.util.function.IntSupplier;
@@ -16,7 +17,7 @@ public sealed interface WriteRequest {
    *
    * @param epochDay returns the batch's date or throws to refuse the batch; it is called on the
    *     event loop, after the duplicate check
-   * @param statedDate the request's own date, if it has one
+   * @param statedDate the request's own date, which a load has unless its partition is undated
    */
   record Insert(
       String batchId,
@@ -43,6 +44,19 @@ public sealed interface WriteRequest {
     boolean ignoresBatch(String otherId) {
       return ignoredBatchIds.contains(otherId)
           || ignoredPrefixes.stream().anyMatch(otherId::startsWith);
+    }
+  }
+
+  /**
+   * An operation on whole partitions, alone in its group.
+   *
+   * @param precondition throws to refuse it; it is called on the event loop
+   */
+  record PartitionCommand(Runnable precondition, WritePlanner.Command<?> command)
+      implements WriteRequest {
+    @Override
+    public String batchId() {
+      return "";
     }
   }
 

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.IdFields;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -128,6 +129,7 @@ class BatchReaderTest {
 
   private EncodedBatch readText(InputStream stream, long contentLength)
       throws InterruptedException {
-    return reader.readBatch(new BatchReader.Body(stream, contentLength, "text/plain", ""));
+    return reader.readBatch(
+        new BatchReader.Body(stream, contentLength, "text/plain", ""), IdFields.UNSTATED);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.site.log.IdFields;
 import java.io.ByteArrayInputStream;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -60,7 +61,7 @@ class HeapLimitTest {
     }
     try {
       var stream = new ByteArrayInputStream(body.array(), 0, body.position());
-      reader.readBatch(new BatchReader.Body(stream, -1, "text/plain", ""));
+      reader.readBatch(new BatchReader.Body(stream, -1, "text/plain", ""), IdFields.UNSTATED);
       System.out.println("accepted");
     } catch (BordermineException e) {
       System.out.println(e.getCode());

@@ -17,7 +17,7 @@ import io.bordermine.server.HttpServer;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.partitions.InsertOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -117,53 +117,12 @@ class SiteRoutesTest {
   }
 
   @Test
-  void lookupOfOverlapsIgnoresAbsentBatchesAndRejectsMalformedBodies() throws Exception {
-    putText("expired", "1\n");
-    sendRequest(primary, "DELETE", "/batches/expired");
-    assertReply(200, "\"overlaps\":[]", postOverlapLookup("0123456789abcdef\nexpired\nunknown"));
-    assertReply(400, "batch ids", postOverlapLookup(""));
-    assertReply(400, "batch ids", postOverlapLookup("\nbatch".repeat(1001)));
-    assertReply(400, "hexadecimal", postOverlapLookup("0123\nbatch"));
-    assertReply(400, "hexadecimal", postOverlapLookup("0123456789abcdeg\nbatch"));
-  }
-
-  @Test
-  void conditionalInsertIsRefusedAfterAnUnlistedBatch() throws Exception {
-    putText("load.1-mine", "1\n");
-    putText("till", "2\n");
-    String condition = "?ifNoneAfter=0&prefix=load.&except=-mine";
-    assertReply(200, "\"sequence\":3", putText("load.2-mine" + condition, "3\n"));
-    assertReply(412, "batch till", putText("other?ifNoneAfter=1&except=-mine", "4\n"));
-    putText("load.1-theirs", "5\n");
-    assertReply(412, "batch load.1-theirs", putText("load.3-mine" + condition, "6\n"));
-    assertReply(200, "\"duplicate\":true", putText("load.2-mine" + condition, "3\n"));
-    assertReply(200, "\"sequence\":5", putText("load.3-mine?ifNoneAfter=4", "6\n"));
-    assertReply(400, "ifNoneAfter", putText("other?prefix=load.", "7\n"));
-  }
-
-  @Test
-  void conditionCountsOnlyTheBatchesThatMatchAPattern() throws Exception {
-    putText("load.till.81", "1\n");
-    String condition = "?ifNoneAfter=0&pattern=other.*&pattern=";
-    assertReply(412, "batch load.till.81", putText("a" + condition + "load.*.8%3F", "2\n"));
-    assertReply(200, "\"sequence\":2", putText("a" + condition + "load.*.0%3F", "2\n"));
-    assertReply(200, "\"sequence\":3", putText("b" + condition + "load.till.*.81", "2\n"));
-    assertReply(400, "exactly one", putText("c" + condition + "*.*", "2\n"));
-    assertReply(400, "ifNoneAfter", putText("c?pattern=*", "2\n"));
-  }
-
-  @Test
   void primaryWithoutItsReplicaServesOnlyPlainListings() throws Exception {
     putText("a", "1\n");
     services.removeLast().close().join();
-    assertReply(503, "REPLICA_UNAVAILABLE", postOverlapLookup("0123456789abcdef\na"));
-    assertReply(
-        503,
-        "REPLICA_UNAVAILABLE",
-        sendRequest(
-            HttpRequest.newBuilder(primary.resolvePath("/receipts/lookup"))
-                .header("Content-Type", "text/plain")
-                .POST(HttpRequest.BodyPublishers.noBody())));
+    for (String path : List.of("/partitions", "/day-rule")) {
+      assertReply(503, "REPLICA_UNAVAILABLE", sendRequest(primary, "GET", path));
+    }
     assertReply(503, "REPLICA_UNAVAILABLE", sendRequest(primary, "POST", "/clock/confirm"));
     for (String path : List.of("/log", "/batches", "/batches/a")) {
       assertReply(200, "\"sequence\":1", sendRequest(primary, "GET", path));
@@ -391,12 +350,6 @@ class SiteRoutesTest {
       bodies.add(sendRequest(primary, "GET", path).body());
     }
     return bodies;
-  }
-
-  private HttpResponse<String> postOverlapLookup(String body) throws Exception {
-    return sendRequest(
-        HttpRequest.newBuilder(primary.resolvePath("/overlaps/lookup"))
-            .POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
   private HttpResponse<String> putText(String target, String text) throws Exception {

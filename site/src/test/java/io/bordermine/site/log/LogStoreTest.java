@@ -18,6 +18,7 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.wire.RecordFields;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LogStoreTest {
   private static final String FIRST_SEGMENT = SegmentFiles.formatName(1);
+  private static final RecordFields FIELDS = RecordFields.getDefaultInstance();
   private static final RecordHeader.Stamp STAMP = new RecordHeader.Stamp(0, 0);
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -220,10 +222,11 @@ class LogStoreTest {
       assertThrows(IOException.class, () -> LogBackup.copyLog(SITE, source, backup, _ -> {}));
 
       EncodedBatch batch = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("b"), "r"));
-      var outcome = new InsertOutcome(batch);
-      new DateReplacement(store, "b").addRevisions(batch, 0, 0, outcome);
-      BatchSummary summary = batch.applyOutcome(outcome, false).summary();
-      var header = RecordHeader.createInsert(store.getIndex().getTail(), STAMP, "b", 0, summary);
+      int basketCount = store.getIndex().getHeader(1).summary().basketCount();
+      BatchSummary summary =
+          addRevision(batch, new Revision(1, Revision.Kind.CLEAR, basketCount, IntList.of()));
+      var header =
+          RecordHeader.createInsert(store.getIndex().getTail(), STAMP, "b", 0, summary, FIELDS);
       commitRecord(store, new LogRecord(header, batch.payload()));
       LogBackup.copyLog(SITE, source, backup, _ -> {});
       assertEquals(
@@ -470,7 +473,7 @@ class LogStoreTest {
           for (SitePosition tail = index.getTail(); records.size() < 10_000; ) {
             var insert =
                 RecordHeader.createInsert(
-                    tail, STAMP, "id-" + (tail.sequence() + 1), 0, batch.summary());
+                    tail, STAMP, "id-" + (tail.sequence() + 1), 0, batch.summary(), FIELDS);
             var expiry =
                 insert.createExpiry(insert.position(), STAMP, batch.summary().basketCount());
             records.addAll(
@@ -499,11 +502,11 @@ class LogStoreTest {
     EncodedBatch batch = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("b"), "r"));
     List<WeakReference<Revision>> references = new ArrayList<>();
     for (int basket = 0; basket < 100; basket++) {
-      var outcome = new InsertOutcome(batch);
-      outcome.revisions.add(Revision.createRemoval(1, IntList.of(basket)));
-      references.add(new WeakReference<>(outcome.revisions.getFirst()));
-      BatchSummary summary = batch.applyOutcome(outcome, false).summary();
-      var header = RecordHeader.createInsert(index.getTail(), STAMP, "fix-" + basket, 0, summary);
+      Revision revision = Revision.createRemoval(1, IntList.of(basket));
+      references.add(new WeakReference<>(revision));
+      BatchSummary summary = addRevision(batch, revision);
+      var header =
+          RecordHeader.createInsert(index.getTail(), STAMP, "fix-" + basket, 0, summary, FIELDS);
       commitRecord(store, new LogRecord(header, batch.payload()));
     }
     String expected = index.getRevisions(1).toString();
@@ -519,10 +522,22 @@ class LogStoreTest {
     assertEquals(99, index.getRevisions(1).size());
   }
 
+  private static BatchSummary addRevision(EncodedBatch batch, Revision revision) {
+    BatchSummary summary = batch.summary();
+    ReceiptSummary receipts = summary.receipts();
+    return new BatchSummary(
+        summary.basketCount(),
+        summary.contentHash(),
+        summary.payloadSize(),
+        summary.payloadCrc(),
+        new ReceiptSummary(receipts.hash(), 0, List.of(revision), receipts.corrections()));
+  }
+
   private static void appendInsert(LogStore store, String batchId) throws IOException {
     EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch(batchId));
     RecordHeader header =
-        RecordHeader.createInsert(store.getIndex().getTail(), STAMP, batchId, 0, batch.summary());
+        RecordHeader.createInsert(
+            store.getIndex().getTail(), STAMP, batchId, 0, batch.summary(), FIELDS);
     commitRecord(store, new LogRecord(header, batch.payload()));
   }
 

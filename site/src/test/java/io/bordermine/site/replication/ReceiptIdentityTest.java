@@ -15,9 +15,11 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
-import io.bordermine.site.log.InsertOptions.Mode;
+import io.bordermine.site.log.IdFields;
 import io.bordermine.site.ndjson.NdjsonParser;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.InsertOptions.Mode;
+import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -59,6 +61,10 @@ class ReceiptIdentityTest {
     final Set<String> receiptKeys = new HashSet<>();
     final Map<String, String> correctionsByVersion = new HashMap<>();
     final Set<String> versions = new HashSet<>();
+
+    /** For the key of each void, whether it removed a receipt. */
+    final Map<String, Boolean> tombstones = new HashMap<>();
+
     boolean cleared;
 
     Batch(LocalDate date) {
@@ -165,8 +171,8 @@ class ReceiptIdentityTest {
 
   @Test
   void checkedInsertConflictsWithAnotherSpellingInTheWindow() {
-    var options = new InsertOptions(Mode.ADD, false, true, 0, null);
-    var plain = new Request("plain", DATE, Map.of("1", "tea"), options);
+    var options = new InsertOptions(Mode.ADD, false, true, 0, IdFields.UNSTATED, null, false);
+    var plain = new Request("plain", DATE, Map.of("1", "jam"), options);
     var marked = new Request("marked", DATE, Map.of("\u202D1\u202C", "tea"), options);
     CompletableFuture<WriteResult> first = submitRequest(marked);
     site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(plain));
@@ -175,12 +181,16 @@ class ReceiptIdentityTest {
     site.runSeconds(10);
     site.waitUntilWritable();
     site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(plain));
+    var equal = new Request("equal", DATE, Map.of("01", "tea"), false);
+    assertEquals(List.of(0, 1, 0, 0), getCounts(site.waitFor(submitRequest(equal))));
+    site.expireBatch("equal");
     site.waitFor(submitRequest(new Request("next", DATE.plusDays(1), plain.items, options)));
     site.waitFor(
         submitRequest(new Request("other", DATE, Map.of("2", "tea", "3", "jam"), options)));
     site.expireBatch("marked");
     assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(plain))));
-    site.waitFor(submitRequest(new Request("unchecked", DATE, marked.items, false)));
+    var unchecked = new Request("unchecked", DATE, marked.items, false);
+    assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(unchecked))));
     var repeat = new Request("repeat", DATE, marked.items, options);
     assertEquals(List.of(0, 1, 0, 0), getCounts(site.waitFor(submitRequest(repeat))));
   }
@@ -331,6 +341,7 @@ class ReceiptIdentityTest {
         if (batch.date.equals(date) && !batch.cleared) {
           replacementsByClearedBatch.put(entry.getKey(), partId);
           batch.cleared = true;
+          batch.tombstones.clear();
           batch.versions.forEach(
               version -> batch.correctionsByVersion.put(version + "/cleared", partId));
         }
@@ -382,6 +393,11 @@ class ReceiptIdentityTest {
         .anyMatch(batches::containsKey);
   }
 
+  private boolean hasTombstone(String key, boolean matched) {
+    return batches.values().stream()
+        .anyMatch(batch -> Objects.equals(batch.tombstones.get(key), matched));
+  }
+
   private Request createRequest(String batchId) {
     Map<String, String> items = new TreeMap<>();
     random
@@ -398,9 +414,17 @@ class ReceiptIdentityTest {
   private List<Integer> applyToModel(Request request) {
     boolean replace = request.options.mode() == Mode.REPLACE_RECEIPTS;
     Set<String> changedIds = new HashSet<>();
+    Map<String, Boolean> tombstones = new HashMap<>();
     request.items.forEach((id, item) -> {
-      StoredReceipt stored = window.get(request.date + id);
+      String key = request.date + id;
+      StoredReceipt stored = window.get(key);
+      boolean hasTombstone = hasTombstone(key, true) || hasTombstone(key, false);
+      if (replace && item.isEmpty() && (stored != null || !hasTombstone)) {
+        tombstones.put(key, stored != null);
+      }
+      boolean voided = stored == null && hasTombstone && !(replace && hasTombstone(key, true));
       if (!item.equals(stored == null ? "" : stored.item)
+          && !voided
           && (replace || !isOutdated(request.date + id + item))) {
         changedIds.add(id);
       }
@@ -412,6 +436,7 @@ class ReceiptIdentityTest {
     }
     knownIds.forEach(id -> removeReceipt(request.date + id, request.batchId));
     int insertedCount = addBatch(request.batchId, request.date, request.items, changedIds);
+    requireNonNull(batches.get(request.batchId)).tombstones.putAll(tombstones);
     int removedCount = changedIds.size() - insertedCount;
     int basketCount = (int) request.items.values().stream().filter(item -> !item.isEmpty()).count();
     return List.of(
@@ -443,9 +468,7 @@ class ReceiptIdentityTest {
 
   private void checkRepeat(Call call) {
     WriteResult first = call.future.resultNow();
-    assertEquals(
-        new WriteResult(first.sequence(), first.basketCount(), true, first.receipts()),
-        site.waitFor(submitRequest(call.request)));
+    assertEquals(first.asDuplicate(), site.waitFor(submitRequest(call.request)));
   }
 
   private static List<Integer> getCounts(WriteResult result) {

@@ -13,6 +13,7 @@ import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;

@@ -15,6 +15,7 @@ import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

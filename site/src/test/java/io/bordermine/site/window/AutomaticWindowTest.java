@@ -14,7 +14,7 @@ import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.StateFile;
-import io.bordermine.site.replication.WriteResult;
+import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -260,8 +260,6 @@ class AutomaticWindowTest {
     site.assertRefused(
         ErrorCode.UNAVAILABLE, site.primary.getService().insertBatch("undated", null, batch));
     site.waitFor(insertBatch("dated", 0));
-    site.assertRefused(ErrorCode.UNAVAILABLE, site.primary.getService().getToday(null));
-    assertEquals(DAY_ZERO, site.waitFor(site.primary.getService().getToday(DAY_ZERO)));
     setClocks(-13, 0);
     assertDatedToday("coordinator");
   }

@@ -11,14 +11,15 @@ import io.bordermine.counting.BatchLimits;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
-import io.bordermine.site.log.InsertOptions.Mode;
 import io.bordermine.site.ndjson.NdjsonParser;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.InsertOptions.Mode;
+import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.WriteRequest;
-import io.bordermine.site.replication.WriteResult;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class ReceiptWriter {
   private final Map<ReceiptKey, Receipt> window = new HashMap<>();
   private final NavigableMap<Long, Map<ReceiptKey, Receipt>> windowsBySequence =
       new TreeMap<>(Map.of(0L, Map.of()));
+  private final List<Tombstone> tombstones = new ArrayList<>();
   private final Map<String, LocalDate> datesByLiveBatch = new TreeMap<>();
   private final Deque<Operation> operations = new ArrayDeque<>();
   private @Nullable CompletableFuture<WriteResult> attempt;
@@ -57,6 +59,8 @@ final class ReceiptWriter {
 
   /** Bit {@code n} of {@code itemMask} stands for the item named {@code n}. */
   private record Receipt(int itemMask, String batchId) {}
+
+  private record Tombstone(ReceiptKey key, boolean matched, String batchId) {}
 
   private record Operation(
       Function<IngestionService, CompletableFuture<WriteResult>> sender, Runnable modelUpdate) {}
@@ -154,7 +158,10 @@ final class ReceiptWriter {
     operations.add(
         new Operation(
             service -> service.expireBatch(new WriteRequest.Expiry(batchId, true, Set.of())),
-            () -> window.values().removeIf(receipt -> receipt.batchId().equals(batchId))));
+            () -> {
+              window.values().removeIf(receipt -> receipt.batchId().equals(batchId));
+              tombstones.removeIf(tombstone -> tombstone.batchId().equals(batchId));
+            }));
   }
 
   private void addCorrection(String batchId, int minDay) {
@@ -165,15 +172,21 @@ final class ReceiptWriter {
         date,
         receipts,
         new InsertOptions(Mode.REPLACE_RECEIPTS, false, 0),
-        () ->
-            receipts.forEach((key, receipt) -> {
-              if (receipt.itemMask() == 0) {
-                window.remove(key);
-              } else if (!window.containsKey(key)
-                  || requireNonNull(window.get(key)).itemMask() != receipt.itemMask()) {
-                window.put(key, receipt);
-              }
-            }));
+        () -> receipts.forEach(this::applyCorrection));
+  }
+
+  private void applyCorrection(ReceiptKey key, Receipt receipt) {
+    Receipt stored = window.get(key);
+    List<Tombstone> voids = tombstones.stream().filter(other -> other.key().equals(key)).toList();
+    if (receipt.itemMask() == 0) {
+      if (window.remove(key) != null || voids.isEmpty()) {
+        tombstones.add(new Tombstone(key, stored != null, receipt.batchId()));
+      }
+    } else if (stored == null
+        ? voids.isEmpty() || voids.stream().anyMatch(Tombstone::matched)
+        : stored.itemMask() != receipt.itemMask()) {
+      window.put(key, receipt);
+    }
   }
 
   private void addDateReplacement(String batchId, int minDay) {
@@ -202,6 +215,7 @@ final class ReceiptWriter {
     Set<LocalDate> dates =
         content.keySet().stream().map(ReceiptKey::date).collect(Collectors.toSet());
     window.keySet().removeIf(key -> dates.contains(key.date()));
+    tombstones.removeIf(tombstone -> dates.contains(tombstone.key().date()));
     window.putAll(content);
   }
 

@@ -1,8 +1,14 @@
-package io.bordermine.site.log;
+package io.bordermine.site.partitions;
 
+import io.bordermine.site.log.BatchSummary;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.ReceiptSummary;
+import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.Revision;
+import io.bordermine.site.log.wire.Origin;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request repeats the committed insert that has its batch id. */
@@ -12,10 +18,17 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
    */
   public boolean isRepeatedBy(
       BatchSummary request, @Nullable LocalDate date, InsertOptions options) {
+    Load load = options.load();
     return request.hasSameContent(insert.summary())
+        && (load == null || !isLoad() || load.matchesFields(insert.fields()))
         && hasSameEmptyReceipts(request, options.mode())
         && !addsIdsToReplace(request, options.mode())
         && hasEffectOf(date, options);
+  }
+
+  private boolean isLoad() {
+    Origin origin = insert.fields().getOrigin();
+    return origin == Origin.ORIGIN_LOAD || origin == Origin.ORIGIN_CLAIM;
   }
 
   /** A batch without ids has replaced no receipt. */
@@ -48,19 +61,42 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
           waiting
               ? date == null || date.toEpochDay() == insert.epochDay()
               : stored.isStaged() || relocated;
-      case ADD -> !waiting;
-      case REPLACE_RECEIPTS -> !waiting && stored.corrections().outdatedCount() == 0;
-      case REPLACE_DATES ->
-          !stored.isStaged() && (relocated || hasReplacedDates(options.partCount()));
+      case ADD -> !waiting && (!isLoad() || relocated || countParts() == options.partCount());
+      case REPLACE_RECEIPTS ->
+          !waiting
+              && stored.corrections().outdatedCount() == 0
+              && (insert.fields().getUpsert() || insert.fields().getVoidedCount() == 0);
+      case REPLACE_DATES -> !stored.isStaged() && (relocated || hasReplacedDates(options));
     };
   }
 
-  private boolean hasReplacedDates(int partCount) {
-    List<Revision.Kind> kinds =
-        insert.summary().receipts().revisions().stream().map(Revision::kind).toList();
+  private long countParts() {
+    return insert.summary().receipts().revisions().stream()
+        .filter(revision -> revision.kind() == Revision.Kind.ACTIVATE)
+        .count();
+  }
+
+  private boolean hasReplacedDates(InsertOptions options) {
+    if (isLoad()) {
+      // The site has added a part for each date without one.
+      DayRange range = options.load() == null ? null : options.load().range();
+      return range != null && range.equals(findPartDays());
+    }
     // Release 0.3.0 logged the replacement of an empty date as a plain insert.
-    return kinds.stream().filter(Revision.Kind.ACTIVATE::equals).count() == partCount
-        && (kinds.stream().anyMatch(kind -> kind != Revision.Kind.REMOVE) || isWholeDate());
+    return countParts() == options.partCount()
+        && (insert.summary().receipts().revisions().stream()
+                .anyMatch(revision -> revision.kind() != Revision.Kind.REMOVE)
+            || isWholeDate());
+  }
+
+  private DayRange findPartDays() {
+    var days =
+        IntStream.concat(
+                IntStream.of(insert.epochDay()),
+                index.getRevisionsBy(insert).stream()
+                    .mapToInt(revision -> index.getHeader(revision.insertSequence()).epochDay()))
+            .summaryStatistics();
+    return new DayRange(days.getMin(), days.getMax());
   }
 
   private boolean isWholeDate() {

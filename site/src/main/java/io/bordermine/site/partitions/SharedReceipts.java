@@ -1,7 +1,10 @@
-package io.bordermine.site.log;
+package io.bordermine.site.partitions;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RecordHeader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -10,18 +13,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /** Keeps an expiry from removing a receipt that another unexpired batch has also brought. */
-public record SharedReceipts(LogStore store) {
+record SharedReceipts(PartitionLog log) {
   private static final int MAX_NAMED_BATCHES = 20;
 
   /**
    * Throws if another batch, other than an {@code ignored} one, has skipped a receipt of {@code
    * insert} or has had it replaced, or if a batch that must be compared is corrupt.
    */
-  public void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
-    LogIndex index = store.getIndex();
+  void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
+    LogIndex index = log.index;
     if (!insert.summary().receipts().hasIds() || index.countRemainingBaskets(insert) == 0) {
       return;
     }
@@ -37,13 +40,13 @@ public record SharedReceipts(LogStore store) {
       return;
     }
     BasketHashes hashes = requireHashes(insert);
-    LongSet idHashes = new LongOpenHashSet(hashes.idHashes());
+    LongSet keys = new LongOpenHashSet(hashes.keys().keys());
     index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream()
-        .forEach(basket -> idHashes.remove(hashes.idHashes()[basket]));
-    idHashes.remove(BasketHashes.NO_ID);
+        .forEach(basket -> keys.remove(hashes.keys().keys()[basket]));
+    keys.remove(BasketHashes.NO_ID);
     List<String> batchIds = new ArrayList<>();
     for (RecordHeader other : candidates) {
-      if (hasBrought(other, insert, idHashes)) {
+      if (hasBrought(other, insert, keys)) {
         batchIds.add(other.batchId());
       }
     }
@@ -61,7 +64,10 @@ public record SharedReceipts(LogStore store) {
   }
 
   private BasketHashes requireHashes(RecordHeader insert) throws IOException {
-    BasketHashes hashes = store.readHashes(insert.getSequence());
+    BasketHashes hashes =
+        log.store.readHashes(
+            insert.getSequence(),
+            log.getApproximatePartition(insert.epochDay()).getIdFields(insert));
     if (hashes == null) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE,
@@ -72,15 +78,16 @@ public record SharedReceipts(LogStore store) {
     return hashes;
   }
 
-  private boolean hasBrought(RecordHeader other, RecordHeader owner, LongSet idHashes)
+  private boolean hasBrought(RecordHeader other, RecordHeader owner, LongSet keys)
       throws IOException {
     BasketHashes hashes = requireHashes(other);
+    long[] absentKeys = hashes.absentKeys().keys();
+    int skippedIdCount = absentKeys.length - Partition.countTombstones(other.fields());
     // Format version 2 stored only the number of skipped receipts.
-    boolean hasUnknownIds =
-        hashes.absentIdHashes().length < other.summary().receipts().skippedCount();
+    boolean hasUnknownIds = skippedIdCount < other.summary().receipts().skippedCount();
     return (hasUnknownIds && other.getFirstSequence() > owner.getFirstSequence())
-        || Stream.of(hashes.idHashes(), hashes.absentIdHashes())
-            .flatMapToLong(Arrays::stream)
-            .anyMatch(idHashes::contains);
+        || LongStream.concat(
+                Arrays.stream(hashes.keys().keys()), Arrays.stream(absentKeys, 0, skippedIdCount))
+            .anyMatch(keys::contains);
   }
 }

@@ -1,0 +1,162 @@
+package io.bordermine.site.ingestion;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
+import io.bordermine.server.JsonExchange;
+import io.bordermine.site.partitions.Adoption;
+import io.bordermine.site.partitions.Content;
+import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.DayRule;
+import io.bordermine.site.partitions.Load;
+import io.bordermine.site.partitions.PartitionExpiry;
+import io.bordermine.site.partitions.WritePlanner;
+import java.time.LocalDate;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The endpoints that check, list, expire and adopt whole partitions. The primary serves them. */
+final class PartitionHandlers {
+  private static final int MAX_CHECK_BYTES = 4 << 20;
+  private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{16}");
+
+  private final BatchReader bodies;
+
+  private record Input(int epochDay, Content content) {}
+
+  private record ActionEntry(@Nullable LocalDate date, String action) {}
+
+  private record DayRuleReply(@Nullable String timeZone, String dayStart, boolean stored) {}
+
+  PartitionHandlers(BatchReader bodies) {
+    this.bodies = bodies;
+  }
+
+  CompletableFuture<?> checkLoad(IngestionService site, JsonExchange exchange)
+      throws InterruptedException {
+    Load load = WriteParameters.parseLoad(exchange.getQueryParameters());
+    List<Input> inputs =
+        bodies.processContent(BatchReader.Body.of(exchange), PartitionHandlers::parseInputs);
+    NavigableMap<Integer, Content> contents = new TreeMap<>();
+    inputs.forEach(input -> contents.put(input.epochDay, input.content));
+    Validation.checkArgument(contents.size() == inputs.size(), "partitions has a date twice");
+    Validation.checkArgument(
+        load.operation() != Load.Operation.CLAIM,
+        "check a claim with the operation create or append");
+    return site.checkLoad(load, contents)
+        .thenApply(actions ->
+            Map.of(
+                "partitions",
+                inputs.stream()
+                    .map(input ->
+                        new ActionEntry(
+                            DayRange.toDate(input.epochDay),
+                            requireNonNull(actions.get(input.epochDay))
+                                .name()
+                                .toLowerCase(Locale.ROOT)))
+                    .toList()));
+  }
+
+  static CompletableFuture<?> listPartitions(IngestionService site, JsonExchange exchange) {
+    DayRange range =
+        parseRange(new QueryParameters(exchange.getQueryParameters(), "fromDate", "toDate"));
+    return site.runCommand(planner -> Map.of("partitions", planner.listPartitions(range)));
+  }
+
+  static CompletableFuture<?> getDayRule(IngestionService site, JsonExchange exchange) {
+    var _ = new QueryParameters(exchange.getQueryParameters());
+    return site.runCommand(WritePlanner::findDayRule)
+        .thenApply(stored -> {
+          DayRule rule = stored.orElse(DayRule.createDefault(site.getTimeZone()));
+          // The id of a fixed offset of zero is Z, which few libraries know as a zone.
+          String zone =
+              rule.timeZone() == null ? null : rule.timeZone().getId().replaceFirst("^Z$", "UTC");
+          return new DayRuleReply(zone, rule.dayStart().toString(), stored.isPresent());
+        });
+  }
+
+  static CompletableFuture<?> expirePartitions(IngestionService site, JsonExchange exchange) {
+    var parameters =
+        new QueryParameters(
+            exchange.getQueryParameters(),
+            "fromDate",
+            "toDate",
+            "allDates",
+            "source",
+            "force",
+            "dryRun");
+    DayRange range = parseRange(parameters);
+    Set<String> sources = Set.copyOf(parameters.getValues("source"));
+    Validation.checkArgument(!sources.contains(""), "source is empty");
+    boolean hasDates =
+        parameters.findValue("fromDate") != null && parameters.findValue("toDate") != null;
+    boolean allDates = parameters.parseFlag("allDates");
+    Validation.checkArgument(
+        range.equals(DayRange.ALL) ? allDates || !sources.isEmpty() : hasDates && !allDates,
+        "pass both fromDate and toDate, or allDates=true, or only a source");
+    var expiry =
+        new PartitionExpiry(
+            range, sources, parameters.parseFlag("force"), parameters.parseFlag("dryRun"));
+    return site.runCommand(planner -> planner.expirePartitions(expiry));
+  }
+
+  static CompletableFuture<?> adoptBatches(IngestionService site, JsonExchange exchange) {
+    var parameters =
+        new QueryParameters(exchange.getQueryParameters(), "fromDate", "idFields", "dryRun");
+    LocalDate fromDate = parameters.parseDate("fromDate");
+    if (fromDate == null) {
+      throw Validation.createError("an adoption needs the parameter fromDate");
+    }
+    var adoption =
+        new Adoption(
+            fromDate, WriteParameters.parseIdFields(parameters), parameters.parseFlag("dryRun"));
+    return site.runCommand(planner -> planner.adoptBatches(adoption));
+  }
+
+  private static DayRange parseRange(QueryParameters parameters) {
+    return DayRange.of(parameters.parseDate("fromDate"), parameters.parseDate("toDate"));
+  }
+
+  private static List<Input> parseInputs(byte[] body) {
+    if (body.length > MAX_CHECK_BYTES) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the body has %d bytes, above the limit of %d".formatted(body.length, MAX_CHECK_BYTES));
+    }
+    try {
+      JsonNode partitions = JsonMapper.shared().readTree(body).path("partitions");
+      Validation.checkArgument(partitions.isArray(), "the body needs the array partitions");
+      return partitions.valueStream().map(PartitionHandlers::parseInput).toList();
+    } catch (JacksonException e) {
+      throw Validation.createError("the body is not valid JSON with the array partitions");
+    }
+  }
+
+  private static Input parseInput(JsonNode entry) {
+    JsonNode date = entry.path("date");
+    JsonNode count = entry.path("basketCount");
+    String hash = entry.hasNonNull("contentHash") ? entry.path("contentHash").asString() : null;
+    Validation.checkArgument(
+        (date.isNull() || date.isString())
+            && count.isIntegralNumber()
+            && count.asLong() >= 0
+            && (hash == null || HASH.matcher(hash).matches()),
+        "each of the partitions needs a date or null, a basketCount, and any contentHash as 16 hexadecimal digits");
+    return new Input(
+        DayRange.toEpochDay(Validation.parseDate("date", date.isNull() ? null : date.asString())),
+        new Content(count.asLong(), hash == null ? null : HexFormat.fromHexDigitsToLong(hash), 0));
+  }
+}

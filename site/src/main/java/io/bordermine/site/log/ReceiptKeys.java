@@ -1,0 +1,87 @@
+package io.bordermine.site.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.counting.PackedNames;
+
+/**
+ * The hashes by which a partition finds receipts: those of the normalized values of each id, in the
+ * order of their fields' names.
+ *
+ * @param keys {@link BasketHashes#NO_ID} for a basket without an id
+ * @param paddings the bytes that the normalization has removed from each id, modulo 256; empty if
+ *     it has changed none
+ * @param valueCount the values of each id; 0 without ids, and {@link #UNEQUAL_COUNTS} if they
+ *     differ
+ */
+public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
+  public static final int UNEQUAL_COUNTS = -1;
+
+  /** Separates the values of an id. */
+  public static final char SEPARATOR = '\u001F';
+
+  static final ReceiptKeys NONE = new ReceiptKeys(new long[0], new byte[0], 0);
+
+  public static ReceiptKeys of(PackedNames ids, IdFields fields) {
+    return of(ids, BasketHashes.hashIds(ids), fields);
+  }
+
+  /** Shares {@code idHashes} if all ids are normalized and in order already. */
+  static ReceiptKeys of(PackedNames ids, long[] idHashes, IdFields fields) {
+    byte[] bytes = ids.getBytes();
+    int[] offsets = ids.getOffsets();
+    int[] order = fields.computeOrder();
+    long[] keys = idHashes;
+    byte[] paddings = new byte[0];
+    int commonCount = 0;
+    for (int index = 0; index < ids.size(); index++) {
+      int start = offsets[index];
+      int end = offsets[index + 1];
+      if (start == end) {
+        continue;
+      }
+      boolean normalized = true;
+      int valueCount = 0;
+      for (int offset = start, valueStart = start; offset <= end; offset++) {
+        if (offset == end || bytes[offset] == SEPARATOR) {
+          normalized &= IdNormalization.isNormalized(bytes, valueStart, offset);
+          valueStart = offset + 1;
+          valueCount++;
+        }
+      }
+      commonCount = combineCounts(commonCount, valueCount);
+      if (!normalized || valueCount == order.length) {
+        if (paddings.length == 0) {
+          keys = idHashes.clone();
+          paddings = new byte[keys.length];
+        }
+        byte[] id = normalizeId(new String(bytes, start, end - start, UTF_8), order);
+        keys[index] = BasketHashes.hashName(id);
+        paddings[index] = (byte) (end - start - id.length);
+      }
+    }
+    return new ReceiptKeys(keys, paddings, commonCount);
+  }
+
+  private static byte[] normalizeId(String id, int[] order) {
+    String separator = String.valueOf(SEPARATOR);
+    String[] values = id.split(separator, -1);
+    String[] normalized = new String[values.length];
+    for (int rank = 0; rank < values.length; rank++) {
+      normalized[rank] =
+          IdNormalization.normalizeValue(
+              values[order.length == values.length ? order[rank] : rank]);
+    }
+    return String.join(separator, normalized).getBytes(UTF_8);
+  }
+
+  /** Returns the {@link #valueCount} of the ids of two lists together. */
+  public static int combineCounts(int first, int second) {
+    return first == 0 || first == second ? second : second == 0 ? first : UNEQUAL_COUNTS;
+  }
+
+  /** Tells apart most ids that have one key. */
+  public int getPadding(int index) {
+    return paddings.length == 0 ? 0 : Byte.toUnsignedInt(paddings[index]);
+  }
+}

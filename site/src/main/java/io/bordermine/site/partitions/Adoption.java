@@ -1,0 +1,91 @@
+package io.bordermine.site.partitions;
+
+import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.log.IdFields;
+import io.bordermine.site.log.ReceiptKeys;
+import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Origin;
+import io.bordermine.site.log.wire.RecordFields;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The statement that a site's batches from one date on have the right site and date. It is all that
+ * adapts the batches of earlier releases, which stay unchanged, to partitions.
+ *
+ * @param idFields the names of the values of the stored ids, if stated
+ */
+public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
+  /** What an adoption has newly confirmed. */
+  public record Result(long sequence, long basketCount, int partitionCount) {}
+
+  Result applyTo(PartitionLog log) throws IOException {
+    DayRange range = DayRange.of(fromDate, null);
+    Map<Integer, RecordFields> markers = new TreeMap<>();
+    long basketCount = 0;
+    for (Partition partition : log.listPartitions(range)) {
+      if (partition.unconfirmedBatch != null) {
+        List<RecordHeader> batches =
+            log.streamBatches(DayRange.of(partition.epochDay)).filter(log.index::isActive).toList();
+        markers.put(
+            partition.epochDay,
+            RecordFields.newBuilder()
+                .setOrigin(Origin.ORIGIN_ADOPTION)
+                .addAllIdFields(resolveIdFields(log, partition, batches).fields())
+                .build());
+        basketCount +=
+            batches.stream()
+                .filter(partition::isUnconfirmed)
+                .mapToLong(log.index::countRemainingBaskets)
+                .sum();
+      }
+    }
+    int partitionCount = markers.size();
+    int previousDay = range.firstDay() - 1;
+    if (log.getPartition(previousDay).mayHoldNextDay) {
+      markers.put(
+          previousDay,
+          RecordFields.newBuilder().setOrigin(Origin.ORIGIN_ADOPTION_BOUNDARY).build());
+    }
+    if (!dryRun) {
+      for (Map.Entry<Integer, RecordFields> marker : markers.entrySet()) {
+        log.addMarker("adoption", marker.getKey(), marker.getValue(), false);
+      }
+    }
+    return new Result(log.getSequence(), basketCount, partitionCount);
+  }
+
+  /** Returns the fields of the ids in those of {@code batches} that name none. */
+  private IdFields resolveIdFields(
+      PartitionLog log, Partition partition, List<RecordHeader> batches) throws IOException {
+    int valueCount = 0;
+    for (RecordHeader insert : batches) {
+      if (EarlierBatchIds.isSpread(insert)) {
+        throw log.createConflict(
+            partition.epochDay,
+            "has batch %s of a --spread load, whose baskets have no right site; expire it, or adopt from a later date"
+                .formatted(insert.batchId()));
+      }
+      if (Partition.hasIds(insert) && insert.fields().getIdFieldsCount() == 0) {
+        BasketHashes hashes = log.store.requireHashes(insert.getSequence(), IdFields.UNSTATED);
+        valueCount = ReceiptKeys.combineCounts(valueCount, hashes.getValueCount());
+      }
+    }
+    if (valueCount == 0) {
+      return IdFields.UNSTATED;
+    }
+    IdFields fields = partition.adoptedIdFields.orElse(idFields);
+    if (valueCount == fields.size() || valueCount == 1) {
+      return valueCount == fields.size() ? fields : IdFields.SCALAR;
+    }
+    throw log.createConflict(
+        partition.epochDay,
+        valueCount == ReceiptKeys.UNEQUAL_COUNTS
+            ? "has ids with different numbers of values; expire it, or adopt from a later date"
+            : "has ids with %d values; name them with --id-fields, in the order of their --basket-column"
+                .formatted(valueCount));
+  }
+}

@@ -1,0 +1,140 @@
+package io.bordermine.site.partitions;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.log.BatchSummary;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.IdFields;
+import io.bordermine.site.log.ReceiptSummary;
+import io.bordermine.site.log.Revision;
+import io.bordermine.site.log.wire.RecordFields;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What one request skips and changes, while it is being compared with the log. */
+final class InsertOutcome {
+  /** Below the 8 MiB of a record header. */
+  private static final int MAX_HEADER_BYTES = 8_000_000;
+
+  final EncodedBatch request;
+
+  /** The indexes of the baskets that are not stored. */
+  final BitSet skipped = new BitSet();
+
+  final List<Revision> revisions = new ArrayList<>();
+
+  // The new tombstones, as indexes of the request's receipts without items.
+  final IntList matchedVoids = new IntArrayList();
+  final IntList unmatchedVoids = new IntArrayList();
+
+  int outdatedCount;
+  int voidedCount;
+  int unmatchedCount;
+
+  private final boolean staged;
+
+  InsertOutcome(EncodedBatch request, boolean staged) {
+    this.request = request;
+    this.staged = staged;
+  }
+
+  /**
+   * Skips the baskets that repeat an earlier receipt of the request.
+   *
+   * @param ignoresPadding whether ids with one key are always one receipt
+   */
+  void skipRepeatedReceipts(boolean ignoresPadding) throws IOException {
+    BasketHashes hashes = request.hashes();
+    if (hashes == null) {
+      return;
+    }
+    long[] ids = ignoresPadding ? hashes.keys().keys() : hashes.idHashes();
+    var firstBaskets = new Long2IntOpenHashMap(ids.length, Hash.FAST_LOAD_FACTOR);
+    firstBaskets.defaultReturnValue(-1);
+    for (int basket = 0; basket < ids.length; basket++) {
+      int first =
+          ids[basket] == BasketHashes.NO_ID ? -1 : firstBaskets.putIfAbsent(ids[basket], basket);
+      if (first < 0) {
+        continue;
+      }
+      if (hashes.itemHashes()[first] != hashes.itemHashes()[basket]) {
+        throw new BordermineException(
+            ErrorCode.BATCH_CONFLICT,
+            "baskets %d and %d of the batch have the id '%s' but other items"
+                .formatted(first + 1, basket + 1, request.readId(basket)));
+      }
+      skipped.set(basket);
+    }
+    for (long id : ignoresPadding ? hashes.absentKeys().keys() : hashes.absentIdHashes()) {
+      if (firstBaskets.containsKey(id)) {
+        throw new BordermineException(
+            ErrorCode.BATCH_CONFLICT,
+            "the batch has the id '%s' both with and without items"
+                .formatted(request.readId(firstBaskets.get(id))));
+      }
+    }
+  }
+
+  boolean changesNothing() {
+    return countStoredBaskets() == 0 && revisions.isEmpty() && unmatchedVoids.isEmpty();
+  }
+
+  private int countStoredBaskets() {
+    return request.summary().basketCount() - skipped.cardinality();
+  }
+
+  void checkSize() {
+    if (revisions.stream().mapToLong(revision -> revision.getEncodedSize(true)).sum()
+        > MAX_HEADER_BYTES) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the batch changes %d baskets in %d batches, which exceeds a record of %d bytes; split it"
+              .formatted(
+                  revisions.stream().mapToLong(Revision::basketCount).sum(),
+                  revisions.size(),
+                  MAX_HEADER_BYTES));
+    }
+  }
+
+  RecordFields completeFields(RecordFields.Builder fields) {
+    return fields
+        .setMatchedTombstoneCount(matchedVoids.size())
+        .setUnmatchedTombstoneCount(unmatchedVoids.size())
+        .setVoidedCount(voidedCount)
+        .setUnmatchedCount(unmatchedCount)
+        .build();
+  }
+
+  /** Returns what the log stores for the request. */
+  EncodedBatch createBatch(IdFields idFields) throws IOException {
+    int[] tombstones =
+        IntStream.concat(matchedVoids.intStream(), unmatchedVoids.intStream()).toArray();
+    EncodedBatch stored = request.skipBaskets(skipped, tombstones, idFields);
+    return new EncodedBatch(createSummary(stored), stored.payload(), stored.hashes());
+  }
+
+  /** Returns the summary of the record whose payload is that of {@code stored}. */
+  BatchSummary createSummary(EncodedBatch stored) {
+    ReceiptSummary receipts = request.summary().receipts();
+    var corrections =
+        new ReceiptSummary.Corrections(
+            receipts.corrections().emptyHash(),
+            matchedVoids.size(),
+            outdatedCount,
+            staged ? countStoredBaskets() : ReceiptSummary.Corrections.NOT_STAGED);
+    return new BatchSummary(
+        staged ? 0 : countStoredBaskets(),
+        request.summary().contentHash(),
+        stored.summary().payloadSize(),
+        stored.summary().payloadCrc(),
+        new ReceiptSummary(receipts.hash(), skipped.cardinality(), revisions, corrections));
+  }
+}

@@ -1,0 +1,312 @@
+package io.bordermine.site.partitions;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
+import io.bordermine.site.log.IdFields;
+import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.PartitionKind;
+import io.bordermine.site.log.wire.StoredDayRule;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides a load from its parameters and the sums of its baskets, as the site is now. */
+final class LoadRules {
+  private final PartitionLog log;
+  private final Load load;
+  private final List<Partition> partitions;
+
+  LoadRules(PartitionLog log, Load load) {
+    this.log = log;
+    this.load = load;
+    partitions = log.listPartitions(DayRange.ALL);
+  }
+
+  static @Nullable StoredDayRule findDayRule(List<Partition> partitions) {
+    StoredDayRule latest = null;
+    for (Partition partition : partitions) {
+      latest = Partition.selectLater(latest, partition.dayRule);
+    }
+    return latest;
+  }
+
+  /** Returns the site's rule after the load, which each of its batches keeps alive. */
+  @Nullable StoredDayRule resolveDayRule() {
+    StoredDayRule stored = findDayRule(partitions);
+    DayRule stated = load.dayRule();
+    if (stated == null || (stored != null && stated.isEquivalentTo(DayRule.decode(stored)))) {
+      return stored;
+    }
+    if (stored != null && !load.changesDayRule()) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT,
+          "site %s dates its baskets with %s, but the input has %s; omit those options, or pass --change-day-rule if no stored sale would get another date"
+              .formatted(log.site, DayRule.decode(stored).formatOptions(), stated.formatOptions()));
+    }
+    return stated.encode(log.getSequence() + 1);
+  }
+
+  /** Throws if the site may hold the baskets of {@code days} under another date. */
+  void checkDates(SortedSet<Integer> days) {
+    DayRange range = load.range();
+    for (int day : days) {
+      Validation.checkArgument(
+          range == null || range.containsDay(day),
+          "the input has baskets of %s, outside the overwritten dates"
+              .formatted(DayRange.formatDay(day)));
+    }
+    if (range == null && days.isEmpty()) {
+      return;
+    }
+    int firstDay = range == null ? days.first() : range.firstDay();
+    boolean undated = firstDay == RecordHeader.UNDATED;
+    Validation.checkArgument(
+        undated || !days.contains(RecordHeader.UNDATED),
+        "the input has both dated and undated baskets");
+    for (Partition other : partitions.reversed()) {
+      if ((other.basketCount > 0 || other.claimed)
+          && undated != (other.epochDay == RecordHeader.UNDATED)) {
+        throw log.createConflict(
+            other.epochDay,
+            undated
+                ? "has baskets that an undated input may repeat; pass --date, or name its date column"
+                : "has baskets that a dated input may repeat; run expire --all-dates, and load them with --date");
+      }
+      if (other.unconfirmedBatch != null
+          && (other.epochDay >= firstDay
+              || (other.epochDay == firstDay - 1 && other.mayHoldNextDay))) {
+        throw log.createConflict(
+            other.epochDay,
+            ("has batch %s, which is from an earlier release or was dated by its arrival, and may hold sales of %2$s;"
+                    + " if the batches from %2$s on have the right site and date, run adopt --from-date %2$s; otherwise expire them")
+                .formatted(other.unconfirmedBatch, DayRange.formatDay(firstDay)));
+      }
+    }
+  }
+
+  /** Throws the refusal of a load with {@code inputs}, or returns the action for each epoch day. */
+  Map<Integer, LoadAction> decideInputs(NavigableMap<Integer, Content> inputs) {
+    checkDates(inputs.navigableKeySet());
+    if (load.range() != null) {
+      checkOverwrite(load.range());
+    }
+    LoadAction sourceAction = load.source().isEmpty() ? null : decideSource(inputs);
+    Map<Integer, LoadAction> actions = new HashMap<>();
+    inputs.forEach((day, input) -> {
+      Partition partition = log.getPartition(day);
+      actions.put(
+          day,
+          switch (load.operation()) {
+            case INSERT, UPSERT -> decideReceipts(partition, input);
+            case CREATE, APPEND, CLAIM ->
+                sourceAction == null
+                    ? decideBaskets(partition, input)
+                    : refineAction(sourceAction, partition);
+            case OVERWRITE -> LoadAction.WRITE;
+          });
+    });
+    return actions;
+  }
+
+  private LoadAction refineAction(LoadAction sourceAction, Partition partition) {
+    Partition.KeyState state = partition.sources.get(load.source());
+    return sourceAction == LoadAction.SKIP && state != null && state.superseded
+        ? LoadAction.SUPERSEDED
+        : sourceAction;
+  }
+
+  /** Returns whether an overwrite with {@code inputs} would leave its dates as they are. */
+  boolean isOverwrittenWith(DayRange range, Map<Integer, Content> inputs) {
+    return Objects.equals(findDayRule(partitions), resolveDayRule())
+        && range
+            .streamDays()
+            .allMatch(day ->
+                log.getPartition(day)
+                    .equalsOverwrite(inputs.getOrDefault(day, Content.EMPTY), load));
+  }
+
+  static BordermineException createIdFieldsError(
+      PartitionLog log, Partition partition, IdFields stated, String remedy) {
+    return log.createConflict(
+        partition.epochDay,
+        "has the id fields %s, but the input has %s; %s"
+            .formatted(partition.idFields, stated, remedy));
+  }
+
+  static BordermineException createMissingIdsError(
+      PartitionLog log, Partition partition, String batchId) {
+    return log.createConflict(
+        partition.epochDay,
+        "has baskets without ids in batch %s, which may include these receipts; %s, or pass --additional (additional=true) if it has none of them"
+            .formatted(batchId, adviseReplacement(partition)));
+  }
+
+  private static String adviseReplacement(Partition partition) {
+    return partition.epochDay == RecordHeader.UNDATED || partition.claimed
+        ? "remove them with expire"
+        : "pass all its files with --replace-dates";
+  }
+
+  /** The other sites would keep their shares of the baskets that the input has again. */
+  private void checkOverwrite(DayRange range) {
+    for (Partition partition : partitions) {
+      if (partition.claimed && range.containsDay(partition.epochDay) && !load.allSites()) {
+        throw log.createConflict(
+            partition.epochDay,
+            "has a share of a --spread input, whose other shares would remain; expire it at all sites first");
+      }
+    }
+  }
+
+  private LoadAction decideReceipts(Partition partition, Content input) {
+    if (partition.idFields.isStated() && !partition.idFields.matchesFields(load.idFields())) {
+      throw createIdFieldsError(
+          log, partition, load.idFields(), "map them with --basket-column FIELD=COLUMN");
+    }
+    if (partition.batchWithoutIds != null && !load.additional()) {
+      if (!partition.hasReceipts && input.basketCount() > 0) {
+        throw createMissingIdsError(log, partition, partition.batchWithoutIds);
+      }
+      return LoadAction.COMPARE;
+    }
+    return partition.hasReceipts ? LoadAction.COMPARE : LoadAction.WRITE;
+  }
+
+  /** Decides a create, its claim, or an append whose key is its batch id. */
+  private LoadAction decideBaskets(Partition partition, Content input) {
+    Partition.KeyState stored = partition.snapshot;
+    if (load.operation() != Load.Operation.APPEND && stored.claim != null) {
+      LoadAction action = compareContent(stored, input);
+      if (action != null) {
+        return action;
+      }
+      String found =
+          stored.claim.equals(load.claim())
+              ? "has %d baskets that differ from the input's %d"
+                  .formatted(requireNonNull(stored.content).basketCount(), input.basketCount())
+              : stored.claim.isEmpty()
+                  ? "has %d baskets that were not loaded with --spread"
+                      .formatted(partition.basketCount)
+                  : "has a share of another --spread load";
+      throw createBasketsError(partition, found);
+    }
+    if (input.basketCount() == 0 && load.claim().isEmpty()) {
+      return LoadAction.SKIP;
+    }
+    if (partition.kind != PartitionKind.PARTITION_KIND_NONE
+        && partition.kind != load.getKind()
+        && !load.additional()) {
+      throw createBasketsError(
+          partition,
+          "has %d baskets as %s, which the input may repeat"
+              .formatted(partition.basketCount, PartitionEntry.formatKind(partition.kind)));
+    }
+    return LoadAction.WRITE;
+  }
+
+  private BordermineException createBasketsError(Partition partition, String found) {
+    return log.createConflict(
+        partition.epochDay,
+        "%s; %s, or %s to add the input's"
+            .formatted(
+                found,
+                adviseReplacement(partition),
+                load.operation() == Load.Operation.APPEND ? "--additional" : "--source NAME"));
+  }
+
+  /** Returns null if {@code input} conflicts with a key that is in use. */
+  private @Nullable LoadAction compareContent(Partition.KeyState stored, Content input) {
+    if (!load.claim().equals(stored.claim)) {
+      return null;
+    }
+    if (load.operation() == Load.Operation.CLAIM) {
+      return LoadAction.SKIP;
+    }
+    if (stored.content == null) {
+      return LoadAction.WRITE;
+    }
+    return !input.mayEqual(stored.content)
+        ? null
+        : input.isKnown() ? LoadAction.SKIP : LoadAction.COMPARE;
+  }
+
+  /** Decides an append or its claim for all dates. A source of receipts is only their label. */
+  private LoadAction decideSource(NavigableMap<Integer, Content> inputs) {
+    NavigableMap<Integer, Partition.KeyState> stored = new TreeMap<>();
+    for (Partition partition : partitions) {
+      Partition.KeyState state = partition.sources.get(load.source());
+      if (state == null) {
+        continue;
+      }
+      if (state.hasIds != load.idFields().isStated() || !load.claim().equals(state.claim)) {
+        throw createSourceError(
+            partition.epochDay, "was loaded with other ids or another --spread");
+      }
+      if (state.content != null) {
+        stored.put(partition.epochDay, state);
+      }
+    }
+    if (load.idFields().isStated()) {
+      return LoadAction.WRITE;
+    }
+    if (load.operation() == Load.Operation.CLAIM) {
+      return log.getPartition(inputs.firstKey()).sources.containsKey(load.source())
+              || !stored.isEmpty()
+          ? LoadAction.SKIP
+          : LoadAction.WRITE;
+    }
+    if (stored.isEmpty()) {
+      inputs.keySet().forEach(this::checkSourceIsNoBatchId);
+      return load.claim().isEmpty()
+              && inputs.values().stream().allMatch(input -> input.basketCount() == 0)
+          ? LoadAction.SKIP
+          : LoadAction.WRITE;
+    }
+    SortedSet<Integer> days = new TreeSet<>(stored.keySet());
+    days.addAll(inputs.keySet());
+    for (int day : days) {
+      Partition.KeyState state = stored.get(day);
+      Content content = state == null ? Content.EMPTY : requireNonNull(state.content);
+      Content input = inputs.getOrDefault(day, Content.EMPTY);
+      if (!input.mayEqual(content)) {
+        throw createSourceError(
+            day,
+            "has %d baskets there that differ from the input's %d"
+                .formatted(content.basketCount(), input.basketCount()));
+      }
+    }
+    return inputs.values().stream().allMatch(Content::isKnown)
+        ? LoadAction.SKIP
+        : LoadAction.COMPARE;
+  }
+
+  /** Before 0.5.0, a batch id was a source too, to which the Python client appended each date. */
+  private void checkSourceIsNoBatchId(int epochDay) {
+    for (String batchId :
+        List.of(load.source(), load.source() + "." + DayRange.formatDay(epochDay))) {
+      RecordHeader insert = log.index.findInsert(batchId);
+      if (insert != null && !log.isExpired(insert)) {
+        throw log.createConflict(
+            insert.epochDay(),
+            "has batch %s, which may be this input; expire it first, or pass another --source"
+                .formatted(batchId));
+      }
+    }
+  }
+
+  private BordermineException createSourceError(int epochDay, String difference) {
+    return log.createConflict(
+        epochDay,
+        "conflicts with the input: source %s %s; run expire --source %1$s first, or pass another --source to add both"
+            .formatted(load.source(), difference));
+  }
+}

@@ -1,0 +1,186 @@
+package io.bordermine.site.partitions;
+
+import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.NativeHashTable;
+import io.bordermine.site.log.RecordHeader;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The receipts, superseded versions and tombstones of one partition, by their keys. */
+final class ReceiptTable {
+  static final long ABSENT = NativeHashTable.ABSENT;
+
+  // The values of a receipt. A version is the hash of its items, whose low byte is its padding.
+  private static final int VERSION = 0;
+  private static final int LOCATION = 1;
+  private static final long PADDING_MASK = 0xFF;
+
+  /**
+   * A location is a sequence above this many bits of basket index. A body has fewer than 2^24 lines
+   * with JSON.
+   */
+  private static final int INDEX_BITS = 24;
+
+  /** The keys whose void has removed a receipt. A receipt in the window overrides a tombstone. */
+  final LongSet matchedTombstones = new LongOpenHashSet(0);
+
+  /** The keys whose void has arrived before its sale. */
+  final LongSet unmatchedTombstones = new LongOpenHashSet(0);
+
+  /** A batch that has both receipts and baskets without ids. */
+  @Nullable String mixedBatch;
+
+  private final LogIndex index;
+
+  /**
+   * Tills may store several paddings of one key. Receipts of expired batches remain until they are
+   * half of the table.
+   */
+  private final NativeHashTable receipts = new NativeHashTable(2, null);
+
+  /** The versions that an unexpired batch has replaced or removed. */
+  private final LongSet supersededVersions = new LongOpenHashSet();
+
+  private long expiredCount;
+
+  ReceiptTable(LogIndex index, long expectedCount) {
+    this.index = index;
+    receipts.reserveSlots(expectedCount);
+  }
+
+  void readBatches(LogStore store, Partition partition) throws IOException {
+    for (long sequence : index.findLiveInserts(partition.epochDay, partition.epochDay)) {
+      RecordHeader insert = index.getHeader(sequence);
+      if (Partition.hasIds(insert) && !index.awaitsActivation(insert)) {
+        BasketHashes hashes = store.requireHashes(sequence, partition.getIdFields(insert));
+        if (index.isActive(insert)) {
+          addBatch(insert, hashes, index.findAbsentBaskets(sequence, Integer.MAX_VALUE));
+        }
+        index.findCorrectedBaskets(sequence).stream()
+            .forEach(
+                basket -> addSuperseded(hashes.keys().keys()[basket], hashes.itemHashes()[basket]));
+      }
+    }
+  }
+
+  void addBatch(RecordHeader insert, BasketHashes hashes, BitSet absentBaskets) {
+    long[] keys = hashes.keys().keys();
+    for (int basket = absentBaskets.nextClearBit(0);
+        basket < keys.length;
+        basket = absentBaskets.nextClearBit(basket + 1)) {
+      if (keys[basket] == BasketHashes.NO_ID) {
+        mixedBatch = insert.batchId();
+      } else {
+        long slot = receipts.addSlot(keys[basket]);
+        long itemHash = hashes.itemHashes()[basket] & ~PADDING_MASK;
+        receipts.setValue(slot, VERSION, itemHash | hashes.keys().getPadding(basket));
+        receipts.setValue(slot, LOCATION, insert.getSequence() << INDEX_BITS | basket);
+      }
+    }
+    long[] absentKeys = hashes.absentKeys().keys();
+    int matchedEnd = absentKeys.length - insert.fields().getUnmatchedTombstoneCount();
+    for (int absent = absentKeys.length - Partition.countTombstones(insert.fields());
+        absent < absentKeys.length;
+        absent++) {
+      (absent < matchedEnd ? matchedTombstones : unmatchedTombstones).add(absentKeys[absent]);
+    }
+  }
+
+  /** Records the expiry of a batch with ids, and returns whether the table must be read again. */
+  boolean addExpiry(RecordHeader insert) {
+    expiredCount += insert.summary().getStoredCount();
+    return expiredCount > receipts.size() / 2
+        || insert.batchId().equals(mixedBatch)
+        || Partition.countTombstones(insert.fields()) > 0
+        || !insert.summary().receipts().revisions().isEmpty()
+        || !index.getRevisions(insert.getSequence()).isEmpty();
+  }
+
+  /** See {@link NativeHashTable#findCandidates}. */
+  boolean[] findCandidates(long[] keys) {
+    return receipts.findCandidates(keys);
+  }
+
+  /**
+   * Returns the slot of a receipt in the window, or {@link #ABSENT}. One with the same {@code
+   * padding} has precedence, and then one with the same items.
+   *
+   * @param ignoresPadding whether a receipt counts that has neither
+   */
+  long findReceipt(long key, int padding, long itemHash, boolean ignoresPadding) {
+    long equalSlot = ABSENT;
+    long earliestSlot = ABSENT;
+    for (long slot = receipts.findSlot(key);
+        slot != ABSENT;
+        slot = receipts.findNextSlot(key, slot)) {
+      if (index.isExpiredAt(getInsertSequence(getLocation(slot)), Long.MAX_VALUE)) {
+        continue;
+      }
+      if ((receipts.getValue(slot, VERSION) & PADDING_MASK) == padding) {
+        return slot;
+      }
+      equalSlot = hasItems(slot, itemHash) ? slot : equalSlot;
+      // The order of slots depends on the table's history, which the two copies do not share.
+      earliestSlot =
+          earliestSlot == ABSENT || getLocation(slot) < getLocation(earliestSlot)
+              ? slot
+              : earliestSlot;
+    }
+    return equalSlot == ABSENT && ignoresPadding ? earliestSlot : equalSlot;
+  }
+
+  boolean hasItems(long slot, long itemHash) {
+    return ((receipts.getValue(slot, VERSION) ^ itemHash) & ~PADDING_MASK) == 0;
+  }
+
+  long getLocation(long slot) {
+    return receipts.getValue(slot, LOCATION);
+  }
+
+  static long getInsertSequence(long location) {
+    return location >>> INDEX_BITS;
+  }
+
+  static int getBasketIndex(long location) {
+    return (int) location & ((1 << INDEX_BITS) - 1);
+  }
+
+  boolean isSuperseded(long key, long itemHash) {
+    return !supersededVersions.isEmpty() && supersededVersions.contains(hashVersion(key, itemHash));
+  }
+
+  /** Supersedes the receipt of {@code key} that is stored at {@code location}. */
+  void removeReceipt(long key, long location) {
+    long slot = receipts.findSlot(key);
+    while (getLocation(slot) != location) {
+      slot = receipts.findNextSlot(key, slot);
+    }
+    addSuperseded(key, receipts.getValue(slot, VERSION));
+    receipts.removeSlot(slot);
+  }
+
+  private void addSuperseded(long key, long itemHash) {
+    supersededVersions.add(hashVersion(key, itemHash));
+  }
+
+  private static long hashVersion(long key, long itemHash) {
+    return BasketHashes.hashReceipt(key, itemHash & ~PADDING_MASK);
+  }
+
+  long getReceiptCount() {
+    return receipts.size();
+  }
+
+  long getByteSize() {
+    return receipts.getByteSize();
+  }
+
+  void release() {
+    receipts.release();
+  }
+}

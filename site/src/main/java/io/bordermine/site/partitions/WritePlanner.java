@@ -1,0 +1,115 @@
+package io.bordermine.site.partitions;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
+import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.RecordHeader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Turns the writes of one group into records. Each method sees the inserts that the group has
+ * added, except those that revise other batches; the caller keeps those and all commands alone in
+ * their groups, and starts a new group for a comparison after an expiry. A refusal is a {@link
+ * BordermineException}.
+ */
+public final class WritePlanner {
+  private final PartitionLog log;
+
+  /** An operation on whole partitions. */
+  public interface Command<T> {
+    T runCommand(WritePlanner planner) throws IOException;
+  }
+
+  public WritePlanner(String site, LogStore store) {
+    log = new PartitionLog(site, store);
+  }
+
+  /** Returns the size of the receipt tables. Any thread may call it. */
+  public long getOffHeapBytes() {
+    return log.receipts.getOffHeapBytes();
+  }
+
+  /** Starts a group after {@code tail}, which is the end of the log. */
+  public void startGroup(SitePosition tail) {
+    log.startGroup(tail);
+  }
+
+  /** Sets the stamp of the next write's records. */
+  public void setStamp(RecordHeader.Stamp stamp) {
+    log.setStamp(stamp);
+  }
+
+  /** Returns the sequence of the last record, those of the group included. */
+  public long getSequence() {
+    return log.getSequence();
+  }
+
+  /** Makes the group's records durable. */
+  public void finishGroup() throws IOException {
+    log.finishGroup();
+  }
+
+  /** Inserts a batch whose id is new. */
+  public WriteResult insertBatch(
+      String batchId,
+      EncodedBatch request,
+      int epochDay,
+      boolean datedByArrival,
+      InsertOptions options)
+      throws IOException {
+    return new InsertPlan(log, batchId, request, epochDay, datedByArrival, options).executePlan();
+  }
+
+  /** Expires an unexpired batch, unless it shares receipts with one that is not {@code ignored}. */
+  public WriteResult expireBatch(RecordHeader insert, boolean force, Predicate<String> ignored)
+      throws IOException {
+    if (!force) {
+      new SharedReceipts(log)
+          .checkExpiry(insert, other -> log.isExpired(other) || ignored.test(other.batchId()));
+    }
+    return WriteResult.of(log.addExpiry(insert));
+  }
+
+  /** Moves an unexpired batch to the end of the log. */
+  public WriteResult relocateBatch(long insertSequence) throws IOException {
+    EncodedBatch batch = log.store.prepareRelocation(insertSequence);
+    if (batch == null) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT, "record " + insertSequence + " cannot be relocated");
+    }
+    RecordHeader insert = log.index.getHeader(insertSequence);
+    return WriteResult.of(
+        log.addInsert(insert.batchId(), insert.epochDay(), batch, insert.fields()));
+  }
+
+  /** Throws the refusal of a load with {@code inputs}, or returns the action for each epoch day. */
+  public Map<Integer, LoadAction> checkLoad(Load load, NavigableMap<Integer, Content> inputs) {
+    var rules = new LoadRules(log, load);
+    rules.resolveDayRule();
+    return rules.decideInputs(inputs);
+  }
+
+  public List<PartitionEntry> listPartitions(DayRange range) {
+    return log.listPartitions(range).stream().map(PartitionEntry::of).toList();
+  }
+
+  public Optional<DayRule> findDayRule() {
+    return Optional.ofNullable(LoadRules.findDayRule(log.listPartitions(DayRange.ALL)))
+        .map(DayRule::decode);
+  }
+
+  public PartitionExpiry.Result expirePartitions(PartitionExpiry expiry) throws IOException {
+    return expiry.applyTo(log);
+  }
+
+  public Adoption.Result adoptBatches(Adoption adoption) throws IOException {
+    return adoption.applyTo(log);
+  }
+}
