@@ -588,6 +588,44 @@ paths:
           description: The accepted time
           content: {application/json: {schema: {$ref: "#/components/schemas/ClockReply"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/retained:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      tags: [site]
+      summary: List the batches that are kept after their automatic expiry
+      parameters:
+        - {name: fromDate, in: query, schema: {type: string, format: date}}
+        - {name: toDate, in: query, schema: {type: string, format: date}}
+      responses:
+        "200":
+          description: The retained amount of each date
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetainedDates"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [site]
+      summary: Purge retained batches (administrator)
+      parameters:
+        - {name: fromDate, in: query, schema: {type: string, format: date}}
+        - {name: toDate, in: query, schema: {type: string, format: date}}
+        - {name: allDates, in: query, description: Needed without toDate, schema: {type: boolean}}
+      responses:
+        "200":
+          description: The purged batches
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/retained/reinsert:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [site]
+      summary: Count the retained batches again whose dates are inside the window (administrator)
+      parameters:
+        - {name: fromDate, in: query, schema: {type: string, format: date}}
+        - {name: toDate, in: query, schema: {type: string, format: date}}
+      responses:
+        "200":
+          description: The reinserted batches
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetentionReply"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/endpoints:
     get:
       tags: [coordinator, site]
@@ -1079,6 +1117,7 @@ components:
         date: {type: string, format: date}
         replacedCount: {type: integer, description: Only in the log and for a correction}
         removedCount: {type: integer, description: Only in the log and for a correction}
+        reinserted: {type: boolean, description: Only in the log and for an insert that undoes an automatic expiry}
         requestCount: {type: integer, description: Only for an unexpired batch and not in the log}
         contentHash: {type: string}
         receiptHash: {type: string}
@@ -1108,6 +1147,27 @@ components:
             type: object
             required: [batchId, distinctCount]
             properties: {batchId: {type: string}, distinctCount: {type: integer}}
+    RetainedDates:
+      type: object
+      required: [dates]
+      properties:
+        dates:
+          type: array
+          items:
+            type: object
+            required: [date, batchCount, basketCount, byteCount, insideWindow]
+            properties:
+              date: {type: string, format: date}
+              batchCount: {type: integer}
+              basketCount: {type: integer, format: int64}
+              byteCount: {type: integer, format: int64}
+              insideWindow: {type: boolean}
+    RetentionReply:
+      type: object
+      required: [batchCount, basketCount]
+      properties:
+        batchCount: {type: integer}
+        basketCount: {type: integer, format: int64}
     ClockReply: {type: object, properties: {time: {type: string, format: date-time}}}
     Endpoints:
       type: array

@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} stopped expiring batches because of a clock or an outdated cluster.json."
+      - alert: BatchesExpiredEarly
+        expr: bordermine_retained_reinsertable_baskets > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "Answers omit expired baskets of {{ $labels.site }} that are inside its window; run `bordermine retained reinsert`."
       - alert: QueriesFailing
         expr: >-
           sum by (code) (rate(bordermine_query_errors_total{code=~"INTERNAL|OVERLOADED|TIMEOUT"}[5m])) > 0

@@ -19,7 +19,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L10 | [A changed request was taken for a repeat](loading/l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
 | L11 | [Expiring a replacement of a date emptied that date](loading/l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
 | L63 | [Expiring a replacement without ids empties its date](loading/l63-replacement-without-ids.md) | No bug; the changelog was wrong | None |
-| L13, O18 | [Wrong clocks misdated and expired batches](clocks/l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
+| L13, O18 | [Wrong clocks misdated and expired batches](clocks/l13-clocks.md) | L13 fixed by [retention](../decisions/retention.md), and early hiding is a limit; O18 open | `AutomaticWindowTest`, `RetentionTest` |
 | L14 | [Lost coordinator disks undid changes in silence](coordinators/l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt`, `LostChangesTest.lostCatalogStopsAnswersWhileTheOnlySiteWithItsMarkIsOff` |
 | L15 | [A corrupt last record was dropped as torn](sites/l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
 | L16 | [A passing disk fault discarded the Raft logs](coordinators/l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
@@ -33,17 +33,17 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L24 | [Renamed hosts exchanged their process ids](membership/l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
 | L25 | [Hosts that returned to the list got other ids](membership/l25-returning-hosts.md) | Fixed | `ClusterInitTest.returningHostsGetTheirFormerProcesses` |
 | L26 | [`restore-site` trusted the last report of a stopped spare](membership/l26-outdated-spare-report.md) | Fixed | `SpareRecoveryTest` |
-| L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](clocks/l27-reboot-during-clock-jump.md) | Fixed; O42 open | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown`; expected to fail: `AutomaticWindowTest.wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown` |
+| L27, O32, O42 | [A restarted copy ignored the other copy's clock reading](clocks/l27-reboot-during-clock-jump.md) | Fixed by [retention](../decisions/retention.md) | `AutomaticWindowTest.rebootsOfOneCopyAtATimeDuringAJumpLoseNothing`, `AutomaticWindowTest.wrongClockOfTheReplicaDoesNotSuspendExpiryAfterAShutdown` |
 | L28 | [A write that only a follower had heard of was lost without a stop](membership/l28-writes-known-to-a-follower.md) | Fixed | `LostHistoryTest.writesThatOnlyHeartbeatsNamedOutlastARollingRestartOfTheCoordinators` |
 | L29 | [A save replaced a working result with one whose rules could not be read](results/l29-unreadable-saved-rules.md) | Fixed | `ResultLabelsTest.saveWithUnreadableRulesKeepsTheEarlierResult` |
 | L30 | [Renamed hosts got other data directories](membership/l30-renamed-host-directory.md) | Fixed | `ClusterInitTest.renamedHostsKeepTheirDirectories` |
 | L31 | [The expiry of one file removed the other files of its directory](loading/l31-source-of-another-file.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
 | L32, L33 | [`cluster init` chose a directory that the operator had left](readers/l32-conflicting-directories.md) | Fixed | `ClusterInitTest.returningHostNeedsTheDataDirectoryIfItsProcessHasChangedIt` |
 | L34 | [A corrupt `committed` file let a corrupt last record pass as torn](sites/l34-corrupt-commit-file.md) | Fixed | `LogStoreTest.commitFileWithOneWrongBitRevealsACorruptLastHeader` |
-| L35 | [Rebooted copies forgot a jump of their clocks](clocks/l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing` |
+| L35 | [Rebooted copies forgot a jump of their clocks](clocks/l35-forgotten-clock-jump.md) | Fixed | `AutomaticWindowTest.jumpThatTheCoordinatorFollowsDuringARebootLosesNothing` |
 | L36 | [A backup with a damaged end segment was restored short](sites/l36-damaged-backup-end.md) | Fixed | `LogStoreTest.restoreRefusesAShortBackupWhoseEndSegmentIsDamaged` |
 | L37 | [Writes that only an aggregator had heard of were lost unnoticed](membership/l37-writes-known-to-an-aggregator.md) | Fixed | `LostHistoryTest.writesThatOnlyAnAggregatorHasHeardOfStopTheSite` |
-| L38 | [A clock jump that the leader had seen expired batches](clocks/l38-jump-known-to-the-leader.md) | Fixed | `ClockJumpTest` |
+| L38 | [A clock jump that the leader had seen expired batches](clocks/l38-jump-known-to-the-leader.md) | Fixed by [retention](../decisions/retention.md) | `ClockJumpTest` |
 | L39 | [A failed command replaced a saved result](results/l39-failed-command-replaces.md) | Fixed | `SaveCommandTest` |
 | L40 | [Three commands accepted a loss that a running node knew of](coordinators/l40-accepted-losses.md) | Fixed | `LostNodeTest` |
 | L41 | [`replace-node SPARE --with` skipped the check of a removal](membership/l41-spare-replacement.md) | Fixed | `LostNodeTest.spareThatMayHoldTheOnlyLaterEpochIsNotReplaced` |
@@ -53,7 +53,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L45 | [A new file joined an unrelated source](loading/l45-new-file-joins-source.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
 | L46 | [Appended baskets were skipped if they equalled another source](loading/l46-appended-baskets-skipped.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
 | L47 | [`ingest` trusted the listing of a replaced primary](membership/l47-replaced-primary-lists.md) | Fixed | `SeveralSitesTest.commandsIgnoreTheStateOfAReplacedPrimary` |
-| L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpTest`; expected to fail: `ClockJumpTest.oneRunningNodePreventsExpiry`, `ClockJumpTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
+| L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | Fixed by [retention](../decisions/retention.md) | `ClockJumpTest` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](clocks/l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](security/l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
 | L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
@@ -66,7 +66,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L49 | [Following the advice of two refusals deleted the previous night](loading/l49-advised-date-lost-previous-night.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | L54 | [One primary's old `cluster.json` expired batches](clocks/l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
 | L58 | [A correction that added ids was taken for a repeat](loading/l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
-| L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed | `ClockJumpTest` |
+| L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed by [retention](../decisions/retention.md) | `ClockJumpTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |

@@ -17,6 +17,7 @@ import io.bordermine.cli.cluster.NodeCommand;
 import io.bordermine.cli.ingest.AdoptCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
+import io.bordermine.cli.ingest.RetainedCommand;
 import io.bordermine.cli.mine.MineCommand;
 import io.bordermine.cli.workload.DemoCommand;
 import io.bordermine.cli.workload.GenerateCommand;
@@ -44,6 +45,7 @@ final class RootCommand {
           IngestCommand.class,
           ExpireCommand.class,
           AdoptCommand.class,
+          RetainedCommand.class,
           QueryCommand.class,
           RulesCommand.class,
           CompareCommand.class,

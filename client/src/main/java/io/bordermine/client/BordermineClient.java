@@ -101,6 +101,10 @@ public final class BordermineClient implements AutoCloseable {
     return settings.siteUrls().keySet().stream().sorted().toList();
   }
 
+  public RetainedBatches getRetainedBatches(String site) {
+    return new RetainedBatches(this, site);
+  }
+
   public SiteLoader getLoader(String site) {
     return new SiteLoader(this, site);
   }

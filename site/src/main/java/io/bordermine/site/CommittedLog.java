@@ -117,19 +117,33 @@ public interface CommittedLog {
   record State(@Nullable SitePosition committed, long loggedSequence, long epoch, String problem) {}
 
   /**
-   * An insert or an expiry.
+   * An insert, an expiry, a reinsertion or a purge.
    *
    * @param position the position after the operation
-   * @param batchKey the batch that is inserted or expired; an insert's key is its sequence
+   * @param batchKey the batch that enters or leaves the window, or {@link #NO_BATCH}; an insert's
+   *     key is its sequence
    * @param epochDay the date of an inserted batch
    * @param revisions the earlier batches whose baskets this insert changes
+   * @param entersWindow whether {@code batchKey} enters the window
    */
   record Operation(
       SitePosition position,
       long batchKey,
       int basketCount,
       int epochDay,
-      List<Revision> revisions) {
+      List<Revision> revisions,
+      boolean entersWindow) {
+    public static final long NO_BATCH = 0;
+
+    /** Creates an insert or an expiry. */
+    public Operation(
+        SitePosition position,
+        long batchKey,
+        int basketCount,
+        int epochDay,
+        List<Revision> revisions) {
+      this(position, batchKey, basketCount, epochDay, revisions, batchKey == position.sequence());
+    }
 
     public boolean isInsert() {
       return batchKey == position.sequence();

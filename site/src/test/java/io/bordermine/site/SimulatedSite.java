@@ -66,7 +66,12 @@ public final class SimulatedSite {
 
   /** Returns a site without a spare whose copies have reconciled. */
   public static SimulatedSite startPair(int windowDays) {
-    SimulatedSite site = new SimulatedSite(1, windowDays);
+    return startPair(1, windowDays, SMALL_LOG);
+  }
+
+  public static SimulatedSite startPair(long seed, int windowDays, LogSettings logSettings) {
+    SimulatedSite site = new SimulatedSite(seed, windowDays);
+    site.logSettings = logSettings;
     site.spareConfigured = false;
     site.startAssignment = createAssignment(0, site.primary, site.replica);
     site.primary.start();

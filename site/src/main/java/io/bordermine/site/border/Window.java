@@ -77,10 +77,13 @@ final class Window {
     long last = Math.max(fromSequence, toSequence);
     for (long sequence = Math.min(fromSequence, toSequence) + 1; sequence <= last; sequence++) {
       CommittedLog.Operation operation = getOperation(sequence);
-      if (operation.isInsert()) {
-        inserted.add(sequence);
-      } else if (!inserted.remove(operation.batchKey())) {
-        expired.add(operation.batchKey());
+      long key = operation.batchKey();
+      if (operation.entersWindow()) {
+        if (operation.isInsert() || !expired.remove(key)) {
+          inserted.add(key);
+        }
+      } else if (key != CommittedLog.Operation.NO_BATCH && !inserted.remove(key)) {
+        expired.add(key);
       }
       for (CommittedLog.Revision revision : operation.revisions()) {
         if (!inserted.remove(revision.oldKey())) {

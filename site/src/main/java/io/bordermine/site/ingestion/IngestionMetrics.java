@@ -3,6 +3,7 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.server.LatencyTimers;
 import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.RetainedDate;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.window.AutomaticWindow;
 import io.micrometer.core.instrument.Gauge;
@@ -37,6 +38,18 @@ final class IngestionMetrics {
     addGauge("log.disk.bytes", "Size of all segment files and mapped indexes", log::getDiskBytes);
     addGauge("log.index.bytes", "Off-heap size of the log's indexes", log::getIndexBytes);
     addGauge("log.live.bytes", "Stored size of the unexpired batches", index::getLiveBytes);
+    addGauge(
+        "retained.baskets",
+        "Baskets that are kept after their automatic expiry",
+        () -> index.listRetainedDates().stream().mapToLong(RetainedDate::basketCount).sum());
+    addGauge(
+        "retained.bytes",
+        "Stored size of those baskets",
+        () -> index.listRetainedDates().stream().mapToLong(RetainedDate::byteCount).sum());
+    addGauge(
+        "retained.reinsertable.baskets",
+        "Those of them whose dates are inside the window, on the primary",
+        window::getReinsertableBasketCount);
     addGauge(
         "log.corrupt.batches",
         "Unexpired batches that await repair",

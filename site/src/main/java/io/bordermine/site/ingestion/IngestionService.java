@@ -12,6 +12,7 @@ import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.LoadAction;
+import io.bordermine.site.partitions.RetentionPlan;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.ReplicatedLog;
@@ -107,22 +108,13 @@ public final class IngestionService {
   /** Fails with the refusal that a load would get, or returns its action for each epoch day. */
   public CompletableFuture<Map<Integer, LoadAction>> checkLoad(
       Load load, NavigableMap<Integer, Content> inputs) {
-    return runCommand(
+    return log.submitCommand(
         () -> checkWindow(load, inputs.keySet()), planner -> planner.checkLoad(load, inputs));
   }
 
   /** Runs {@code command} in log order, and replies once all that it has seen is committed. */
   public <T> CompletableFuture<T> runCommand(WritePlanner.Command<T> command) {
-    return runCommand(() -> {}, command);
-  }
-
-  private <T> CompletableFuture<T> runCommand(
-      Runnable precondition, WritePlanner.Command<T> command) {
-    var result = new CompletableFuture<T>();
-    return log.submitWrite(
-            new WriteRequest.PartitionCommand(
-                precondition, planner -> result.complete(command.runCommand(planner))))
-        .thenCompose(_ -> result);
+    return log.submitCommand(() -> {}, command);
   }
 
   private void checkWindow(Load load, Collection<Integer> epochDays) {
@@ -132,6 +124,7 @@ public final class IngestionService {
       checkWindow(range.firstDay());
       checkWindow(range.lastDay());
     }
+    window.checkNothingReinsertable();
   }
 
   private void checkWindow(int epochDay) {
@@ -151,6 +144,20 @@ public final class IngestionService {
 
   public CompletableFuture<WriteResult> expireBatch(WriteRequest.Expiry expiry) {
     return submitWrite(expiry);
+  }
+
+  public CompletableFuture<Integer> getFirstReinsertableDay() {
+    return CompletableFuture.supplyAsync(window::getFirstReinsertableDay, loop);
+  }
+
+  /** Reinserts those retained batches of {@code range} that are inside the window. */
+  public CompletableFuture<RetentionPlan.Result> reinsertRetained(DayRange range) {
+    return CompletableFuture.completedFuture(range)
+        .thenComposeAsync(window::reinsertRetained, loop);
+  }
+
+  public CompletableFuture<RetentionPlan.Result> purgeRetained(DayRange range) {
+    return CompletableFuture.completedFuture(range).thenComposeAsync(window::purgeRetained, loop);
   }
 
   /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */

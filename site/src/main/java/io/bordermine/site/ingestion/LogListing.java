@@ -8,6 +8,7 @@ import io.bordermine.site.log.BatchSummary;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.partitions.DayRange;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -47,8 +48,12 @@ final class LogListing {
       RecordHeader header = index.getHeader(sequence);
       // A relocation stands for its batch's insert once that has been dropped.
       boolean repeatsInsert = header.isInsert() && header.getEndedSequence() > baseSequence;
-      if (!repeatsInsert && filter.test(header)) {
+      boolean repeatsExpiry = header.getTransition() == Transition.TRANSITION_PURGE;
+      if (!repeatsInsert && !repeatsExpiry && filter.test(header)) {
         startLine(json, sequence, header, header.summary().getChangedCount());
+        if (header.getTransition() == Transition.TRANSITION_REINSERT) {
+          json.writeBooleanProperty("reinserted", true);
+        }
         ReceiptSummary receipts = header.summary().receipts();
         if (!receipts.revisions().isEmpty()) {
           json.writeNumberProperty("replacedCount", receipts.getReplacedCount())
@@ -59,6 +64,13 @@ final class LogListing {
     }
     // Not after a failure: a normal end would make a truncated list look complete.
     json.close();
+  }
+
+  /** Returns whether {@code header} is an expiry that no reinsertion has undone. */
+  boolean isCurrentExpiry(RecordHeader header) {
+    return !header.entersWindow()
+        && (header.insertSequence() <= index.getBase().getSequence()
+            || header.equals(index.findRemovalAt(header.insertSequence(), committedSequence)));
   }
 
   /** Selects the batches of an inclusive range of days whose id has one of any {@code prefixes}. */
@@ -89,8 +101,8 @@ final class LogListing {
       throw new BordermineException(ErrorCode.NOT_FOUND, "the site has no batch " + batchId);
     }
     JsonGenerator json = startReply();
-    RecordHeader expiry = index.findExpiry(insert.getSequence());
-    if (expiry == null || expiry.getSequence() > committedSequence) {
+    RecordHeader expiry = index.findRemovalAt(insert.getSequence(), committedSequence);
+    if (expiry == null) {
       writeLiveBatch(json, insert);
     } else {
       startLine(json, expiry.getSequence(), expiry, expiry.summary().basketCount())
@@ -131,7 +143,7 @@ final class LogListing {
       JsonGenerator json, long sequence, RecordHeader header, int basketCount) {
     json.writeStartObject()
         .writeNumberProperty("sequence", sequence)
-        .writeStringProperty("type", header.isInsert() ? "insert" : "expire")
+        .writeStringProperty("type", header.entersWindow() ? "insert" : "expire")
         .writeStringProperty("batchId", header.batchId())
         .writeNumberProperty("basketCount", basketCount);
     LocalDate date = DayRange.toDate(header.epochDay());

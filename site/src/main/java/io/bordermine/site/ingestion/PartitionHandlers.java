@@ -126,7 +126,7 @@ final class PartitionHandlers {
     return site.runCommand(planner -> planner.adoptBatches(adoption));
   }
 
-  private static DayRange parseRange(QueryParameters parameters) {
+  static DayRange parseRange(QueryParameters parameters) {
     return DayRange.of(parameters.parseDate("fromDate"), parameters.parseDate("toDate"));
   }
 

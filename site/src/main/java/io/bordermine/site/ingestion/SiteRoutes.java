@@ -31,6 +31,7 @@ import java.util.concurrent.TimeoutException;
 public final class SiteRoutes {
   private static final int MAX_BATCH_ID_BYTES = 256;
   private static final String SITE_PATH = "/v1/sites/{site}";
+  private static final String RETAINED_PATH = "/v1/sites/{site}/retained";
   private static final String BATCH_PATH = SITE_PATH + "/batches/{batchId}";
   private static final int WRITE_TIMEOUT_SECONDS = 30;
 
@@ -99,6 +100,18 @@ public final class SiteRoutes {
         SITE_PATH + "/clock/confirm",
         Access.ADMINISTRATOR,
         routeToPrimary(SiteRoutes::confirmClock));
+    routes.addDirect(
+        "GET", RETAINED_PATH, Access.INGESTION, routeToPrimary(RetentionHandlers::listDates));
+    routes.addDirect(
+        "POST",
+        RETAINED_PATH + "/reinsert",
+        Access.ADMINISTRATOR,
+        routeToPrimary(RetentionHandlers::reinsertBatches));
+    routes.addDirect(
+        "DELETE",
+        RETAINED_PATH,
+        Access.ADMINISTRATOR,
+        routeToPrimary(RetentionHandlers::purgeBatches));
   }
 
   private void addPrimaryRoute(Routes routes, String method, String path, PrimaryHandler handler) {
@@ -245,7 +258,8 @@ public final class SiteRoutes {
         new LogListing.Filter(range.firstDay(), range.lastDay(), parameters.getValues("prefix"));
     var listing = new LogListing(site, context);
     if (parameters.parseFlag("expired")) {
-      listing.writeOperations(1, header -> !header.isInsert() && filter.matchesBatch(header));
+      listing.writeOperations(
+          1, header -> listing.isCurrentExpiry(header) && filter.matchesBatch(header));
     } else {
       listing.writeLiveBatches(filter);
     }

@@ -33,6 +33,12 @@ final class LiveBatches {
         .toArray();
   }
 
+  /** Returns the last date before {@code epochDay} that has a batch, or {@link Long#MIN_VALUE}. */
+  long findPreviousDay(long epochDay) {
+    Block block = bitmaps.lowerKey(new Block(epochDay, 0));
+    return block == null ? Long.MIN_VALUE : block.epochDay;
+  }
+
   /** Returns up to {@code limit} sequences of an inclusive range of days, by date and sequence. */
   long[] findSequences(long firstDay, long lastDay, int limit) {
     return bitmaps.tailMap(new Block(firstDay, 0)).entrySet().stream()

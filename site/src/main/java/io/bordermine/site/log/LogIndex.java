@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.log.wire.Transition;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -29,6 +32,10 @@ public final class LogIndex {
   private final Disk disk;
   private NativeHashTable insertsByBatchId;
   private LiveBatches liveBatches = new LiveBatches();
+  private RetainedBatches retainedBatches = new RetainedBatches();
+
+  /** The last record that has retained a batch, unless a reinsertion follows it; else 0. */
+  private long lastRetainSequence;
 
   private RevisionTable revisions;
 
@@ -124,16 +131,74 @@ public final class LogIndex {
         || (expirySequence != 0 && expirySequence <= sequence);
   }
 
-  /** Returns up to {@code limit} unexpired batches dated before {@code epochDay}, oldest first. */
-  public synchronized List<String> findBatchIdsBefore(long epochDay, int limit) {
-    return Arrays.stream(liveBatches.findSequences(Long.MIN_VALUE, epochDay - 1, limit))
-        .mapToObj(sequence -> getHeader(sequence).batchId())
-        .toList();
+  /** Returns up to {@code limit} retained inserts of an inclusive range of days, oldest first. */
+  public synchronized long[] findRetainedInserts(long firstDay, long lastDay, int limit) {
+    return retainedBatches.findSequences(firstDay, lastDay, limit);
   }
 
-  /** Returns the insert sequences of the unexpired batches in an inclusive range of epoch days. */
-  public synchronized long[] findLiveInserts(long firstDay, long lastDay) {
-    return liveBatches.findSequences(firstDay, lastDay, Integer.MAX_VALUE);
+  public synchronized boolean hasRetainedBatches() {
+    return !retainedBatches.isEmpty();
+  }
+
+  public synchronized List<RetainedDate> listRetainedDates() {
+    return retainedBatches.listDates();
+  }
+
+  /**
+   * Returns the record that has retained an insert, while that is neither reinserted nor purged.
+   */
+  public synchronized @Nullable RecordHeader findRetention(long insertSequence) {
+    long link = isInChain(insertSequence) ? entries.getExpirySequence(insertSequence) : 0;
+    return link < 0 ? getHeader(-link) : null;
+  }
+
+  /**
+   * Returns the record that took an insert out of the window, if it is outside at {@code sequence}.
+   */
+  public synchronized @Nullable RecordHeader findRemovalAt(long insertSequence, long sequence) {
+    RecordHeader expiry = findExpiry(insertSequence);
+    RecordHeader removal = expiry == null ? findRetention(insertSequence) : resolvePurge(expiry);
+    return removal != null && removal.getSequence() <= sequence ? removal : null;
+  }
+
+  /** A purge changes nothing for clients, so it stands for the automatic expiry before it. */
+  public RecordHeader resolvePurge(RecordHeader record) {
+    return record.getTransition() == Transition.TRANSITION_PURGE
+        ? getHeader(record.fields().getRetainSequence())
+        : record;
+  }
+
+  /**
+   * Returns the time of the last committed automatic expiry, unless a reinsertion has undone it.
+   */
+  public synchronized OptionalLong findLastExpiryMillis() {
+    return isInChain(lastRetainSequence) && lastRetainSequence <= committed.sequence()
+        ? OptionalLong.of(getHeader(lastRetainSequence).stamp().timeMillis())
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Returns the {@code rank}th latest date that has a live or retained batch, or {@link
+   * Long#MIN_VALUE} if there are fewer.
+   */
+  public synchronized long findLatestDay(long rank) {
+    long day = RecordHeader.UNDATED;
+    for (long count = 0; count < rank && day != Long.MIN_VALUE; count++) {
+      day = Math.max(liveBatches.findPreviousDay(day), retainedBatches.findPreviousDay(day));
+    }
+    return day;
+  }
+
+  /**
+   * Returns the insert sequences of the batches of an inclusive range of epoch days that are
+   * neither expired nor retained, oldest first.
+   */
+  public long[] findLiveInserts(long firstDay, long lastDay) {
+    return findLiveInserts(firstDay, lastDay, Integer.MAX_VALUE);
+  }
+
+  public synchronized long[] findLiveInserts(long firstDay, long lastDay, int limit) {
+    return liveBatches.findSequences(firstDay, lastDay, limit);
   }
 
   /** Returns the epoch days of an inclusive range that have unexpired batches, in order. */
@@ -143,16 +208,20 @@ public final class LogIndex {
 
   /** Like {@link #findLiveInserts}, but ignores the records after {@code sequence}. */
   public synchronized long[] findLiveInsertsAt(long firstDay, long lastDay, long sequence) {
-    List<RecordHeader> endedLater =
-        LongStream.rangeClosed(sequence + 1, tail.sequence())
-            .map(later -> getHeader(later).getEndedSequence())
-            .filter(this::isInChain)
-            .mapToObj(this::getHeader)
-            .toList();
+    // The first later record of a batch tells whether it was live or retained.
+    Map<Long, Boolean> wasLive = new HashMap<>();
+    for (long later = tail.sequence(); later > sequence; later--) {
+      RecordHeader header = getHeader(later);
+      long changed = header.isInsert() ? header.getEndedSequence() : header.insertSequence();
+      if (isInChain(changed)) {
+        wasLive.put(changed, header.fields().getRetainSequence() == 0);
+      }
+    }
     // The bitmaps supply the order by date, and the lock hides this change from other threads.
-    endedLater.forEach(insert -> liveBatches.setLive(insert, true));
+    wasLive.forEach((insert, live) -> liveBatches.setLive(getHeader(insert), live));
     long[] sequences = findLiveInserts(firstDay, lastDay);
-    endedLater.forEach(insert -> liveBatches.setLive(insert, false));
+    wasLive.forEach((insert, _) ->
+        liveBatches.setLive(getHeader(insert), entries.getExpirySequence(insert) == 0));
     return Arrays.stream(sequences).filter(insert -> insert <= sequence).toArray();
   }
 
@@ -266,7 +335,7 @@ public final class LogIndex {
    */
   synchronized boolean isRelocatable(long insertSequence) {
     return hasPayload(insertSequence)
-        && getExpirySequence(insertSequence) == 0
+        && entries.getExpirySequence(insertSequence) == 0
         && getRevisionMap(insertSequence).entrySet().stream()
             .allMatch(revision ->
                 revision.getValue().kind() == Revision.Kind.ACTIVATE
@@ -379,6 +448,7 @@ public final class LogIndex {
         revisions.markUnexpired(header.getEndedSequence());
         setLive(getEntry(header.getEndedSequence()), true);
       }
+      applyTransition(header, /* undo= */ true);
       entries.removeEntry(tail.sequence());
       tail = getPosition(tail.sequence() - 1);
     }
@@ -429,6 +499,8 @@ public final class LogIndex {
     insertsByBatchId.release();
     insertsByBatchId = new NativeHashTable(1, disk);
     liveBatches = new LiveBatches();
+    retainedBatches = new RetainedBatches();
+    lastRetainSequence = 0;
     revisions.release();
     revisions = new RevisionTable(disk);
     missingPayloads.clear();
@@ -477,7 +549,7 @@ public final class LogIndex {
   }
 
   private long getExpirySequence(long insertSequence) {
-    return isInChain(insertSequence) ? entries.getExpirySequence(insertSequence) : 0;
+    return isInChain(insertSequence) ? Math.max(0, entries.getExpirySequence(insertSequence)) : 0;
   }
 
   private boolean isInChain(long sequence) {
@@ -487,6 +559,7 @@ public final class LogIndex {
   private void extendChain(IndexEntry entry) {
     RecordHeader header = entry.header();
     tail = header.position();
+    applyTransition(header, /* undo= */ false);
     if (header.isInsert()) {
       long slot = insertsByBatchId.addSlot(hashBatchId(header.batchId()));
       insertsByBatchId.setValue(slot, 0, header.getSequence());
@@ -502,6 +575,26 @@ public final class LogIndex {
     }
   }
 
+  /** Applies or undoes a record. The entry of a retained batch links to its record, negated. */
+  private void applyTransition(RecordHeader header, boolean undo) {
+    if (header.getTransition() == Transition.TRANSITION_NONE) {
+      return;
+    }
+    boolean retains = header.getTransition() == Transition.TRANSITION_RETAIN;
+    if (header.getTransition() != Transition.TRANSITION_PURGE) {
+      lastRetainSequence = retains && !undo ? header.getSequence() : 0;
+    }
+    if (isInChain(header.insertSequence())) {
+      IndexEntry insert = getEntry(header.insertSequence());
+      RecordHeader retain = retains ? header : getHeader(header.fields().getRetainSequence());
+      boolean retained = retains != undo;
+      setLive(insert, false);
+      entries.setExpirySequence(insert.getSequence(), retained ? -retain.getSequence() : 0);
+      retainedBatches.setRetained(insert.header(), retain, retained);
+      setLive(insert, true);
+    }
+  }
+
   private void removeInsert(RecordHeader insert) {
     long hash = hashBatchId(insert.batchId());
     long slot = insertsByBatchId.findSlot(hash);
@@ -512,9 +605,12 @@ public final class LogIndex {
     revisions.removeBatch(insert.getSequence());
   }
 
+  /** A retained batch is not live, but its payload is repaired like that of a live one. */
   private void setLive(IndexEntry insert, boolean live) {
-    liveBatches.setLive(insert.header(), live);
-    liveBytes += (live ? 1L : -1L) * insert.header().summary().payloadSize();
+    if (entries.getExpirySequence(insert.getSequence()) >= 0) {
+      liveBatches.setLive(insert.header(), live);
+      liveBytes += (live ? 1L : -1L) * insert.header().summary().payloadSize();
+    }
     if (live && !insert.hasPayload()) {
       missingPayloads.add(insert.getSequence());
     } else {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.site.log.wire.RecordFields;
+import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -55,6 +56,12 @@ public record RecordHeader(
 
   /** Returns the header that expires this insert, which has {@code basketCount} baskets left. */
   public RecordHeader createExpiry(SitePosition previous, Stamp expiryStamp, int basketCount) {
+    return createTransition(previous, expiryStamp, basketCount, RecordFields.getDefaultInstance());
+  }
+
+  /** Like {@link #createExpiry}, with the {@link Transition} that {@code expiryFields} name. */
+  public RecordHeader createTransition(
+      SitePosition previous, Stamp expiryStamp, int basketCount, RecordFields expiryFields) {
     var expired =
         new BatchSummary(
             basketCount,
@@ -63,13 +70,7 @@ public record RecordHeader(
             summary.payloadCrc(),
             ReceiptSummary.NONE);
     return createHeader(
-        previous,
-        insertSequence,
-        expiryStamp,
-        epochDay,
-        expired,
-        batchId,
-        RecordFields.getDefaultInstance());
+        previous, insertSequence, expiryStamp, epochDay, expired, batchId, expiryFields);
   }
 
   private static RecordHeader createHeader(
@@ -82,10 +83,11 @@ public record RecordHeader(
       RecordFields fields) {
     long sequence = previous.sequence() + 1;
     boolean isInsert = insertSequence == sequence;
-    long inserted = previous.insertedBaskets() + (isInsert ? summary.getChangedCount() : 0);
+    boolean entersWindow = isInsert || fields.getTransition() == Transition.TRANSITION_REINSERT;
+    long inserted = previous.insertedBaskets() + (entersWindow ? summary.getChangedCount() : 0);
     long expired =
         previous.expiredBaskets()
-            + (isInsert && summary.receipts().relocation() == null
+            + (entersWindow && summary.receipts().relocation() == null
                 ? summary.receipts().getReplacedCount() + summary.receipts().getRemovedCount()
                 : summary.basketCount());
     var position = new SitePosition(sequence, 0, inserted, expired);
@@ -123,7 +125,19 @@ public record RecordHeader(
   /** Returns the insert whose batch this record expires or relocates, or 0. */
   public long getEndedSequence() {
     Relocation relocation = summary.receipts().relocation();
-    return relocation != null ? relocation.previousSequence() : isInsert() ? 0 : insertSequence;
+    if (relocation != null) {
+      return relocation.previousSequence();
+    }
+    return entersWindow() || getTransition() == Transition.TRANSITION_RETAIN ? 0 : insertSequence;
+  }
+
+  public Transition getTransition() {
+    return fields.getTransition();
+  }
+
+  /** Returns whether this is an insert or a reinsertion. */
+  public boolean entersWindow() {
+    return isInsert() || getTransition() == Transition.TRANSITION_REINSERT;
   }
 
   public RecordId getId() {

@@ -41,7 +41,7 @@ public record DayRange(int firstDay, int lastDay) {
     return String.valueOf(requireNonNullElse(toDate(epochDay), "undated partition"));
   }
 
-  boolean containsDay(int epochDay) {
+  public boolean containsDay(int epochDay) {
     return firstDay <= epochDay && epochDay <= lastDay;
   }
 

@@ -1,9 +1,11 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The expiry of the batches of some dates.
@@ -26,6 +28,11 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
     long basketCount = batches.stream().mapToLong(log.index::countRemainingBaskets).sum();
     if (!dryRun) {
       batches.forEach(log::addExpiry);
+      LongStream.of(
+              log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
+          .mapToObj(log.index::getHeader)
+          .filter(this::selectsBatch)
+          .forEach(insert -> log.addTransition(insert, Transition.TRANSITION_PURGE));
     }
     return new Result(log.getSequence(), basketCount, batches.size());
   }

@@ -14,6 +14,7 @@ import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.Revision;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.RecordFields;
+import io.bordermine.site.log.wire.Transition;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -76,6 +77,12 @@ final class PartitionLog {
     current = true;
   }
 
+  /** Makes the records so far durable, so that the rest of the group finds them in the index. */
+  void flushRecords() throws IOException {
+    finishGroup();
+    startGroup(tail);
+  }
+
   /** Sets the stamp of the next write's records. */
   void setStamp(RecordHeader.Stamp newStamp) {
     stamp = newStamp;
@@ -119,9 +126,11 @@ final class PartitionLog {
         .mapToObj(index::getHeader);
   }
 
+  /** Also true for a retained batch. */
   boolean isExpired(RecordHeader insert) {
     return expiredSequences.contains(insert.getSequence())
-        || index.isExpiredAt(insert.getSequence(), Long.MAX_VALUE);
+        || index.isExpiredAt(insert.getSequence(), Long.MAX_VALUE)
+        || index.findRetention(insert.getSequence()) != null;
   }
 
   RecordHeader addInsert(String batchId, int epochDay, EncodedBatch batch, RecordFields fields) {
@@ -154,6 +163,19 @@ final class PartitionLog {
     expiredSequences.add(insert.getSequence());
     receipts.addExpiry(insert);
     return expiry;
+  }
+
+  /** The group must have no earlier record of the batch, and must not read its date afterwards. */
+  void addTransition(RecordHeader insert, Transition transition) {
+    RecordHeader retain = index.findRetention(insert.getSequence());
+    RecordFields fields =
+        RecordFields.newBuilder()
+            .setTransition(transition)
+            .setRetainSequence(retain == null ? 0 : retain.getSequence())
+            .build();
+    int basketCount =
+        transition == Transition.TRANSITION_PURGE ? 0 : index.countRemainingBaskets(insert);
+    addRecord(insert.createTransition(tail, stamp, basketCount, fields), null);
   }
 
   /** Returns a refusal that starts with the site and the date. */
@@ -194,7 +216,10 @@ final class PartitionLog {
   }
 
   private void evictChangedPartitions(RecordHeader record) {
-    if (!record.isInsert()) {
+    if (record.getTransition() != Transition.TRANSITION_NONE) {
+      partitions.remove(record.epochDay());
+      receipts.evictDate(record.epochDay());
+    } else if (!record.isInsert()) {
       Partition partition = partitions.get(record.epochDay());
       if (partition != null && !partition.removeBatch(record)) {
         partitions.remove(record.epochDay());

@@ -1,7 +1,5 @@
 package io.bordermine.site.partitions;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bordermine.core.BordermineException;
 import io.bordermine.site.log.BasketHashes;
 import io.bordermine.site.log.LogStore;
@@ -119,7 +117,10 @@ final class ReceiptIndex {
         : 0;
   }
 
-  private void evictDate(int epochDay) {
-    requireNonNull(dates.remove(epochDay)).table.release();
+  void evictDate(int epochDay) {
+    DateIndex date = dates.remove(epochDay);
+    if (date != null) {
+      date.table.release();
+    }
   }
 }

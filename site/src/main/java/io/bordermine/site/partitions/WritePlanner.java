@@ -6,6 +6,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -64,12 +65,19 @@ public final class WritePlanner {
       boolean datedByArrival,
       InsertOptions options)
       throws IOException {
+    RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
     return new InsertPlan(log, batchId, request, epochDay, datedByArrival, options).executePlan();
   }
 
   /** Expires an unexpired batch, unless it shares receipts with one that is not {@code ignored}. */
   public WriteResult expireBatch(RecordHeader insert, boolean force, Predicate<String> ignored)
       throws IOException {
+    RecordHeader retain = log.index.findRetention(insert.getSequence());
+    if (retain != null) {
+      // The client repeats the automatic expiry, but no reinsertion may undo its request.
+      log.addTransition(insert, Transition.TRANSITION_PURGE);
+      return WriteResult.of(retain).asDuplicate();
+    }
     if (!force) {
       new SharedReceipts(log)
           .checkExpiry(insert, other -> log.isExpired(other) || ignored.test(other.batchId()));
@@ -107,6 +115,10 @@ public final class WritePlanner {
 
   public PartitionExpiry.Result expirePartitions(PartitionExpiry expiry) throws IOException {
     return expiry.applyTo(log);
+  }
+
+  public RetentionPlan.Result changeRetention(RetentionPlan plan) {
+    return plan.applyTo(log);
   }
 
   public Adoption.Result adoptBatches(Adoption adoption) throws IOException {

@@ -16,14 +16,16 @@ import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.log.Revision;
+import io.bordermine.site.log.wire.Transition;
+import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a site's log, in whichever role it has. */
@@ -77,6 +79,20 @@ public final class ReplicatedLog implements CommittedLog {
     CompletableFuture<WriteResult> future = new CompletableFuture<>();
     copy.runtime().loop().execute(() -> writes.addWrite(request, future));
     return future;
+  }
+
+  /**
+   * Runs {@code command} in log order, and completes once all that it has seen is committed.
+   *
+   * @param precondition throws to refuse it; it is called on the event loop
+   */
+  public <T> CompletableFuture<T> submitCommand(
+      Runnable precondition, WritePlanner.Command<T> command) {
+    var result = new CompletableFuture<T>();
+    return submitWrite(
+            new WriteRequest.PartitionCommand(
+                precondition, planner -> result.complete(command.runCommand(planner))))
+        .thenCompose(_ -> result);
   }
 
   public LogIndex getIndex() {
@@ -182,13 +198,17 @@ public final class ReplicatedLog implements CommittedLog {
     }
     int revisionCount =
         header.isInsert() ? 0 : index.countRevisionsBefore(header.insertSequence(), sequence);
-    long batchKey = CommittedLog.createBatchKey(header.insertSequence(), revisionCount);
+    long batchKey =
+        header.getTransition() == Transition.TRANSITION_PURGE
+            ? Operation.NO_BATCH
+            : CommittedLog.createBatchKey(header.insertSequence(), revisionCount);
     return new Operation(
         header.position(),
         batchKey,
         header.summary().getStoredCount(),
         header.epochDay(),
-        revisions);
+        revisions,
+        header.entersWindow());
   }
 
   @Override
@@ -222,6 +242,7 @@ public final class ReplicatedLog implements CommittedLog {
     }
     long committedSequence = index.getCommitted().sequence();
     if (index.isExpiredAt(insertSequence, committedSequence)
+        || index.findRemovalAt(insertSequence, committedSequence) != null
         || index.isEmptiedAt(insertSequence, committedSequence)) {
       return null;
     }
@@ -237,12 +258,10 @@ public final class ReplicatedLog implements CommittedLog {
     }
     LocalDate tomorrow = settings.toDate(copy.runtime().loop().currentTimeMillis()).plusDays(1);
     List<Long> sequences =
-        index
-            .findBatchIdsBefore(tomorrow.toEpochDay() - settings.windowDays(), Integer.MAX_VALUE)
-            .stream()
-            .map(index::findInsert)
-            .filter(Objects::nonNull)
-            .map(RecordHeader::getSequence)
+        LongStream.of(
+                index.findLiveInserts(
+                    Long.MIN_VALUE, tomorrow.toEpochDay() - settings.windowDays() - 1))
+            .boxed()
             .filter(sequence -> sequence <= index.getCommitted().sequence())
             .toList();
     long timeMillis = tomorrow.atStartOfDay(settings.timeZone()).toInstant().toEpochMilli();

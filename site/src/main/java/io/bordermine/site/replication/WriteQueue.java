@@ -168,7 +168,7 @@ final class WriteQueue {
       write.future.completeExceptionally(
           new BordermineException(ErrorCode.BATCH_CONFLICT, message));
     } else {
-      write.future.complete(WriteResult.of(record).asDuplicate());
+      write.future.complete(WriteResult.of(index.resolvePurge(record)).asDuplicate());
     }
     return true;
   }

@@ -8,14 +8,16 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.log.wire.Transition;
+import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.RetentionPlan;
 import io.bordermine.site.replication.ReplicatedLog;
-import io.bordermine.site.replication.WriteRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,23 +26,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AutomaticWindow {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-  private static final int EXPIRIES_PER_GROUP = 256;
 
   private final EventLoop loop;
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final ClockMonitor clock;
+  private final Retention retention;
   private final SettingsAgreement agreement;
   private Cancellable timer = () -> {};
-  private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
+  private CompletableFuture<?> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;
   private boolean clockLoaded;
+  private boolean problemReported;
   private volatile boolean suspended;
+  private volatile long reinsertableBasketCount;
 
   public AutomaticWindow(NodeRuntime runtime, SiteSettings settings, ReplicatedLog log) {
     this.settings = settings;
     this.log = log;
     loop = runtime.loop();
+    retention = new Retention(runtime, log);
     clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks());
     agreement = new SettingsAgreement(settings, log.getClocks());
   }
@@ -57,6 +62,49 @@ public final class AutomaticWindow {
   /** Returns whether the clocks or unequal settings have stopped expiry. Any thread may call it. */
   public boolean isSuspended() {
     return suspended;
+  }
+
+  /** Returns the retained baskets inside the window, on the primary. Any thread may call it. */
+  public long getReinsertableBasketCount() {
+    return reinsertableBasketCount;
+  }
+
+  /** Reinserts those retained batches of {@code range} that are inside the window. */
+  public CompletableFuture<RetentionPlan.Result> reinsertRetained(DayRange range) {
+    int firstDay = Math.max(range.firstDay(), getFirstReinsertableDay());
+    return retention
+        .applyTransition(Transition.TRANSITION_REINSERT, new DayRange(firstDay, range.lastDay()))
+        .whenComplete((_, _) -> checkWindow());
+  }
+
+  public CompletableFuture<RetentionPlan.Result> purgeRetained(DayRange range) {
+    return retention
+        .applyTransition(Transition.TRANSITION_PURGE, range)
+        .whenComplete((_, _) -> checkWindow());
+  }
+
+  /**
+   * Returns the window's first epoch day by the median clock, which one wrong clock cannot move.
+   */
+  public int getFirstReinsertableDay() {
+    return settings.windowDays() == 0
+        ? Integer.MIN_VALUE
+        : Math.toIntExact(agreement.computeFirstDay(log.getClocks().computeMedianMillis()));
+  }
+
+  /** Refuses a load, whose keys span dates, while the window lacks some that it could regain. */
+  public void checkNothingReinsertable() {
+    long basketCount = retention.countBasketsFrom(getFirstReinsertableDay());
+    if (basketCount > 0) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT,
+          "site %s: %s".formatted(settings.getSite(), describeReinsertable(basketCount)));
+    }
+  }
+
+  private static String describeReinsertable(long basketCount) {
+    return "%d expired baskets are inside the window again; count them with `retained reinsert`, or delete them with `retained purge`"
+        .formatted(basketCount);
   }
 
   /** Accepts the site's wall clock after a jump, and returns its reading. */
@@ -131,6 +179,11 @@ public final class AutomaticWindow {
 
   private void runPeriodicCheck() {
     timer = loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
+    retention.advanceTime(settings.windowDays());
+    checkWindow();
+  }
+
+  private void checkWindow() {
     if (settings.windowDays() == 0) {
       clock.followCoordinator();
       reportProblem(agreement.findProblem());
@@ -142,16 +195,25 @@ public final class AutomaticWindow {
     }
   }
 
-  private void reportProblem(String problem) {
-    boolean wasSuspended = suspended;
-    suspended = log.isPrimary() && !problem.isEmpty();
-    if (suspended || wasSuspended) {
-      log.setWindowProblem(suspended ? "automatic expiry is suspended: " + problem : "");
+  private void reportProblem(String suspension) {
+    suspended = log.isPrimary() && !suspension.isEmpty();
+    reinsertableBasketCount =
+        log.isPrimary() ? retention.countBasketsFrom(getFirstReinsertableDay()) : 0;
+    String problem =
+        Stream.of(
+                suspended ? "automatic expiry is suspended: " + suspension : "",
+                reinsertableBasketCount > 0 ? describeReinsertable(reinsertableBasketCount) : "")
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("; "));
+    if (problemReported || !problem.isEmpty()) {
+      log.setWindowProblem(problem);
     }
+    problemReported = !problem.isEmpty();
   }
 
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
+    clock.adoptExpiryTime(log.getIndex().findLastExpiryMillis(), log.isPrimary());
     String problem = clock.findProblem();
     reportProblem(problem.isEmpty() ? agreement.findProblem() : problem);
     if (!log.isPrimary()
@@ -161,15 +223,6 @@ public final class AutomaticWindow {
         || !pendingExpiries.isDone()) {
       return;
     }
-    long firstDay = getFirstDay();
-    List<String> batchIds = log.getIndex().findBatchIdsBefore(firstDay, EXPIRIES_PER_GROUP);
-    if (!batchIds.isEmpty()) {
-      CompletableFuture<?>[] expiries =
-          batchIds.stream()
-              .map(batchId -> log.submitWrite(new WriteRequest.Expiry(batchId, true, Set.of())))
-              .toArray(CompletableFuture<?>[]::new);
-      pendingExpiries =
-          CompletableFuture.allOf(expiries).thenRun(() -> loop.execute(this::expireDueBatches));
-    }
+    pendingExpiries = retention.expireBatchesBefore(Math.toIntExact(getFirstDay()));
   }
 }

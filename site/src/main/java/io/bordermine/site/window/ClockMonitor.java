@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects a large jump of the site's wall clock, or a large difference from the coordinator's. The
  * last trusted reading is stored, so a restart does not hide a jump. Each node judges only its own
- * clock.
+ * clock; see journal/decisions/retention.md.
  */
 final class ClockMonitor {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -130,6 +130,28 @@ final class ClockMonitor {
     corroborated = isCorroborated;
     predatesRestart = false;
     enterState(State.TRUSTED);
+  }
+
+  /**
+   * Takes the time of the log's last automatic expiry as trusted, which the primary's then was. So
+   * an old disk is no long shutdown, and a confirmed jump needs no second confirmation after a
+   * failover. A running primary has better evidence of its own.
+   */
+  void adoptExpiryTime(OptionalLong expiryMillis, boolean isPrimary) {
+    long nowMillis = loop.currentTimeMillis();
+    if (expiryMillis.isEmpty() || isNearTrusted(nowMillis)) {
+      return;
+    }
+    if (!isPrimary
+        && Math.abs(nowMillis - expiryMillis.getAsLong()) <= MAX_JUMP_MILLIS
+        && agreesWith(Source.COORDINATOR, nowMillis)) {
+      trustReading(nowMillis, true);
+    } else if (state == State.RESTARTED
+        && maxShutdownMillis > 0
+        && expiryMillis.getAsLong() > getTrustedMillis()
+        && expiryMillis.getAsLong() <= nowMillis) {
+      setTrustedMillis(expiryMillis.getAsLong());
+    }
   }
 
   /** Returns why the clocks cannot be trusted, or "". */

@@ -2,7 +2,6 @@ package io.bordermine.site.window;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.ErrorCode;
 import io.bordermine.simulation.SimulatedDisk;
@@ -14,6 +13,7 @@ import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.StateFile;
+import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -203,23 +203,6 @@ class AutomaticWindowTest {
   }
 
   @Test
-  void promotedReplicaNeedsNoSecondConfirmation() {
-    setClocks(0, 0);
-    restartSiteAfterHours(2400);
-    setClocks(2400, 2400);
-    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
-    site.waitFor(site.primary.getService().confirmClock());
-    site.runSeconds(2);
-    for (Node node : List.of(site.primary, site.replica)) {
-      node.sendAssignment(
-          SimulatedSite.createAssignment(
-              1, /* primary= */ site.replica, /* replica= */ site.primary));
-    }
-    site.runSeconds(12);
-    assertEquals("", site.replica.getProblem());
-  }
-
-  @Test
   void daysBeginAtMidnightInTheConfiguredTimeZone() {
     site.timeZone = ZoneId.of("America/Los_Angeles");
     restartSiteAfterHours(0);
@@ -327,26 +310,23 @@ class AutomaticWindowTest {
   }
 
   @Test
-  void rebootsOfOneCopyAtATimeDoNotTurnAJumpIntoAShutdown() {
+  void rebootsOfOneCopyAtATimeDuringAJumpLoseNothing() {
     site.waitFor(insertBatch("oldest", -90));
     setClocks(0, 0);
-    site.runSeconds(12); // The replica takes the primary's reading.
+    site.runSeconds(12);
     site.primary.machine.crash();
     site.replica.machine.setClockSkew(Duration.ofDays(20));
     site.primary.machine.setClockSkew(Duration.ofDays(20));
     site.primary.start();
     setClocks(480, 480);
     setClocks(480, 480);
-    abortForEarlyExpiry();
-
     site.insertBatch("stamped-after-the-jump");
     for (Node node : List.of(site.replica, site.primary)) {
       node.restartWith(SimulatedDisk::wipe);
       setClocks(480, 480);
       setClocks(480, 480);
-      assertEquals(List.of(), getExpiredIds());
     }
-    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
+    assertOldestIsRecoverable();
   }
 
   @Test
@@ -417,14 +397,14 @@ class AutomaticWindowTest {
     assertDatedToday("undated");
   }
 
-  /** Expected to fail: every disk and memory equals that after a shutdown of 20 days. */
+  /** Every disk and memory equals that after a shutdown of 20 days. */
   @Test
-  void jumpDuringARebootOfEveryMachineExpiresNothing() {
+  void jumpDuringARebootOfEveryMachineLosesNothing() {
     site.waitFor(insertBatch("oldest", -90));
     setClocks(0, 0);
     restartSiteAfterHours(480);
     setClocks(480, 480);
-    abortForEarlyExpiry();
+    assertOldestIsRecoverable();
   }
 
   @Test
@@ -459,7 +439,7 @@ class AutomaticWindowTest {
 
   @ParameterizedTest
   @CsvSource({"0, false", "12, false", "12, true"})
-  void jumpThatTheCoordinatorFollowsDuringARebootExpiresNothing(
+  void jumpThatTheCoordinatorFollowsDuringARebootLosesNothing(
       int secondsBeforeJump, boolean primaryDiskLost) {
     site.waitFor(insertBatch("oldest", -90));
     site.runSeconds(12);
@@ -477,9 +457,10 @@ class AutomaticWindowTest {
     restartSiteAfterHours(480);
     setClocks(480, 480);
     if (primaryDiskLost) {
-      abortForEarlyExpiry();
+      assertOldestIsRecoverable();
+    } else {
+      assertEquals(List.of(), getExpiredIds());
     }
-    assertEquals(List.of(), getExpiredIds());
   }
 
   @Test
@@ -507,9 +488,15 @@ class AutomaticWindowTest {
     setClocks(clockSkewHours, clockSkewHours);
   }
 
-  private void abortForEarlyExpiry() {
-    assertEquals(List.of("oldest"), getExpiredIds(), "L13 no longer shows");
-    abort("known bug L13: a batch of the window has expired");
+  /** Corrects the clocks, and reinserts the batch {@code oldest}. */
+  private void assertOldestIsRecoverable() {
+    long windowCount = site.primary.getCommitted().getBasketCount();
+    site.replica.machine.setClockSkew(Duration.ZERO);
+    setClocks(0, 0);
+    site.waitFor(site.primary.getService().reinsertRetained(DayRange.ALL));
+    assertEquals(
+        windowCount + TestBatches.createBatch("oldest").getBasketCount(),
+        site.primary.getCommitted().getBasketCount());
   }
 
   private void restartSiteAfterHours(int hours) {

@@ -5,16 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.CommittedLog;
-import io.bordermine.systemtests.KnownBugs;
+import io.bordermine.site.partitions.DayRange;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rebooted site must suspend expiry after a clock jump, and resume it after a shutdown. */
+/** A rebooted site must lose nothing after a clock jump, and resume expiry after a shutdown. */
 class ClockJumpTest {
   private static final Duration GAP = Duration.ofDays(20);
   private static final String OTHER_SITE_HOST = "site-001-replica";
@@ -28,28 +29,29 @@ class ClockJumpTest {
     "site-001-replica, 0, 1",
     "site-001-spare, 2, 3"
   })
-  void oneRunningNodePreventsExpiry(String host, int aggregatorCount, int coordinatorCount) {
+  void jumpThatOneRunningNodeHasSeenLosesNothing(
+      String host, int aggregatorCount, int coordinatorCount) {
     var test = new Fixture(aggregatorCount, coordinatorCount);
     SimulatedNode witness = test.findMachine(host);
     witness.setClockSkew(GAP);
     test.rebootAfterGap(test.listMachinesExcept(witness));
-    KnownBugs.expectFailure("L13", test::assertSuspended);
+    test.assertNothingLost();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"coordinator-0", "aggregator-0", OTHER_SITE_HOST})
-  void nodeThatRestartsWithoutARebootPreventsExpiry(String host) {
+  void jumpThatARestartedNodeHasSeenLosesNothing(String host) {
     var test = new Fixture(1, 1);
     SimulatedNode witness = test.findMachine(host);
     witness.crash();
     witness.setClockSkew(GAP);
     test.rebootAfterGap(test.listMachinesExcept(witness));
     test.cluster.startIfStopped(witness);
-    KnownBugs.expectFailure("L13", test::assertSuspended);
+    test.assertNothingLost();
   }
 
   @Test
-  void jumpOutlastsARollingRebootWhileTheSiteIsOff() {
+  void jumpAndARollingRebootWhileTheSiteIsOffLoseNothing() {
     var test = new Fixture(1, 3);
     test.copies.forEach(SimulatedNode::losePower);
     test.setAllClocks(GAP);
@@ -58,11 +60,11 @@ class ClockJumpTest {
       test.rebootAfterGap(List.of(machine));
     }
     test.rebootAfterGap(test.copies);
-    KnownBugs.expectFailure("L13", test::assertSuspended);
+    test.assertNothingLost();
   }
 
   @Test
-  void siteThatFollowsTheLeadersJumpDaysLaterExpiresNothing() {
+  void siteThatFollowsTheLeadersJumpDaysLaterLosesNothing() {
     var test = new Fixture(0, 1);
     test.cluster.getLeader().machine.setClockSkew(GAP);
     for (int step = 0; step < 6; step++) {
@@ -71,7 +73,7 @@ class ClockJumpTest {
     }
     test.rebootAfterGap(test.copies);
     test.setAllClocks(GAP.plusHours(72));
-    KnownBugs.expectFailure("L13", test::assertSuspended);
+    test.assertNothingLost();
   }
 
   /** A suspend stops the monotonic clock, and the wall clock is corrected after the resume. */
@@ -159,20 +161,18 @@ class ClockJumpTest {
   }
 
   @Test
-  void reportedJumpSurvivesARebootOfAllMachines() {
+  void jumpAndARebootOfAllMachinesLoseNothing() {
     var test = new Fixture(0, 1);
     test.setAllClocks(GAP);
     test.rebootAfterGap(test.copies);
     test.runSeconds(20);
     test.rebootAfterGap(test.listRunningMachines());
-    KnownBugs.expectFailure("L13", test::assertSuspended);
-    var _ = test.site.primary().getIngestion().confirmClock();
-    test.assertExpired();
+    test.assertNothingLost();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {12, 60})
-  void newReplicaInheritsAReportedJump(int delaySeconds) {
+  void jumpAndTwoFailoversLoseNothing(int delaySeconds) {
     var test = new Fixture(0, 1);
     test.setAllClocks(GAP);
     test.rebootAfterGap(test.copies);
@@ -180,18 +180,18 @@ class ClockJumpTest {
     test.insertBatch();
     SimulatedNode primary = test.site.primary().machine;
     test.copies.stream().filter(copy -> !copy.equals(primary)).forEach(SimulatedNode::losePower);
-    KnownBugs.expectFailure("L13", test::assertSuspended);
+    test.runSeconds(120);
     test.copies.forEach(test.cluster::startIfStopped);
     test.rebootAfterGap(List.of(test.cluster.getLeader().machine));
     test.runSeconds(30);
     primary.losePower();
-    test.assertSuspended();
+    test.assertNothingLost();
   }
 
   /** The last record has a time after the jump, but no periodic check has seen that time. */
   @ParameterizedTest
   @CsvSource({"0, false", "1, false", "0, true", "1, true"})
-  void copyWithAnEmptyDiskDoesNotTrustAWriteAfterTheJump(int copyIndex, boolean leaderIsolated) {
+  void jumpAndAnEmptyDiskLoseNothing(int copyIndex, boolean leaderIsolated) {
     var test = new Fixture(0, 1);
     test.setAllClocks(GAP);
     test.rebootAfterGap(test.copies);
@@ -205,9 +205,9 @@ class ClockJumpTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(60);
     test.cluster.simulation.getNetwork().clearFaults();
-    KnownBugs.expectFailure("L13", test::assertSuspended);
+    test.runSeconds(120);
     test.site.primary().machine.losePower();
-    test.assertSuspended();
+    test.assertNothingLost();
   }
 
   @ParameterizedTest
@@ -282,6 +282,27 @@ class ClockJumpTest {
     test.assertExpired();
   }
 
+  @Test
+  void warmAnswersFollowEarlyExpiriesAndReinsertions() {
+    var test = new Fixture(0, 1);
+    test.client.insertBatch(0, "7x milk tea / 2x jam");
+    test.client.insertBatch(1, "3x milk tea");
+    Map<String, Long> expected = test.client.queryCounts("10%");
+    for (int round = 0; round < 2; round++) {
+      test.setAllClocks(GAP);
+      test.runSeconds(20);
+      var _ = test.site.primary().getIngestion().confirmClock();
+      test.runSeconds(20);
+      assertEquals(Map.of("milk", 3L, "tea", 3L, "milk tea", 3L), test.client.queryCounts("10%"));
+      test.setAllClocks(Duration.ZERO);
+      test.runSeconds(20);
+      var _ = test.site.primary().getIngestion().confirmClock();
+      var _ = test.site.primary().getIngestion().reinsertRetained(DayRange.ALL);
+      test.runSeconds(20);
+      assertEquals(expected, test.client.queryCounts("10%"));
+    }
+  }
+
   private static final class Fixture {
     final SimulatedCluster cluster;
     final SimulatedCluster.Site site;
@@ -345,6 +366,16 @@ class ClockJumpTest {
       runSeconds(120);
       assertEquals(batchCount, getState().loggedSequence());
       assertTrue(getState().problem().contains("clock/confirm"), getState().problem());
+    }
+
+    /** Corrects the clocks, reinserts, and expects every batch in an exact answer. */
+    void assertNothingLost() {
+      runSeconds(120);
+      setAllClocks(Duration.ZERO);
+      runSeconds(30);
+      cluster.simulation.waitFor(
+          site.primary().getIngestion().reinsertRetained(DayRange.ALL), SimulatedCluster.TIMEOUT);
+      assertEquals(Map.of("milk", (long) batchCount), client.queryCounts("50%"));
     }
 
     void assertExpired() {
