@@ -41,6 +41,11 @@ public interface CommittedLog {
   /** Returns a committed operation above the base sequence, without blocking. */
   Operation getOperation(long sequence);
 
+  /** Returns whether the undated partition has committed baskets, without blocking. */
+  default boolean hasUndatedBaskets() {
+    return false;
+  }
+
   /** Returns whether the insert at {@code sequence} was staged, and so added no basket. */
   default boolean wasStaged(long sequence) {
     return false;

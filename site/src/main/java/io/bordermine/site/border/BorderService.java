@@ -246,6 +246,7 @@ public final class BorderService {
     if (request.hasProbe()) {
       long loggedSequence = log.getState().loggedSequence();
       range.setUncommittedSequence(loggedSequence > committed.sequence() ? loggedSequence : 0);
+      range.setHasUndatedBaskets(log.hasUndatedBaskets());
       range.setTo(Positions.encode(committed));
       if (range.getTo().equals(range.getFrom())) {
         range.clearTo();

@@ -8,6 +8,7 @@ import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
+import io.bordermine.site.log.RecordHeader;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -243,7 +244,7 @@ final class Window {
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {
     long firstDay = scope.fromDate().toEpochDay();
-    long lastDay = scope.toDate().toEpochDay();
+    long lastDay = Math.min(scope.toDate().toEpochDay(), RecordHeader.UNDATED - 1);
     LongStream keys = batches.streamKeys();
     if (scope.limitsDates()) {
       keys =

@@ -201,6 +201,13 @@ public final class LogIndex {
     return liveBatches.findSequences(firstDay, lastDay, limit);
   }
 
+  public synchronized boolean hasCommittedBaskets(int epochDay) {
+    long sequence = committed.sequence();
+    return LongStream.of(findLiveInserts(epochDay, epochDay))
+        .anyMatch(insert ->
+            insert <= sequence && countRemainingBasketsAt(getHeader(insert), sequence) > 0);
+  }
+
   /** Returns the epoch days of an inclusive range that have unexpired batches, in order. */
   public synchronized int[] findLiveDays(long firstDay, long lastDay) {
     return liveBatches.findDays(firstDay, lastDay);

@@ -173,6 +173,11 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
+  public boolean hasUndatedBaskets() {
+    return index.hasCommittedBaskets(RecordHeader.UNDATED);
+  }
+
+  @Override
   public boolean wasStaged(long sequence) {
     return index.getHeader(sequence).summary().receipts().isStaged();
   }

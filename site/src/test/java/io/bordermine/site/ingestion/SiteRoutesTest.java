@@ -117,6 +117,76 @@ class SiteRoutesTest {
   }
 
   @Test
+  void checksListsAndExpiresPartitions() throws Exception {
+    String receipt = "{\"id\":[\"03\",7],\"items\":[\"tea\"]}";
+    assertReply(
+        200,
+        "{\"timeZone\":null,\"dayStart\":\"00:00\",\"stored\":false}",
+        sendRequest(primary, "GET", "/day-rule"));
+    putJson(
+        "a?operation=insert&idFields=till,bon&date=2026-03-02&timeZone=Asia/Tokyo&dayStart=04:00",
+        receipt);
+    assertReply(
+        200,
+        "\"Asia/Tokyo\",\"dayStart\":\"04:00\",\"stored\":true",
+        sendRequest(primary, "GET", "/day-rule"));
+    assertReply(
+        200,
+        "{\"date\":\"2026-03-02\",\"kind\":\"receipts\",\"basketCount\":1,\"batchCount\":1,\"idFields\":[\"till\",\"bon\"]",
+        sendRequest(primary, "GET", "/partitions"));
+    String input = "{'partitions':[{'date':'2026-03-02','basketCount':1}]}";
+    assertReply(200, "\"action\":\"compare\"", postCheck("insert&idFields=bon,till", input));
+    assertReply(409, "as receipts", postCheck("create", input));
+    for (String body :
+        List.of(
+            "",
+            "[",
+            "{'partitions':[{}]}",
+            input.replace("1}", "1,'contentHash':{}}"),
+            input.replace("02'", "32'"))) {
+      assertReply(400, "INVALID_ARGUMENT", postCheck("create", body));
+    }
+    for (String query :
+        List.of("", "?fromDate=2026-03-02", "?allDates=true&toDate=2026-03-02", "?source=")) {
+      assertReply(400, "INVALID_ARGUMENT", sendRequest(primary, "DELETE", "/partitions" + query));
+    }
+    assertReply(
+        200,
+        "{\"sequence\":2,\"basketCount\":1,\"batchCount\":1}",
+        sendRequest(primary, "DELETE", "/partitions?allDates=true"));
+    putText("b?operation=create&date=none", "tea");
+    assertReply(200, "\"date\":null", sendRequest(replica, "GET", "/batches"));
+  }
+
+  @Test
+  void refusesContradictoryParametersOfALoad() throws Exception {
+    for (String query :
+        List.of(
+            "merge&date=none",
+            "create",
+            "create&date=none&replace=true",
+            "create&date=none&source=s",
+            "create&date=none&idFields=id",
+            "insert&date=none",
+            "insert&date=none&stage=true",
+            "insert&date=none&idFields=a,A",
+            "claim&date=none&claim=a",
+            "create&date=none&timeZone=UTC",
+            "overwrite&date=2026-03-02",
+            "overwrite&date=2026-03-02&fromDate=2026-03-02",
+            "overwrite&date=2026-03-02&fromDate=2000-01-01&toDate=2026-03-02")) {
+      assertReply(400, "INVALID_ARGUMENT", putText("a?operation=" + query, "tea"));
+    }
+    assertEquals("", sendRequest(primary, "GET", "/log").body());
+  }
+
+  private HttpResponse<String> postCheck(String operation, String body) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(primary.resolvePath("/loads/check?operation=" + operation))
+            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+  }
+
+  @Test
   void primaryWithoutItsReplicaServesOnlyPlainListings() throws Exception {
     putText("a", "1\n");
     services.removeLast().close().join();

@@ -68,9 +68,9 @@ class LogStoreTest {
         assertThrows(IOException.class, otherSite::recoverIndex).getMessage());
 
     byte[] bytes = readFirstSegment();
-    ByteBuffer.wrap(bytes).putInt(4, 4).putInt(16, Checksums.computeCrc(bytes, 0, 16));
+    ByteBuffer.wrap(bytes).putInt(4, 5).putInt(16, Checksums.computeCrc(bytes, 0, 16));
     assertEquals(
-        FIRST_SEGMENT + " has format version 4, expected 1 to 3",
+        FIRST_SEGMENT + " has format version 5, expected 1 to 4",
         assertThrows(IOException.class, () -> openSegment(bytes)).getMessage());
   }
 

@@ -20,6 +20,7 @@ class NdjsonParserTest {
       """
       {"id":"1001","items":["4011","whole milk, 2%","4011"]}
       {"id": 207,"items":["4011"]}
+      {"id": ["03", 17],"items":["4011"]}
       ["Müsli", "12345678", "a]"]\r
        { "id": "till 3", "items": [ "4046" ] }\
       """
@@ -60,6 +61,8 @@ class NdjsonParserTest {
             "secret",
             "{\"items\":[\"secret\"]}",
             "{\"id\":\"\",\"items\":[\"secret\"]}",
+            "{\"id\":[],\"items\":[\"secret\"]}",
+            "{\"id\":[[1]],\"items\":[\"secret\"]}",
             "{\"id\":1.5,\"items\":[\"secret\"]}",
             "{\"id\":\"" + "1".repeat(256) + "\",\"items\":[\"secret\"]}",
             "{\"id\":\"1\",\"items\":[\"secret\"],\"date\":\"2027-01-01\"}")) {

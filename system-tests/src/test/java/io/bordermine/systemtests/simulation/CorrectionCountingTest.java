@@ -1,17 +1,23 @@
 package io.bordermine.systemtests.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.IdFields;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.InsertOptions.Mode;
+import io.bordermine.site.partitions.Load;
+import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.LocalDate;
 import java.util.List;
@@ -66,6 +72,41 @@ class CorrectionCountingTest {
     assertEquals(List.of(1L), fetchBasketCountsByDay());
     insertReceipts("fix", 1, Mode.REPLACE_DATES, 1, 0, 30, "\"rye\"");
     assertEquals(List.of(30L, 70L), fetchBasketCountsByDay());
+  }
+
+  @Test
+  void undatedBasketsRefuseAScopeWithDates() {
+    var load = Load.of(Load.Operation.CREATE, IdFields.UNSTATED, null);
+    var batch =
+        EncodedBatch.of(NdjsonParser.parse("[\"tea\"]".getBytes(UTF_8), BatchLimits.INGESTION));
+    cluster.simulation.waitFor(
+        getIngestion().insertBatch("trial", null, batch, InsertOptions.of(load, false, 0, false)),
+        SimulatedCluster.TIMEOUT);
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    AnswerStream refused = queryDates();
+    assertEquals(List.of(), refused.answers);
+    assertEquals(ErrorCode.INVALID_ARGUMENT, requireNonNull(refused.error).getCode());
+
+    cluster.simulation.waitFor(getIngestion().expireBatch("trial"), SimulatedCluster.TIMEOUT);
+    insertReceipts("dated", 0, Mode.ADD, 0, 0, 2, "\"jam\"");
+    assertEquals(1, queryDates().getExactAnswer().itemsets().getRowCount());
+  }
+
+  private AnswerStream queryDates() {
+    var dates = new PlanScope(LocalDate.EPOCH, LocalDate.MAX, null, List.of());
+    AnswerStream stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                Threshold.parseSupport("10%"),
+                QueryEngine.AllowLag.NONE,
+                SimulatedCluster.TIMEOUT,
+                false,
+                false,
+                new QueryEngine.Scope(Set.of(), dates),
+                QueryEngine.Restriction.NONE));
+    cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
+    return stream;
   }
 
   private List<Long> fetchBasketCountsByDay() {

@@ -34,6 +34,8 @@ class CorrectionFaultsTest {
   private enum Variant {
     PLAIN,
     RELOCATIONS,
+    /** The writes are those of files. */
+    LOADS,
     /** Queries have item groups, a maximum length or a catalog level. */
     RESTRICTIONS
   }
@@ -45,6 +47,13 @@ class CorrectionFaultsTest {
     System.out.printf(
         "%d seeds: checked %d answers%n",
         answerCounts.size(), answerCounts.stream().mapToInt(Integer::intValue).sum());
+  }
+
+  @Test
+  void answersEqualTheLoadedWindowsUnderRandomFaults() {
+    List<Integer> answerCounts =
+        SeededRuns.runSeeds(20, seed -> new Scenario(seed, Variant.LOADS).runSteps());
+    assertTrue(answerCounts.stream().allMatch(count -> count > 0));
   }
 
   @Test
@@ -125,7 +134,10 @@ class CorrectionFaultsTest {
       faults = new FaultInjector(cluster);
       writers =
           cluster.sites.stream()
-              .map(site -> new ReceiptWriter(site, random, provokesRelocations))
+              .map(site ->
+                  variant == Variant.LOADS
+                      ? new LoadWriter(site, random)
+                      : new ReceiptWriter(site, random, provokesRelocations))
               .toList();
     }
 

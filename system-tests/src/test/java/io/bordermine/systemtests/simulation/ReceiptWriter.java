@@ -38,31 +38,31 @@ import org.jspecify.annotations.Nullable;
  * Sends receipts, corrections and expiries to one site, each until it is acknowledged, and models
  * the window at every sequence.
  */
-final class ReceiptWriter {
+class ReceiptWriter {
   static final int DAY_COUNT = 4;
   static final int ITEM_COUNT = 7;
   private static final int IDS_PER_DAY = 150;
 
   final Site site;
-  private final RandomGenerator random;
+  final RandomGenerator random;
   private final boolean provokesRelocations;
-  private final Map<ReceiptKey, Receipt> window = new HashMap<>();
+  final Map<ReceiptKey, Receipt> window = new HashMap<>();
   private final NavigableMap<Long, Map<ReceiptKey, Receipt>> windowsBySequence =
       new TreeMap<>(Map.of(0L, Map.of()));
-  private final List<Tombstone> tombstones = new ArrayList<>();
-  private final Map<String, LocalDate> datesByLiveBatch = new TreeMap<>();
-  private final Deque<Operation> operations = new ArrayDeque<>();
+  final List<Tombstone> tombstones = new ArrayList<>();
+  final Map<String, LocalDate> datesByLiveBatch = new TreeMap<>();
+  final Deque<Operation> operations = new ArrayDeque<>();
   private @Nullable CompletableFuture<WriteResult> attempt;
-  private int batchCount;
+  int batchCount;
 
-  private record ReceiptKey(LocalDate date, int id) {}
+  record ReceiptKey(LocalDate date, int id) {}
 
   /** Bit {@code n} of {@code itemMask} stands for the item named {@code n}. */
-  private record Receipt(int itemMask, String batchId) {}
+  record Receipt(int itemMask, String batchId) {}
 
-  private record Tombstone(ReceiptKey key, boolean matched, String batchId) {}
+  record Tombstone(ReceiptKey key, boolean matched, String batchId) {}
 
-  private record Operation(
+  record Operation(
       Function<IngestionService, CompletableFuture<WriteResult>> sender, Runnable modelUpdate) {}
 
   /** With {@code provokesRelocations}, batches are small, and most of them expire early. */
@@ -101,13 +101,20 @@ final class ReceiptWriter {
       assertNotEquals(ErrorCode.BATCH_CONFLICT, error.getCode(), error::toString);
       assertNotEquals(ErrorCode.INTERNAL, error.getCode(), error::toString);
     } else if (attempt != null && attempt.isDone()) {
-      long sequence = attempt.resultNow().sequence();
-      assertTrue(sequence > getAcknowledgedSequence());
-      operations.removeFirst().modelUpdate().run();
-      windowsBySequence.put(sequence, Map.copyOf(window));
-      assertTrue(provokesRelocations || countRelocations() == 0);
+      acknowledgeOperation(operations.removeFirst(), attempt.resultNow());
     }
     attempt = isIdle() ? null : operations.getFirst().sender().apply(site.primary().getIngestion());
+  }
+
+  void acknowledgeOperation(Operation operation, WriteResult result) {
+    assertTrue(result.sequence() > getAcknowledgedSequence());
+    operation.modelUpdate().run();
+    recordWindow(result.sequence());
+    assertTrue(provokesRelocations || countRelocations() == 0);
+  }
+
+  void recordWindow(long sequence) {
+    windowsBySequence.put(sequence, Map.copyOf(window));
   }
 
   boolean isIdle() {
@@ -175,7 +182,7 @@ final class ReceiptWriter {
         () -> receipts.forEach(this::applyCorrection));
   }
 
-  private void applyCorrection(ReceiptKey key, Receipt receipt) {
+  void applyCorrection(ReceiptKey key, Receipt receipt) {
     Receipt stored = window.get(key);
     List<Tombstone> voids = tombstones.stream().filter(other -> other.key().equals(key)).toList();
     if (receipt.itemMask() == 0) {
@@ -219,7 +226,7 @@ final class ReceiptWriter {
     window.putAll(content);
   }
 
-  private Map<ReceiptKey, Receipt> drawReceipts(String batchId, LocalDate date, int minItemMask) {
+  Map<ReceiptKey, Receipt> drawReceipts(String batchId, LocalDate date, int minItemMask) {
     int commonItems = 1 << random.nextInt(ITEM_COUNT);
     Map<ReceiptKey, Receipt> receipts = new HashMap<>();
     int countLimit = random.nextBoolean() ? 5 : provokesRelocations ? 20 : 200;
@@ -260,7 +267,7 @@ final class ReceiptWriter {
             modelUpdate));
   }
 
-  private static String formatItems(int itemMask) {
+  static String formatItems(int itemMask) {
     return IntStream.range(0, ITEM_COUNT)
         .filter(item -> (itemMask >> item & 1) != 0)
         .mapToObj(item -> "\"" + item + "\"")

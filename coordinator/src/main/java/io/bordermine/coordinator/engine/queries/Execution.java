@@ -77,6 +77,9 @@ public abstract class Execution {
 
   /** Takes the next step if one is possible. Called only while {@link #isCutCertain}. */
   public final void advance() {
+    if (limitsDates() && refuseUndatedSite()) {
+      return;
+    }
     takeStep();
     if (!request.isFinished()) {
       reportProgress();
@@ -89,6 +92,22 @@ public abstract class Execution {
   }
 
   abstract void takeStep();
+
+  abstract boolean limitsDates();
+
+  /** An answer without the baskets of such a site would look complete. */
+  private boolean refuseUndatedSite() {
+    for (Site site : sites) {
+      if (site.hasUndatedBaskets() && hasAnsweredProbe(site)) {
+        request.fail(
+            Validation.createError(
+                "the scope has dates, but the baskets of site %s have none; expire them, and load them with --date or a date column"
+                    .formatted(site.getName())));
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** Returns the stage once the published cut is certain. It is called after every step. */
   abstract Progress.Stage getStage();

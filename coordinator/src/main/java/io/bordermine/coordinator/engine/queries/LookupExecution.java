@@ -92,6 +92,11 @@ public final class LookupExecution extends Execution {
   }
 
   @Override
+  final boolean limitsDates() {
+    return scope.limitsDates();
+  }
+
+  @Override
   Progress.Stage getStage() {
     if (finishing || countsBySite.size() == sites.size()) {
       return Progress.Stage.ANSWERING;

@@ -123,6 +123,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   @Override
+  final boolean limitsDates() {
+    return query.scope().baskets().limitsDates();
+  }
+
+  @Override
   public Optional<Demand> getDemand() {
     return demanding ? Optional.of(demand) : Optional.empty();
   }

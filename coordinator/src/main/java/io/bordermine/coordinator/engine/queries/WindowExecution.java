@@ -70,6 +70,11 @@ public final class WindowExecution extends Execution {
   }
 
   @Override
+  final boolean limitsDates() {
+    return needsDates;
+  }
+
+  @Override
   public boolean isInteractive() {
     return false;
   }

@@ -173,6 +173,7 @@ public final class Prober {
                 site.acceptVerified(Positions.decode(reply.getRanges(index).getTo()), 0);
                 site.getVerified().confirm(round, sentMillis);
                 site.recordLogEnd(reply.getRanges(index).getUncommittedSequence());
+                site.undatedBaskets = reply.getRanges(index).getHasUndatedBaskets();
               }
             });
     sites.forEach(site ->

@@ -49,6 +49,9 @@ public final class Site {
   /** Where sites share machines, the primaries are spread evenly, so scans start there. */
   String primaryNode = "";
 
+  /** From the last reply to a probe. */
+  boolean undatedBaskets;
+
   /** A sequence that one log did not pass when it was probed. */
   private long logEndBound = Long.MAX_VALUE;
 
@@ -138,6 +141,10 @@ public final class Site {
 
   void recordLogEnd(long uncommittedSequence) {
     logEndBound = Math.min(logEndBound, Math.max(verified.getSequence(), uncommittedSequence));
+  }
+
+  public boolean hasUndatedBaskets() {
+    return undatedBaskets;
   }
 
   public boolean hasAnsweredProbe() {

@@ -1,0 +1,63 @@
+package io.bordermine.site.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.bordermine.counting.PackedNames;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReceiptKeysTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1001|0001001",
+        "1001|' 1001\t'",
+        "1001|1001.00",
+        "0|000",
+        "-7|-07",
+        "A-1|\uFEFFA-1\u00A0",
+        "A-1|\u202DA-\u200B1\u202C",
+        "A-1|A-1\u2028",
+        "\u00E9|e\u0301",
+        "2026-03-02T10:41:00|2026-03-02 10:41",
+        "2026-03-02T10:41:00|2026-03-02 10:41:00.000",
+        "2026-03-02T10:41:00.5|2026-03-02 10:41:00.500000",
+        "2026-03-02T09:41:00Z|2026-03-02 10:41:00+01:00"
+      })
+  void spellingsOfOneIdHaveOneKey(String first, String second) {
+    assertEquals(computeKey("id", first), computeKey("id", second));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3.1,3.10",
+    "0a,a",
+    "A-01,A-1",
+    "a,A",
+    "7,-7",
+    "10,1",
+    "2026-03-02T10:41:00,2026-03-02T10:41:00Z"
+  })
+  void otherIdsHaveOtherKeys(String first, String second) {
+    assertNotEquals(computeKey("id", first), computeKey("id", second));
+  }
+
+  @Test
+  void valuesBelongToTheirFields() {
+    long key = computeKey("receipt,till", "1\u001F3");
+    assertEquals(key, computeKey("Till,Re ceipt", "03\u001F1"));
+    assertNotEquals(key, computeKey("till,receipt", "1\u001F3"));
+  }
+
+  @Test
+  void blankIdIsStillAnId() {
+    assertNotEquals(BasketHashes.NO_ID, computeKey("id", " "));
+  }
+
+  private static long computeKey(String fields, String id) {
+    return ReceiptKeys.of(PackedNames.of(new String[] {id}), IdFields.parse(fields)).keys()[0];
+  }
+}
