@@ -477,18 +477,26 @@ paths:
       - {name: batchId, in: path, required: true, schema: {type: string}}
     put:
       tags: [site]
-      summary: Insert a batch
+      summary: Write a batch of a till or, with operation, of a load
       parameters:
-        - {name: date, in: query, schema: {type: string, format: date}}
+        - {name: date, in: query, description: "YYYY-MM-DD; in a load also none", schema: {type: string}}
         - {name: replace, in: query, schema: {type: boolean, default: false}}
-        - {name: additional, in: query, schema: {type: boolean, default: false}}
         - {name: checkIdSpellings, in: query, schema: {type: boolean, default: false}}
         - {name: replaceDates, in: query, schema: {type: boolean, default: false}}
         - {name: stage, in: query, schema: {type: boolean, default: false}}
         - {name: parts, in: query, schema: {type: integer, minimum: 0, default: 0}}
-        - {name: ifNoneAfter, in: query, schema: {type: integer, format: int64, minimum: 0}}
-        - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
-        - {name: except, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/dryRun"}
+        - {$ref: "#/components/parameters/operation"}
+        - {$ref: "#/components/parameters/idFields"}
+        - {$ref: "#/components/parameters/source"}
+        - {$ref: "#/components/parameters/claim"}
+        - {$ref: "#/components/parameters/additional"}
+        - {$ref: "#/components/parameters/firstDate"}
+        - {$ref: "#/components/parameters/lastDate"}
+        - {$ref: "#/components/parameters/allSites"}
+        - {$ref: "#/components/parameters/timeZone"}
+        - {$ref: "#/components/parameters/dayStart"}
+        - {$ref: "#/components/parameters/changeDayRule"}
       requestBody:
         description: One basket a line, optionally compressed with gzip
         content:
@@ -538,32 +546,81 @@ paths:
           description: One batch a line
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LogEntry"}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/sites/{site}/receipts/lookup:
+  /v1/sites/{site}/loads/check:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       tags: [site]
-      summary: Find the dates on which the site has these receipt ids
-      parameters: [{name: date, in: query, schema: {type: string, format: date}}]
+      summary: Get the refusal of a load, or its action for each partition, without writing
+      parameters:
+        - {$ref: "#/components/parameters/operation"}
+        - {$ref: "#/components/parameters/idFields"}
+        - {$ref: "#/components/parameters/source"}
+        - {$ref: "#/components/parameters/claim"}
+        - {$ref: "#/components/parameters/additional"}
+        - {$ref: "#/components/parameters/firstDate"}
+        - {$ref: "#/components/parameters/lastDate"}
+        - {$ref: "#/components/parameters/allSites"}
+        - {$ref: "#/components/parameters/timeZone"}
+        - {$ref: "#/components/parameters/dayStart"}
+        - {$ref: "#/components/parameters/changeDayRule"}
       requestBody:
-        description: One receipt a line, optionally compressed with gzip
-        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/LoadInput"}}}
       responses:
         "200":
-          description: The preferred match of each receipt that has one
-          content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptMatches"}}}
+          description: The actions, in the order of the request
+          content: {application/json: {schema: {$ref: "#/components/schemas/LoadActions"}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/sites/{site}/overlaps/lookup:
+  /v1/sites/{site}/partitions:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      tags: [site]
+      summary: List the partitions
+      parameters:
+        - {$ref: "#/components/parameters/firstDate"}
+        - {$ref: "#/components/parameters/lastDate"}
+      responses:
+        "200":
+          description: The partitions by date
+          content: {application/json: {schema: {$ref: "#/components/schemas/Partitions"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [site]
+      summary: Expire dates or sources
+      parameters:
+        - {$ref: "#/components/parameters/firstDate"}
+        - {$ref: "#/components/parameters/lastDate"}
+        - {$ref: "#/components/parameters/dryRun"}
+        - {name: allDates, in: query, schema: {type: boolean, default: false}}
+        - {name: source, in: query, schema: {type: array, items: {type: string}}}
+        - {name: force, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The expiries are durable on both copies
+          content: {application/json: {schema: {$ref: "#/components/schemas/PartitionExpiry"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/day-rule:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      tags: [site]
+      summary: Read the rule that gives a time its business date
+      responses:
+        "200":
+          description: The stored rule, or the default
+          content: {application/json: {schema: {$ref: "#/components/schemas/DayRule"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/adoptions:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       tags: [site]
-      summary: Find the batches that share a part of these baskets
-      requestBody:
-        description: A line with 16 hexadecimal digits for each basket, and then one batch id a line
-        content: {text/plain: {schema: {type: string}}}
+      summary: State that the batches from fromDate on have the right site and date
+      parameters:
+        - {$ref: "#/components/parameters/firstDate"}
+        - {$ref: "#/components/parameters/idFields"}
+        - {$ref: "#/components/parameters/dryRun"}
       responses:
         "200":
-          description: The batches that share more baskets than independent sales would
-          content: {application/json: {schema: {$ref: "#/components/schemas/BatchOverlaps"}}}
+          description: What was newly confirmed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Adoption"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/log:
     parameters: [{$ref: "#/components/parameters/site"}]
@@ -660,6 +717,18 @@ components:
         Retry-After: {description: Seconds to wait after a 503, schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   parameters:
+    operation: {name: operation, in: query, schema: {enum: [insert, upsert, create, append, claim, overwrite]}}
+    idFields: {name: idFields, in: query, example: "till,receipt", schema: {type: string}}
+    source: {name: source, in: query, schema: {type: string}}
+    claim: {name: claim, in: query, schema: {type: string}}
+    additional: {name: additional, in: query, schema: {type: boolean, default: false}}
+    firstDate: {name: fromDate, in: query, schema: {type: string, format: date}}
+    lastDate: {name: toDate, in: query, schema: {type: string, format: date}}
+    allSites: {name: allSites, in: query, schema: {type: boolean, default: false}}
+    timeZone: {name: timeZone, in: query, schema: {type: string}}
+    dayStart: {name: dayStart, in: query, example: "04:00", schema: {type: string}}
+    changeDayRule: {name: changeDayRule, in: query, schema: {type: boolean, default: false}}
+    dryRun: {name: dryRun, in: query, schema: {type: boolean, default: false}}
     site: {name: site, in: path, required: true, schema: {type: string}}
     current: {name: current, in: query, schema: {type: boolean, default: false}}
     name: {name: name, in: path, required: true, schema: {type: string, maxLength: 100}}
@@ -1100,11 +1169,14 @@ components:
         replacedCount: {type: integer, description: Only for a batch with receipt ids}
         removedCount: {type: integer, description: Absent if 0}
         outdatedCount: {type: integer, description: Absent if 0}
+        voidedCount: {type: integer, description: Absent if 0}
+        unmatchedCount: {type: integer, description: Absent if 0}
+        contentHash: {type: string, description: Only with dryRun}
     Receipt:
       type: object
       required: [id, items]
       properties:
-        id: {oneOf: [{type: string}, {type: integer}]}
+        id: {type: [string, integer, array], items: {type: [string, integer]}}
         items: {type: array, items: {type: string}}
     LogEntry:
       type: object
@@ -1114,7 +1186,7 @@ components:
         type: {enum: [insert, expire]}
         batchId: {type: string}
         basketCount: {type: integer, format: int64}
-        date: {type: string, format: date}
+        date: {$ref: "#/components/schemas/PartitionDate"}
         replacedCount: {type: integer, description: Only in the log and for a correction}
         removedCount: {type: integer, description: Only in the log and for a correction}
         reinserted: {type: boolean, description: Only in the log and for an insert that undoes an automatic expiry}
@@ -1123,30 +1195,71 @@ components:
         receiptHash: {type: string}
         staged: {type: boolean}
         outdated: {type: boolean}
-    ReceiptMatches:
+    PartitionDate: {type: [string, "null"], format: date, description: Null for the undated partition}
+    LoadInput:
       type: object
-      required: [today, matches]
+      required: [partitions]
       properties:
-        today: {type: string, format: date}
-        matches:
+        partitions:
           type: array
           items:
             type: object
-            required: [date, kind, indexes]
+            required: [date, basketCount]
             properties:
-              date: {type: string, format: date}
-              kind: {enum: [ambiguous, equal, outdated, changed, unnormalized]}
-              indexes: {type: array, items: {type: integer}}
-    BatchOverlaps:
+              date: {$ref: "#/components/schemas/PartitionDate"}
+              basketCount: {type: integer, format: int64}
+              contentHash: {type: string}
+    LoadActions:
       type: object
-      required: [overlaps]
+      required: [partitions]
       properties:
-        overlaps:
+        partitions:
           type: array
           items:
             type: object
-            required: [batchId, distinctCount]
-            properties: {batchId: {type: string}, distinctCount: {type: integer}}
+            required: [date, action]
+            properties:
+              date: {$ref: "#/components/schemas/PartitionDate"}
+              action: {enum: [write, compare, skip, superseded]}
+    Partitions:
+      type: object
+      required: [partitions]
+      properties:
+        partitions:
+          type: array
+          items:
+            type: object
+            properties:
+              date: {$ref: "#/components/schemas/PartitionDate"}
+              kind: {enum: [receipts, snapshot, batches, null]}
+              basketCount: {type: integer, format: int64}
+              batchCount: {type: integer}
+              idFields: {type: array, items: {type: string}}
+              sources: {type: array, items: {type: string}}
+              claimed: {type: boolean}
+              overwritten: {type: boolean}
+              unconfirmed: {type: boolean}
+    PartitionExpiry:
+      type: object
+      required: [sequence, basketCount, batchCount]
+      properties:
+        sequence: {type: integer, format: int64}
+        basketCount: {type: integer, format: int64}
+        batchCount: {type: integer}
+    DayRule:
+      type: object
+      required: [timeZone, dayStart, stored]
+      properties:
+        timeZone: {type: [string, "null"]}
+        dayStart: {type: string}
+        stored: {type: boolean}
+    Adoption:
+      type: object
+      required: [sequence, basketCount, partitionCount]
+      properties:
+        sequence: {type: integer, format: int64}
+        basketCount: {type: integer, format: int64}
+        partitionCount: {type: integer}
     RetainedDates:
       type: object
       required: [dates]

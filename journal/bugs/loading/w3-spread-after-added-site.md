@@ -10,7 +10,7 @@
 | Store the list of sites in the batch id | Earlier batches lack it, and 600 names do not fit |
 | **Ask the sites where each receipt is** | Independent of the routing, the membership and the release |
 
-**Fix.** The [lookup](../../../docs/ingestion-api.md#lookup) goes to each site that has spread receipts of the date. A receipt that is found is sent there again, so that the site skips, refuses or
+**Fix.** The lookup goes to each site that has spread receipts of the date. A receipt that is found is sent there again, so that the site skips, refuses or
 replaces it. Only new receipts follow the hash. Baskets without ids are found by the hashes of their batches; the search for them assumed today's block size, and now also uses the stored one.
 
 **Cost.** A spread input that meets earlier spread receipts of its dates is sent to every such site once more, unless it equals its own source. That grows with the number of sites; `--spread` is for trials.

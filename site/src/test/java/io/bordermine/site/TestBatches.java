@@ -3,7 +3,7 @@ package io.bordermine.site;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.PackedNames;
-import io.bordermine.site.log.BatchContent;
+import io.bordermine.site.batch.BatchContent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

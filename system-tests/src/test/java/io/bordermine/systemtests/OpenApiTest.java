@@ -110,6 +110,15 @@ final class OpenApiTest {
   void repliesHaveTheDocumentedFields() throws Exception {
     assertReply("WriteReply", "PUT", "/v1/sites/site-000/batches/first", "tea jam\ntea\n");
     assertReply("LogEntry", "GET", "/v1/sites/site-000/log", "");
+    assertReply("Partitions", "GET", "/v1/sites/site-000/partitions", "");
+    assertReply("DayRule", "GET", "/v1/sites/site-000/day-rule", "");
+    assertReply("Adoption", "POST", "/v1/sites/site-000/adoptions?fromDate=2000-01-01", "");
+    assertReply("PartitionExpiry", "DELETE", "/v1/sites/site-000/partitions?source=unknown", "");
+    assertReply(
+        "LoadActions",
+        "POST",
+        "/v1/sites/site-000/loads/check?operation=create",
+        "{\"partitions\": [{\"date\": \"2000-01-01\", \"basketCount\": 1}]}");
     assertReply(
         "CatalogReply",
         "PUT",

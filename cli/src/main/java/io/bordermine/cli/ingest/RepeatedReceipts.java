@@ -1,7 +1,7 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.core.Validation;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 

@@ -12,6 +12,7 @@ import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.LoadAction;
+import io.bordermine.site.partitions.PartitionExpiry;
 import io.bordermine.site.partitions.RetentionPlan;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
@@ -103,6 +104,14 @@ public final class IngestionService {
           return DayRange.toEpochDay(date);
         };
     return submitWrite(new WriteRequest.Insert(batchId, batch, epochDay, date, options));
+  }
+
+  public CompletableFuture<PartitionExpiry.Result> expirePartitions(PartitionExpiry expiry) {
+    return runCommand(planner -> planner.expirePartitions(expiry))
+        .thenCompose(result ->
+            expiry.isCompletedBy(result)
+                ? CompletableFuture.completedFuture(result)
+                : expirePartitions(expiry).thenApply(result::add));
   }
 
   /** Fails with the refusal that a load would get, or returns its action for each epoch day. */

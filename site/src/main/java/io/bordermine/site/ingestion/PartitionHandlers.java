@@ -110,7 +110,7 @@ final class PartitionHandlers {
     var expiry =
         new PartitionExpiry(
             range, sources, parameters.parseFlag("force"), parameters.parseFlag("dryRun"));
-    return site.runCommand(planner -> planner.expirePartitions(expiry));
+    return site.expirePartitions(expiry);
   }
 
   static CompletableFuture<?> adoptBatches(IngestionService site, JsonExchange exchange) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.Validation;
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.DayRule;

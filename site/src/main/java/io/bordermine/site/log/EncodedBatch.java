@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.BatchCodec;
+import io.bordermine.site.batch.BatchContent;
+import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.batch.ReceiptKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BatchLimits;
-import io.bordermine.site.log.BatchContent;
+import io.bordermine.site.batch.BatchContent;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -2,9 +2,9 @@ package io.bordermine.site.ndjson;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
-import io.bordermine.site.log.BatchCodec;
-import io.bordermine.site.log.BatchContent;
-import io.bordermine.site.log.ReceiptKeys;
+import io.bordermine.site.batch.BatchCodec;
+import io.bordermine.site.batch.BatchContent;
+import io.bordermine.site.batch.ReceiptKeys;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

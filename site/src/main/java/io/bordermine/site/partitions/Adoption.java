@@ -1,8 +1,8 @@
 package io.bordermine.site.partitions;
 
-import io.bordermine.site.log.BasketHashes;
-import io.bordermine.site.log.IdFields;
-import io.bordermine.site.log.ReceiptKeys;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.RecordFields;

@@ -2,9 +2,9 @@ package io.bordermine.site.partitions;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.IdFields;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.Revision;
 import io.bordermine.site.log.wire.Origin;

@@ -36,7 +36,7 @@ public record DayRule(@Nullable ZoneId timeZone, LocalTime dayStart) {
   /** A zone may have several names. */
   boolean isEquivalentTo(DayRule other) {
     return dayStart.equals(other.dayStart)
-        && (timeZone == null || other.timeZone == null
+        && ((timeZone == null || other.timeZone == null)
             ? Objects.equals(timeZone, other.timeZone)
             : timeZone.getRules().equals(other.timeZone.getRules()));
   }

@@ -1,9 +1,9 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.core.Validation;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.IdFields;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.RecordFields;

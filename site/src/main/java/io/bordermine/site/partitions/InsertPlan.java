@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.IdFields;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.log.wire.StoredDayRule;

@@ -1,6 +1,6 @@
 package io.bordermine.site.partitions;
 
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.RecordFields;

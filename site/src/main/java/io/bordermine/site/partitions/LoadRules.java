@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.StoredDayRule;

@@ -2,7 +2,7 @@ package io.bordermine.site.partitions;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;

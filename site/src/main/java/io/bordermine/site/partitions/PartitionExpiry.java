@@ -3,7 +3,6 @@ package io.bordermine.site.partitions;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 
@@ -14,27 +13,47 @@ import java.util.stream.LongStream;
  * @param force whether a source may take receipts with it that other batches have also brought
  */
 public record PartitionExpiry(DayRange range, Set<String> sources, boolean force, boolean dryRun) {
-  /** What has left the window. */
-  public record Result(long sequence, long basketCount, int batchCount) {}
+  /** Bounds the memory of one group, and the time for which other writes wait. */
+  private static final int MAX_GROUP_BATCHES = 20_000;
 
-  /** Expires in log order, so that no prefix has a batch without its later corrections. */
+  /** What has left the window. */
+  public record Result(long sequence, long basketCount, int batchCount) {
+    public Result add(Result later) {
+      return new Result(
+          later.sequence, basketCount + later.basketCount, batchCount + later.batchCount);
+    }
+  }
+
+  /** Returns false if the expiry must be applied again for further batches. */
+  public boolean isCompletedBy(Result result) {
+    return dryRun || result.batchCount < MAX_GROUP_BATCHES;
+  }
+
+  /** Expires in log order, so that no correction leaves before the batch that it corrects. */
   Result applyTo(PartitionLog log) throws IOException {
-    List<RecordHeader> batches = log.streamBatches(range).filter(this::selectsBatch).toList();
-    if (!sources.isEmpty() && !force) {
-      for (RecordHeader insert : batches) {
+    long[] sequences =
+        log.streamBatches(range)
+            .filter(this::selectsBatch)
+            .limit(dryRun ? Long.MAX_VALUE : MAX_GROUP_BATCHES)
+            .mapToLong(RecordHeader::getSequence)
+            .toArray();
+    long basketCount = 0;
+    for (long sequence : sequences) {
+      RecordHeader insert = log.index.getHeader(sequence);
+      if (!sources.isEmpty() && !force) {
         new SharedReceipts(log).checkExpiry(insert, this::selectsBatch);
       }
+      basketCount += log.index.countRemainingBaskets(insert);
     }
-    long basketCount = batches.stream().mapToLong(log.index::countRemainingBaskets).sum();
     if (!dryRun) {
-      batches.forEach(log::addExpiry);
+      LongStream.of(sequences).mapToObj(log.index::getHeader).forEach(log::addExpiry);
       LongStream.of(
               log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
           .mapToObj(log.index::getHeader)
           .filter(this::selectsBatch)
           .forEach(insert -> log.addTransition(insert, Transition.TRANSITION_PURGE));
     }
-    return new Result(log.getSequence(), basketCount, batches.size());
+    return new Result(log.getSequence(), basketCount, sequences.length);
   }
 
   private boolean selectsBatch(RecordHeader insert) {

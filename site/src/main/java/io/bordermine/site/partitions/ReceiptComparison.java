@@ -3,8 +3,8 @@ package io.bordermine.site.partitions;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.BordermineException;
-import io.bordermine.site.log.BasketHashes;
-import io.bordermine.site.log.ReceiptKeys;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.Revision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

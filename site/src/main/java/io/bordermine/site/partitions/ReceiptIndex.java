@@ -1,7 +1,7 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.core.BordermineException;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordHeader;
 import java.io.IOException;

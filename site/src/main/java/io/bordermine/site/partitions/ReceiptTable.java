@@ -1,6 +1,6 @@
 package io.bordermine.site.partitions;
 
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.NativeHashTable;

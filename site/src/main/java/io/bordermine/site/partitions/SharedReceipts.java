@@ -2,7 +2,7 @@ package io.bordermine.site.partitions;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.site.log.BasketHashes;
+import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordHeader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.core.BordermineException;
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
 import java.io.ByteArrayInputStream;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;

@@ -3,11 +3,13 @@ package io.bordermine.site.ingestion;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.partitions.Content;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.LoadAction;
 import io.bordermine.site.partitions.PartitionEntry;
+import io.bordermine.site.partitions.PartitionExpiry;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
@@ -344,6 +346,43 @@ class LoadContractTest {
     site.assertFails("also brought", site.submitExpiry(DayRange.ALL, "morning"));
     assertEquals(
         2, site.site.waitFor(site.submitExpiry(DayRange.ALL, "morning", "day")).basketCount());
+  }
+
+  @Test
+  void expiryContinuesBeyondOneGroup() {
+    for (int year = 2000; year < 2060; year += 10) {
+      site.writeBatch(
+          "operation=overwrite&fromDate=%d-01-01&toDate=%d-12-31&date=%1$d-01-01"
+              .formatted(year, year + 9),
+          "tea");
+    }
+    PartitionExpiry.Result result = site.site.waitFor(site.submitExpiry(DayRange.ALL));
+    assertEquals(new PartitionExpiry.Result(site.getSequence(), 6, 21_915), result);
+    assertEquals(List.of(), site.listPartitions());
+  }
+
+  @Test
+  void relocationKeepsTheStateOfPartitions() {
+    site.site.logSettings = new LogSettings(4096, 1024, 2048, Duration.ofSeconds(1), 12);
+    site.addEarlierBatch("earlier", "2026-03-02", "3,1=tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.parse("till,receipt")));
+    String upsert = UPSERT + "&idFields=receipt,till";
+    site.writeBatch(upsert + "&dayStart=04:00", "2,3=");
+    site.writeBatch("a.1?operation=create&stage=true" + TUESDAY, "tea");
+    site.writeBatch("a?operation=create&parts=1" + TUESDAY, "jam");
+    site.writeBatch("operation=append&source=more" + TUESDAY, "rye");
+    List<PartitionEntry> partitions = site.listPartitions();
+    long lastSequence = site.getSequence();
+    for (int round = 0; round < 100; round++) {
+      site.writeBatch("short-" + round + "?date=2026-04-01", "tea");
+      site.site.expireBatch("short-" + round);
+      site.site.runSeconds(1);
+    }
+    assertTrue(site.site.primary.getLog().getBaseSequence() > lastSequence);
+    assertEquals(partitions, site.listPartitions());
+    assertEquals("skipped 2, voided 1", site.writeBatch(upsert, "1,3=tea", "2,3=jam"));
+    assertEquals("skipped 2", site.writeBatch("operation=create" + TUESDAY, "jam", "tea"));
+    site.assertRefused("--day-start 04:00", upsert + "&dayStart=00:00", "4,3=tea");
   }
 
   private void assertAction(LoadAction expected, String query, String date, Content input) {

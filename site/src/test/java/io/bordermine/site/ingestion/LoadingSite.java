@@ -9,8 +9,8 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.IdFields;
 import io.bordermine.site.log.LogRecord;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.ReceiptSummary;
@@ -128,9 +128,7 @@ final class LoadingSite {
   }
 
   CompletableFuture<PartitionExpiry.Result> submitExpiry(DayRange range, String... sources) {
-    return getService()
-        .runCommand(planner ->
-            planner.expirePartitions(new PartitionExpiry(range, Set.of(sources), false, false)));
+    return getService().expirePartitions(new PartitionExpiry(range, Set.of(sources), false, false));
   }
 
   List<PartitionEntry> listPartitions() {

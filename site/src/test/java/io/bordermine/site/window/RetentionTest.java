@@ -10,7 +10,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
-import io.bordermine.site.log.IdFields;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;

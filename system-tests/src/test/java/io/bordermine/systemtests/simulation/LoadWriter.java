@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.counting.BatchLimits;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.IdFields;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.DayRange;

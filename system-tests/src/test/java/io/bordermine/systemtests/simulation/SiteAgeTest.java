@@ -8,7 +8,7 @@ import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.simulation.SimulatedDisk;
-import io.bordermine.site.log.BatchContent;
+import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogSettings;

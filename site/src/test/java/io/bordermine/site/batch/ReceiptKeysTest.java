@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;

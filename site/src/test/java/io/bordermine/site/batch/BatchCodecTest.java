@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,6 +8,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.EncodedBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;

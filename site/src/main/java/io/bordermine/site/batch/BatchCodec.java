@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -49,7 +49,7 @@ public final class BatchCodec {
     }
   }
 
-  static byte[] encodeBatch(BatchContent content) {
+  public static byte[] encodeBatch(BatchContent content) {
     BasketBatch batch = content.baskets();
     int[] offsets = batch.offsets();
     int[] basketLengths = computeLengths(offsets);
@@ -123,12 +123,12 @@ public final class BatchCodec {
   }
 
   /** Decodes a payload, or throws if it is malformed. */
-  static BatchContent decodeBatch(byte[] payload) throws IOException {
+  public static BatchContent decodeBatch(byte[] payload) throws IOException {
     return decodeBatch(payload, true);
   }
 
   /** Counting needs no ids. */
-  static BatchContent decodeBatch(byte[] payload, boolean withIds) throws IOException {
+  public static BatchContent decodeBatch(byte[] payload, boolean withIds) throws IOException {
     ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
     try {
       ByteBuffer input = ByteBuffer.wrap(payload);

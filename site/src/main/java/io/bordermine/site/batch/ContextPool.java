@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import java.io.Closeable;
 import java.io.IOException;

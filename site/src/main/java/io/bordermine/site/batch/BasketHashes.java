@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;

@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.bordermine.site.log;
+package io.bordermine.site.batch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +28,7 @@ public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids, Packe
    * Returns what the log stores: only the ids of the baskets at {@code skippedIndexes}, and only
    * the receipts without items at {@code tombstoneIndexes}.
    */
-  BatchContent skipBaskets(BitSet skippedIndexes, int[] tombstoneIndexes) {
+  public BatchContent skipBaskets(BitSet skippedIndexes, int[] tombstoneIndexes) {
     BatchContent kept = removeBaskets(skippedIndexes);
     PackedNames skipped = requireNonNull(ids).selectNames(skippedIndexes.stream().toArray());
     return new BatchContent(
@@ -48,7 +48,7 @@ public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids, Packe
   }
 
   /** Returns the other baskets, in their order. */
-  BatchContent removeBaskets(BitSet removedIndexes) {
+  public BatchContent removeBaskets(BitSet removedIndexes) {
     if (removedIndexes.isEmpty()) {
       return this;
     }
