@@ -40,7 +40,7 @@ final class InputSpool implements Closeable {
   private final SpillFile lines = new SpillFile();
   private final SpillFile rows = new SpillFile();
   private final ByteBuffer rowBuffer =
-      ByteBuffer.allocate(Long.BYTES * SpooledInput.COLUMN_COUNT << 12);
+      ByteBuffer.allocate(4096 * SpooledInput.COLUMN_COUNT * Long.BYTES);
   private final BitSet voids = new BitSet();
   private final BitSet exchanges = new BitSet();
   private final boolean writesIds;

@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.client.Receipt;
@@ -38,7 +39,7 @@ final class AdoptCommandTest extends CommandFixture {
   @Test
   void adoptionNamesTheFieldsOfStoredIds() throws IOException {
     insertReceipts("till", null, new Receipt("3\u001F1", List.of("tea")));
-    LocalDate date = sites.getClient().getBatch("a", "till").date();
+    LocalDate date = requireNonNull(sites.getClient().getBatch("a", "till").date());
     assertRefused("site a", "adopt --id-fields=store,till,receipt --from-date=" + date);
     runCommand("adopt --id-fields=till,receipt --from-date=" + date);
     writeFile("x.csv", "receipt,till,item\n1,3,tea\n3,1,jam\n");
@@ -49,6 +50,6 @@ final class AdoptCommandTest extends CommandFixture {
 
   private LocalDate insertUndatedReceipt() {
     insertReceipts("till", null, new Receipt("1", List.of("tea")));
-    return sites.getClient().getBatch("a", "till").date();
+    return requireNonNull(sites.getClient().getBatch("a", "till").date());
   }
 }

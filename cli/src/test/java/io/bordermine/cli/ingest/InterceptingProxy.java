@@ -78,8 +78,9 @@ final class InterceptingProxy implements AutoCloseable {
       byte[] body = exchange.getRequestBody().readAllBytes();
       if (failingRequests.test(line)) {
         exchange.sendResponseHeaders(errorCode.getHttpStatus(), 0);
-        String error = "{\"error\": {\"code\": \"%s\", \"message\": \"injected\"}}";
-        exchange.getResponseBody().write(error.formatted(errorCode).getBytes(UTF_8));
+        String error =
+            "{\"error\": {\"code\": \"%s\", \"message\": \"injected\"}}".formatted(errorCode);
+        exchange.getResponseBody().write(error.getBytes(UTF_8));
         return;
       }
       HttpRequest.Builder request =
