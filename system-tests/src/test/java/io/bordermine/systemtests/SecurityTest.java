@@ -152,7 +152,7 @@ final class SecurityTest {
     Path file =
         Files.writeString(
             directory.resolve("two-stores.csv"),
-            "store,date,receipt,item\nsite-000,2024-03-01,1,tea\nsite-001,2024-03-01,1,jam\n");
+            "store,date,receipt,item\nsite-000,2099-03-01,1,tea\nsite-001,2099-03-01,1,jam\n");
     Commands.runBordermine(
             "ingest",
             file,
@@ -160,7 +160,7 @@ final class SecurityTest {
             "--token-file=" + directory.resolve("tokens/ingestion-site-000.token"))
         .assertFailure(1, "PERMISSION_DENIED: site site-001");
     try (BordermineClient client = createAdministratorClient(directory)) {
-      assertEquals(List.of(), client.listBatches("site-000", Map.of("toDate", "2024-03-01")));
+      assertEquals(List.of(), client.listBatches("site-000", Map.of("fromDate", "2099-03-01")));
     }
   }
 

@@ -11,8 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time zone and the day start that a site stores with its first load. */
 final class DayRulesTest extends CommandFixture {
-  private static final String TIME_HEADER = "site,time,receipt,item\n";
-  private static final String INGEST = "ingest x.csv --time-column=time";
+  private static final String TIME_HEADER = "site,timestamp,receipt,item\n";
+  private static final String INGEST = "ingest x.csv --time-column=timestamp";
 
   /** W136. */
   @Test
@@ -26,6 +26,15 @@ final class DayRulesTest extends CommandFixture {
     assertBaskets(formatBaskets(0, 24));
   }
 
+  /** W136. */
+  @Test
+  void exportThatWasDatedAsWrittenIsRefusedWithAZone() {
+    writeFile("x.csv", TIME_HEADER + "a,2024-03-01T00:30:00+01:00,1,tea\n");
+    runCommand("ingest x.csv");
+    assertUnchanged("1 already present", "ingest x.csv");
+    assertRefused("--change-day-rule", INGEST + " --time-zone=UTC");
+  }
+
   @Test
   void eachSiteOfAFileInheritsItsOwnRule() {
     writeFile("x.csv", TIME_HEADER + "a,2024-03-01 12:00,1,tea\n");
@@ -34,7 +43,7 @@ final class DayRulesTest extends CommandFixture {
     runCommand(INGEST);
     assertEquals(List.of("2024-03-01"), listDates("a"));
     assertEquals(List.of("2024-03-02"), listDates("b"));
-    runCommand("ingest x.csv --date-column=time --where=site=b");
+    runCommand("ingest x.csv --date-column=timestamp --where=site=b");
     assertEquals(List.of("2024-03-02"), listDates("b"));
   }
 

@@ -157,8 +157,9 @@ final class ReceiptLoadingTest extends CommandFixture {
 
   @Test
   void twoSpellingsOfAnIdInOneInputAreRefusedBeforeAnyWrite() {
-    writeFile("x.csv", HEADER + "a,2024-03-01,1,tea\nb,2024-03-01,7,egg\nb,2024-03-01,007,ham\n");
-    assertRefused("site b, 2024-03-01: the input has one receipt twice", "ingest x.csv");
+    writeFile("x.csv", HEADER + "a,2024-03-01,1,tea\nb,2024-03-01,7,egg\n");
+    writeFile("y.csv", HEADER + "b,2024-03-01,007,ham\n");
+    assertRefused("site b, 2024-03-01: the input has one receipt twice", "ingest x.csv y.csv");
   }
 
   @Test
