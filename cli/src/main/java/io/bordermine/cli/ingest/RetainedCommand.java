@@ -48,7 +48,7 @@ public final class RetainedCommand {
       return parameters;
     }
 
-    void runTasks(
+    private void runTasks(
         Function<RetainedBatches, RetainedBatches.Outcome> change,
         Function<Collection<Task>, String> formatter) {
       Map<String, Object> dateRange = createParameters();
