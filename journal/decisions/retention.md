@@ -65,9 +65,13 @@ After a correction of the clocks, retained dates accept writes again. If their k
 
 `RetentionTest` has each rule, `RetentionSimulationTest` mixes wrong clocks with power losses, failovers and old, empty and corrupt disks, and `RetentionCommandsTest` runs the commands and a backup on real processes.
 
+Seeds 479 and 1518 of the simulation, whose logs keep records for 2 days instead of 90, met an older rule: an old or corrupt log whose last record has a time far beyond the other copy's base counts as another history, and the copies
+wait until it is moved away. That takes clocks that were over 90 days ahead, and loses nothing. The simulation applies that remedy.
+
 | Earlier test | Now |
 |---|---|
 | `ClockJumpReportTest` and `LeaderClockJumpTest`, which expected a suspension | `ClockJumpTest` runs the same histories, corrects the clocks, reinserts, and expects every basket in an exact answer |
 | `AutomaticWindowTest`: a jump during a reboot of every machine, of one copy at a time, or with a lost disk | The same histories expect the batch to be reinserted |
 | `promotedReplicaNeedsNoSecondConfirmation`, `oldDiskOfThePrimaryDoesNotSuspendExpiry` | In `RetentionTest`, with an expiry in the log. The old-disk history without one is `oldDiskOfAnIdlePrimaryCountsAsALongShutdown`. |
+| `SiteAgeTest` moved only the wall clocks, for two years, which now purges nothing | It advances the monotonic clocks with them. Its limits are unchanged. |
 | The fault script `replaced_disk_suspends_expiry_at_idle_site`, whose setup is a jump | `AutomaticWindowTest.emptyDiskOfAnIdlePrimaryDoesNotSuspendExpiry` |

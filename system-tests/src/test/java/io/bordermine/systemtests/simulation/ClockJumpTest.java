@@ -283,6 +283,18 @@ class ClockJumpTest {
   }
 
   @Test
+  void retainedBatchesTakeNoCountingMemory() {
+    var test = new Fixture(0, 1);
+    assertTrue(test.cluster.sumCounter("bordermine.window.memory.bytes") > 0);
+    test.setAllClocks(GAP);
+    test.runSeconds(20);
+    var _ = test.site.primary().getIngestion().confirmClock();
+    test.runSeconds(20);
+    assertEquals(0, test.cluster.sumCounter("bordermine.window.memory.bytes"));
+    test.assertNothingLost();
+  }
+
+  @Test
   void warmAnswersFollowEarlyExpiriesAndReinsertions() {
     var test = new Fixture(0, 1);
     test.client.insertBatch(0, "7x milk tea / 2x jam");

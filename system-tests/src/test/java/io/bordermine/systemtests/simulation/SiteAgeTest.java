@@ -112,9 +112,9 @@ class SiteAgeTest {
       LogIndex index = site.primary().getIngestion().getLog().getIndex();
       peakRecordCount =
           Math.max(peakRecordCount, index.getTail().sequence() - index.getBase().getSequence());
-      Duration skew = Duration.ofHours(12L * stepCount++);
-      site.getCopies().forEach(copy -> copy.machine.setClockSkew(skew));
-      cluster.getLeader().machine.setClockSkew(skew);
+      Duration elapsed = Duration.ofHours(stepCount++ == 0 ? 0 : 12);
+      site.getCopies().forEach(copy -> copy.machine.advanceClocks(elapsed));
+      cluster.getLeader().machine.advanceClocks(elapsed);
       cluster.simulation.runFor(Duration.ofSeconds(12));
       IntStream.range(0, BATCHES_PER_STEP)
           .forEach(_ -> insertReceipts("batch", ++batchCount, "", InsertOptions.Mode.ADD));
