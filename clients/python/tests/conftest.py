@@ -16,6 +16,12 @@ def run_command(*arguments: object, cwd: Path = ROOT) -> str:
     return subprocess.check_output(list(map(str, arguments)), cwd=cwd, text=True, timeout=900)
 
 
+def fetch_counts(client: Client) -> dict[str, int]:
+    frame = client.run_query(min_count=1, allow_lag="none").fetch_itemsets()
+    keys = (",".join(sorted(items)) for items in frame["itemsets"])
+    return dict(zip(keys, frame["count"], strict=True))
+
+
 def find_free_port_range() -> int:
     """Return the first of PORT_COUNT free ports below those of the Java tests."""
     while True:
@@ -46,6 +52,4 @@ def client(cluster_directory: Path) -> Iterator[Client]:
     """A client of a cluster whose window is empty."""
     with Client.from_cluster_file(cluster_directory) as client:
         yield client
-        for site in client.sites:
-            for batch_id in {entry.batch_id for entry in client.read_log(site)}:
-                client.expire_batch(site, batch_id, force=True)
+        client.expire_baskets(all_dates=True)

@@ -4,25 +4,17 @@ import signal
 import subprocess
 import time
 from contextlib import closing
-from functools import partial
 from pathlib import Path
 
 import httpx
 import pandas as pd
-import pyarrow.parquet
 import pytest
-from conftest import ROOT, run_command
+from conftest import ROOT, fetch_counts, run_command
 from mlxtend.frequent_patterns import association_rules, fpgrowth
 
 from bordermine import Client, InvalidInputError
 
 MEASURES = ["support", "confidence", "lift", "leverage", "conviction"]
-
-
-def fetch_counts(client: Client) -> dict[str, int]:
-    frame = client.run_query(min_count=1, allow_lag="none").fetch_itemsets()
-    keys = (",".join(sorted(items)) for items in frame["itemsets"])
-    return dict(zip(keys, frame["count"], strict=True))
 
 
 def index_rules(rules: pd.DataFrame) -> pd.DataFrame:
@@ -131,7 +123,7 @@ def test_invalid_input_inserts_nothing(client: Client) -> None:
         client.insert_baskets(["tea jam"], site="site-000", batch_id="invalid")
     with pytest.raises(InvalidInputError, match="insert_receipts"):
         client.insert_baskets(frame, site="site-000", batch_id="invalid")
-    with pytest.raises(InvalidInputError, match="ambiguous; pass date_order"):
+    with pytest.raises(InvalidInputError, match="not a date in ISO 8601"):
         client.insert_receipts(
             frame,
             site="site-000",
@@ -209,35 +201,6 @@ def test_watch_and_query_survive_leader_failure(client: Client, cluster_director
     run_command(ROOT / "bin/bordermine", "cluster", "start", "--data-dir", cluster_directory)
 
 
-def test_undated_insert_of_loaded_receipts_creates_its_batch(client: Client) -> None:
-    def insert_frame(frame: pd.DataFrame, batch_id: str) -> dict[str, bool]:
-        replies = client.insert_receipts(
-            frame, batch_id=batch_id, site="site-000", basket_column="receipt", item_column="item"
-        )
-        return {reply.batch_id: reply.duplicate for reply in replies}
-
-    frame = pd.DataFrame({"receipt": ["U1"], "item": "plum"})
-    insert_frame(frame.assign(date="2026-06-05"), "first")
-    for duplicate in (False, True):
-        assert insert_frame(frame, "again") == {"again.2026-06-05": duplicate, "again": duplicate}
-    # The empty batch must not count as one without receipt ids.
-    insert_frame(frame.assign(receipt="U2"), "next")
-    client.expire_batch("site-000", "again")
-    assert fetch_counts(client) == {"plum": 2}
-
-
-def test_id_stored_with_control_characters_counts_once(client: Client) -> None:
-    frame = pd.DataFrame({"Bill": ["\x021\x03"], "SKU": "egg", "Date": "2025-06-01"})
-    insert = partial(
-        client.insert_receipts, frame, basket_column="Bill", item_column="SKU", site="site-000"
-    )
-    insert(batch_id="control-kept", item_formatting="keep")
-    insert(batch_id="control-kept-again", item_formatting="keep")
-    with pytest.raises(InvalidInputError, match="item_formatting='keep'"):
-        insert(batch_id="control-trimmed")
-    assert fetch_counts(client) == {"egg": 1}
-
-
 def test_saved_view_gets_the_stored_spelling(client: Client) -> None:
     typed = "cafe\u0301"
     client.insert_baskets([[typed, "jam"]], site="site-000", batch_id="view-spelling")
@@ -249,85 +212,17 @@ def test_saved_view_gets_the_stored_spelling(client: Client) -> None:
         assert row_count == expected_row_count
 
 
-def insert_receipt(client: Client, receipt_id: str, batch_id: str, **options) -> None:
-    frame = pd.DataFrame({"Bill": [receipt_id], "SKU": "egg", "Date": "2025-06-01"})
-    options |= {"basket_column": "Bill", "item_column": "SKU"}
-    client.insert_receipts(frame, site="site-000", batch_id=batch_id, **options)
-
-
-def test_id_in_another_formatting_is_refused(client: Client) -> None:
-    pairs = [("1", "\u202d1\u202c"), ("2", "\x022\x03"), ("\u202d3\u202c", "3")]
-    for index, (stored_id, repeated_id) in enumerate(pairs):
-        insert_receipt(client, stored_id, f"formatting-{index}", item_formatting="keep")
-        with pytest.raises(InvalidInputError, match="invisible"):
-            insert_receipt(client, repeated_id, "other-formatting", item_formatting="keep")
-    assert fetch_counts(client) == {"egg": 3}
-
-
-def test_plain_id_after_a_kept_one_counts_once(client: Client) -> None:
-    insert_receipt(client, "\u202d1\u202c", "kept-id", item_formatting="keep")
-    with pytest.raises(InvalidInputError, match="replace_dates"):
-        insert_receipt(client, "1", "plain-id")
-    assert fetch_counts(client) == {"egg": 1}
-    insert_receipt(client, "2", "other-plain-id")
-    assert fetch_counts(client) == {"egg": 2}
-    insert_receipt(client, "1", "plain-id", replace_dates=True)
-    insert_receipt(client, "1", "plain-id-again")
-    assert fetch_counts(client) == {"egg": 1}
-
-
-def test_parquet_duration_is_no_date(
-    client: Client, cluster_directory: Path, tmp_path: Path
+def test_catalog_that_matches_no_item_is_reported(
+    client: Client, cluster_directory: Path, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
-    durations = pd.Series([1_500_000_000], dtype="timedelta64[ns]")
-    path = tmp_path / "durations.parquet"
-    pd.DataFrame({"Receipt": "1", "Item": "egg", "scan_time": durations}).to_parquet(path)
-    options = ("--site=site-000", "--date=2025-06-01", "--cluster", cluster_directory)
-    run_command(ROOT / "bin/bordermine", "ingest", path, *options)
-    assert fetch_counts(client) == {"egg": 1}
-
-
-def test_parquet_duration_is_refused_as_the_date_column(
-    client: Client, cluster_directory: Path, tmp_path: Path
-) -> None:
-    durations = pd.Series([1_500_000_000], dtype="timedelta64[ns]")
-    path = tmp_path / "durations.parquet"
-    pd.DataFrame({"Receipt": "1", "Item": "egg", "timestamp": durations}).to_parquet(path)
-    command = (ROOT / "bin/bordermine", "ingest", path, "--site=site-000")
-    cluster_option = f"--cluster={cluster_directory}"
-    result = subprocess.run(
-        [*command, cluster_option, "--time-zone=UTC"],
-        capture_output=True,
-        text=True,
-        timeout=120,
-        check=False,
-    )
-    assert result.returncode == 2
-    assert "the date column 'timestamp' has durations" in result.stderr
-    run_command(*command, cluster_option, "--date-column=none", "--date=2025-06-01")
-    assert fetch_counts(client) == {"egg": 1}
-
-
-@pytest.mark.parametrize("arrow_schema", [None, "", "not Base64", "/////wAAAAD///9/"])
-def test_parquet_integer_is_a_date_unless_the_schema_states_a_duration(
-    cluster_directory: Path, tmp_path: Path, arrow_schema: str | None
-) -> None:
-    seconds = pyarrow.array([1_500_000_000])
-    columns = {"scan_time": seconds.cast(pyarrow.duration("ns")), "sold_at": seconds}
-    table = pyarrow.table({"Receipt": ["1"], "Item": ["egg"]} | columns)
-    path = tmp_path / "times.parquet"
-    has_schema = arrow_schema is None
-    with pyarrow.parquet.ParquetWriter(path, table.schema, store_schema=has_schema) as writer:
-        writer.write_table(table)
-        if not has_schema:
-            writer.add_key_value_metadata({"ARROW:schema": arrow_schema})
-    options = ("--site=site-000", "--date=2025-06-01", f"--cluster={cluster_directory}")
-    result = subprocess.run(
-        [ROOT / "bin/bordermine", "ingest", path, *options],
-        capture_output=True,
-        text=True,
-        timeout=120,
-        check=False,
-    )
-    assert result.returncode == 2
-    assert f"is in '{'sold_at' if has_schema else 'scan_time'}'" in result.stderr
+    client.insert_baskets([[7], [7, 8]], site="site-000", batch_id="unpadded")
+    file = tmp_path / "catalog.csv"
+    file.write_text("code,category\n007,drinks\n")
+    for arguments, expected in [
+        (["catalog", str(file)], "warning: no item is in the catalog"),
+        (["query", "--min-count=1", "--level=category"], "warning: items that the catalog lacks"),
+    ]:
+        command = [str(ROOT / "bin/bordermine"), *arguments, f"--cluster={cluster_directory}"]
+        assert expected in subprocess.run(command, capture_output=True, text=True).stderr
+    client.run_query(min_count=1, scope={"level": "category"})
+    assert "the catalog lacks" in caplog.text

@@ -8,13 +8,18 @@ from typing import Any
 import pandas as pd
 import pytest
 
-from bordermine import Client, InvalidInputError, PartialInsertError
+from bordermine import Client, InvalidInputError
 
 
 def insert_rows(client: Client, batch_id: str, *rows: tuple[str, str, str], **options: Any) -> None:
     frame = pd.DataFrame(rows, columns=["Store", "Date", "Item"]).assign(Bill=1)
     client.insert_receipts(
-        frame, batch_id=batch_id, basket_column="Bill", item_column="Item", **options
+        frame,
+        batch_id=batch_id,
+        basket_column="Bill",
+        item_column="Item",
+        date_column="Date",
+        **options,
     )
 
 
@@ -22,24 +27,11 @@ def count_baskets(client: Client) -> int:
     return client.count_itemsets([["tea"]], allow_lag="none").basket_count
 
 
-@pytest.mark.parametrize("other_site", ["site-000", "site-001"])
-def test_rejection_after_an_insert_is_no_input_error(client: Client, other_site: str) -> None:
-    insert_rows(client, f"first-{other_site}", ("site-000", "2026-05-02", "tea"))
-    conflict = ("site-000", "2026-05-02", "jam")
-    with pytest.raises(InvalidInputError, match="BATCH_CONFLICT"):
-        insert_rows(client, f"second-{other_site}", conflict)
-    assert count_baskets(client) == 1
-    with pytest.raises(PartialInsertError, match=f"BATCH_CONFLICT.*sent to {other_site}") as error:
-        insert_rows(client, f"third-{other_site}", (other_site, "2026-05-01", "tea"), conflict)
-    assert not isinstance(error.value, InvalidInputError)
-    assert count_baskets(client) == 2
-
-
 def test_rows_of_another_site_are_refused(client: Client) -> None:
-    with pytest.raises(InvalidInputError, match="has the site 'site-001'"):
+    with pytest.raises(InvalidInputError, match="site_column='Store'"):
         insert_rows(client, "other", ("site-001", "2026-05-03", "tea"), site="site-000")
     assert count_baskets(client) == 0
-    insert_rows(client, "number", ("17", "2026-05-03", "tea"), site="site-000")
+    insert_rows(client, "number", ("17", "2026-05-03", "tea"), site="site-000", site_column="none")
     assert count_baskets(client) == 1
 
 
@@ -53,6 +45,14 @@ def test_rows_of_another_site_are_refused(client: Client) -> None:
         lambda client: client.insert_receipts([], batch_id="a", basket_column="a", item_column="b"),
         lambda client: insert_rows(client, "a", ("site-000", "2026-05-04", "tea"), day_start="4"),
         lambda client: insert_rows(client, "a", ("site-000", "2026-05-04", "tea"), unknown=1),
+        lambda client: client.insert_baskets([[1]], site="site-000", additional=True),
+        lambda client: client.insert_baskets([[1]], site="site-000", source="a", batch_id="b"),
+        lambda client: client.insert_baskets([], site="site-000", replace_dates=True),
+        lambda client: client.insert_batch("site-000", "a", pd.DataFrame({"tea": [1]})),
+        lambda client: client.expire_baskets(),
+        lambda client: client.expire_baskets(from_date="2026-05-04"),
+        lambda client: client.expire_baskets(date="2026-05-04", all_dates=True),
+        lambda client: client.adopt_batches(None),
         lambda client: client.expire_batch("site-000", datetime.date(2026, 5, 4)),
         lambda client: client.count_itemsets([["tea"]], timeout_ms="soon"),
         lambda client: client.run_query(min_count=1, sort=3),

@@ -1,10 +1,11 @@
-"""The client reads a table as the ``ingest`` command does. No test needs a cluster."""
+"""How a frame becomes baskets. No test needs a cluster."""
 
 import datetime
 import io
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pandas as pd
@@ -14,65 +15,140 @@ from conftest import ROOT
 from bordermine import InvalidInputError
 from bordermine.baskets import read_baskets
 from bordermine.catalog import read_catalog_items
-from bordermine.receipts import read_receipts
+from bordermine.dates import DayRule
+from bordermine.receipts import Table, check_no_partition_index, read_receipts
 
-RESOURCES = ROOT / "formats/src/test/resources"
-CASES = [
-    [field.strip() for field in line.split("|")]
-    for line in (RESOURCES / "receipt-cases.txt").read_text(encoding="utf-8").splitlines()
-    if not line.startswith("#")
-]
+CHICAGO = DayRule(ZoneInfo("America/Chicago"), None)
+LATE_CHICAGO = DayRule(CHICAGO.time_zone, datetime.time(4))
+NO_RULE = DayRule(None, None)
+QUANTITY = {"quantity_column": "Qty"}
+DATE = {"date_column": "At"}
 
 
-def format_receipts(frame: pd.DataFrame, **options: Any) -> str:
-    basket_columns = options.pop("basket_column", "Bill").split(",")
+def read_table(frame: pd.DataFrame, **options: Any) -> Table:
+    basket_column = options.pop("basket_column", "Bill")
     item_column = options.pop("item_column", "SKU")
-    # InputOptionsTest reads the shared cases with this value too.
-    options.setdefault("item_formatting", "remove")
-    if "Store" not in frame.columns:
-        options.setdefault("site", "east")
-    groups = read_receipts(frame, basket_columns, item_column, options)  # type: ignore[arg-type]
-    return " + ".join(
-        " ".join([str(date)] * bool(date) + sorted(items))
-        for (_, date), receipts in groups.items()
-        for _, items in receipts
-        if items
+    rule = options.pop("rule", None)
+    if rule:
+        options["time_column"] = "At"
+    return read_receipts(
+        frame, basket_column, item_column, options, ["a"], lambda sites: dict.fromkeys(sites, rule)
     )
 
 
-def convert_option(text: str) -> dict[str, Any]:
-    """Return the parameters for options of the command line."""
-    first, separator, rest = text.partition(" --")
-    if separator:
-        return convert_option(first) | convert_option(rest)
-    option, _, value = text.partition(" ")
-    name = option.removeprefix("--").replace("-", "_")
-    match name:
-        case "":
-            return {}
-        case "ignore_column":
-            return {"ignore_columns": [value]}
-        case "day_start":
-            return {name: datetime.time.fromisoformat(value)}
-        case "where":
-            column, values = value.split("=")
-            return {name: {column: values.split(",")}}
-    return {name: value or True}
+def format_receipts(frame: pd.DataFrame, **options: Any) -> str:
+    return " + ".join(
+        " ".join([str(date)] * bool(date) + (basket.items or ["void"]))
+        for (_, date), baskets in read_table(frame, **options).partitions.items()
+        for basket in baskets
+    )
+
+
+def parse_frame(lines: str, infers_types: bool) -> pd.DataFrame:
+    file = io.StringIO(lines.replace("~", "\n"))
+    return pd.read_csv(file, dtype=None if infers_types else str, keep_default_na=False)
 
 
 @pytest.mark.parametrize("infers_types", [False, True])
-@pytest.mark.parametrize(("lines", "option", "expected"), CASES)
-def test_frame_is_read_like_the_file(
-    lines: str, option: str, expected: str, infers_types: bool
+@pytest.mark.parametrize(
+    ("lines", "options", "expected"),
+    [
+        ("Bill,SKU~1,egg~2,fig~1,ham~2,nut", {}, "egg ham + fig nut"),
+        ("Bill,SKU~1, egg ~1,big\u00a0ham~2,big ham\u200b", {}, "big ham egg + big ham"),
+        ("Bill,SKU~1,egg~\u202d1\u202c,ham~,", {}, "egg ham"),
+        ("Bill,SKU~1,egg~Bill,SKU~1,ham~2,fig~Total,3", {}, "egg ham + fig"),
+        ("Bill,SKU~1,egg~1,Total", {"null_value": "Total"}, "egg"),
+        ("Bill,SKU~1,4.01E+12~1,egg", {"allow_float_codes": True}, "4.01E+12 egg"),
+        ("Bill,SKU~1,egg;ham~2,fig", {"item_separator": ";"}, "egg ham + fig"),
+        ("Bill,SKU~1,egg;ham~2,[1]", {"item_separator": "none"}, "egg;ham + [1]"),
+        ("Bill,SKU~1,[A1] Egg [500g]~1,ham", {}, "[A1] Egg [500g] ham"),
+        ("Store,Bill,SKU~east,1,egg~west,1,ham", {"site_column": "Store"}, "egg + ham"),
+        ("Store,Bill,SKU~east,1,egg~west,1,ham", {"site_column": "none"}, "egg ham"),
+        ("Store,Bill,SKU~east,1,egg~west,1,ham", {"ignore_columns": ["Store"]}, "egg ham"),
+        ("Till,Bill,SKU~1,7,egg~2,7,ham", {"basket_column": ["Till", "Bill"]}, "egg + ham"),
+        ("Bill,SKU,Type,dt,Units~1,egg,RETURN,2025-06-01,-1", {}, "egg"),
+        ("Bill,SKU,Art~1,egg,Sale~2,ham,Refund", {"where": {"Art": "sale"}}, "egg"),
+        ("Bill,SKU,Qty~1,egg,2~1,ham,1~1,ham,-1~1,fig,0", QUANTITY, "egg"),
+        ("Bill,SKU,Qty~1,egg,0.1~1,egg,0.2~1,egg,-0.3~2,ham,1", QUANTITY, "void + ham"),
+        ("Bill,SKU,Qty~1,egg,1~2,ham,-1", QUANTITY, "egg"),
+        (
+            "Bill,SKU,Qty~1,egg,-1~2,ham,-1~3,fig,1",
+            QUANTITY | {"sales_sign": "negative"},
+            "egg + ham",
+        ),
+        (
+            "At,Bill,SKU~2025-06-01,4,egg~20250602,4,fig~Total,5,2",
+            DATE,
+            "2025-06-01 egg + 2025-06-02 fig",
+        ),
+        ("At,Bill,SKU~2025-06-02T00:00:00Z,4,egg", DATE, "2025-06-02 egg"),
+        ("At,Bill,SKU~2025-06-01T23:00:00-06:00,4,egg", DATE, "2025-06-01 egg"),
+        ("At,Bill,SKU~2025-06-02T00:00:00Z,4,egg", {"rule": CHICAGO}, "2025-06-01 egg"),
+        ("At,Bill,SKU~2025-06-02 00:00,4,egg", {"rule": CHICAGO}, "2025-06-02 egg"),
+        (
+            "At,Bill,SKU~2025-06-01 23:58,4,egg~2025-06-02 03:59,4,ham~2025-06-02 04:00,4,fig",
+            {"rule": LATE_CHICAGO},
+            "2025-06-01 egg ham + 2025-06-02 fig",
+        ),
+    ],
+)
+def test_rows_are_grouped_by_the_named_columns(
+    lines: str, options: dict[str, Any], expected: str, infers_types: bool
 ) -> None:
-    file = io.StringIO(lines.replace("~", "\n"))
-    frame = pd.read_csv(file, dtype=None if infers_types else str, keep_default_na=False)
-    if expected.startswith("refused: "):
-        message = expected.removeprefix("refused: ").removeprefix("--").replace("-", ".")
-        with pytest.raises(InvalidInputError, match=message):
-            format_receipts(frame, **convert_option(option))
-    else:
-        assert format_receipts(frame, **convert_option(option)) == expected
+    assert format_receipts(parse_frame(lines, infers_types), **options) == expected
+
+
+@pytest.mark.parametrize("infers_types", [False, True])
+@pytest.mark.parametrize(
+    ("lines", "options", "message"),
+    [
+        ("Store,Bill,SKU~east,1,egg", {}, "site_column='Store'"),
+        ("Store,Bill,SKU~east,1,egg", {"site": "a", "site_column": "Store"}, "exactly one"),
+        ("Date,Bill,SKU~2025-06-01,1,egg", {}, "date_column='Date'"),
+        ("Date,Bill,SKU~2025-06-01,1,egg", {"basket_column": ["Date", "Bill"]}, "date_column"),
+        ("Bill,SKU,Quantity Sold~1,egg,1", {}, "quantity_column='Quantity Sold'"),
+        ("Bill,SKU~1,egg~,ham", {}, "has no value"),
+        ("Bill,SKU~1,egg~NULL,ham", {}, "has no value"),
+        ("Bill,SKU~A1,egg~(not set),ham", {}, "has no value"),
+        ("Bill,SKU~1,egg~\u202a\u202c,ham", {}, "invalid id"),
+        ("Bill,SKU~1,egg~\uff11,ham", {}, "non-ASCII digits"),
+        ("Bill,SKU~7,egg~007,ham~A1,fig", {}, "leading zeros"),
+        ("Bill,SKU~1,egg~1,ham~Summe,2", {}, "footer"),
+        ("Bill,SKU~1,~2,", {}, "has no values"),
+        ("Bill,SKU~1,egg~1,Total", {}, "null_value"),
+        ("Bill,SKU~1,NULL~1,egg", {}, "null_value"),
+        ("Bill,SKU~1,4.01234E+12~1,4011", {}, "exponent notation"),
+        ("Bill,SKU~1.0,egg~B2,ham", {}, "floating point"),
+        ("Bill,SKU~1,True~1,False", {}, "Boolean"),
+        ("Bill,SKU~1,egg~1,\ufeffham", {}, "byte order mark"),
+        ("Bill,SKU~1,egg;ham~2,fig", {}, "item_separator=';'"),
+        ("Bill,SKU~1,egg;ham~2,egg~2,ham", {}, "item_separator=';'"),
+        ("Bill,SKU~1,['egg' 'ham']", {}, "printed list"),
+        ('Bill,SKU~1,"{egg,ham}"', {}, "printed list"),
+        ("Bill,SKU~1,\"frozenset({'egg'})\"", {}, "printed list"),
+        ("Bill,SKU,Art~1,egg,Paid~1,ham,", {"where": {"Art": "Paid"}}, "ffill"),
+        ("Bill,SKU,Art~1,egg,Sale", {"where": {"Art": "Sold"}}, "no row"),
+        ('Bill,SKU,Qty~1,egg,"1,200"', QUANTITY, "is not a number"),
+        ("Bill,SKU,Qty~1,egg,1_0", QUANTITY, "is not a number"),
+        ("Bill,SKU,Qty~1,egg,-1~2,ham,-1~3,fig,1", QUANTITY, "sales_sign"),
+        ("At,Bill,SKU~01/06/2025,4,egg", DATE, "to_datetime"),
+        ("At,Bill,SKU~45809,4,egg", DATE, "to_datetime"),
+        ("At,Bill,SKU~1701011200000,4,egg", DATE, "to_datetime"),
+        ("At,Bill,SKU~2025-06-01 24:00:00,4,egg", DATE, "to_datetime"),
+        ("At,Bill,SKU~2025-06-01,4,egg", {"rule": CHICAGO}, "has no time"),
+        ("At,Bill,SKU~2025-06-02T03:00:00Z,4,egg", {"rule": NO_RULE}, "time_zone"),
+        (
+            "At,Bill,SKU~2025-06-01 23:58,4,egg~2025-06-02 00:01,4,ham",
+            {"rule": NO_RULE},
+            "day_start",
+        ),
+    ],
+)
+def test_ambiguous_frame_is_refused(
+    lines: str, options: dict[str, Any], message: str, infers_types: bool
+) -> None:
+    with pytest.raises(InvalidInputError, match=message):
+        read_table(parse_frame(lines, infers_types), **options)
 
 
 @pytest.mark.parametrize(
@@ -80,34 +156,76 @@ def test_frame_is_read_like_the_file(
     [("u64", "18000000000000000000"), ("decimal", "4000"), ("list", "4000000000")],
 )
 def test_parquet_types_have_the_text_of_ingest(column: str, expected: str) -> None:
-    frame = pd.read_parquet(RESOURCES / "types.parquet")[[column]].assign(Bill=1)
-    assert format_receipts(frame, item_column=column) == expected
-
-
-@pytest.mark.parametrize("name", ["quantity", "Qty", "Quantity Sold"])
-def test_quantity_column_applies_by_default(name: str) -> None:
-    frame = pd.DataFrame({"Bill": 1, "SKU": ["egg", "ham", "ham", "fig"], name: [2, 1, -1, 0]})
-    assert format_receipts(frame) == "egg"
-    assert format_receipts(frame, quantity_column="none") == "egg fig ham"
+    frame = pd.read_parquet(ROOT / "formats/src/test/resources/types.parquet")[[column]]
+    assert format_receipts(frame.assign(Bill=1), item_column=column) == expected
 
 
 @pytest.mark.parametrize(
-    "columns",
+    ("value", "basket_column", "expected_fields", "expected_id"),
     [
-        {"year": 2025, "month": "06", "day": 1},
-        {"Y": 2025, "M": 6, "D": 1},
-        {"dt": 20250601},
-        {"update": 7, "DateKey": 20250601},
-        {"month": "2025-06", "day": 1},
-        {"sale_year": 25, "sale_month": 6, "sale_day": 1},
+        (Decimal("10.000"), "Bill No.", ["billno"], "10"),
+        (10.0, {"receipt": "Bill No."}, ["receipt"], "10"),
+        (b"\x01\xff", ["Bill No.", "SKU"], ["billno", "sku"], "01ff\x1fegg"),
+        (pd.Timestamp("2025-06-01 10:00"), "Bill No.", ["billno:time"], "2025-06-01T10:00:00"),
+        (datetime.time(10), {"at": "Bill No."}, ["at:time"], "10:00:00"),
+        ("10:00", {"at:time": "Bill No."}, ["at:time"], "10:00"),
     ],
 )
-def test_numeric_date_without_role_needs_a_parameter(columns: dict[str, object]) -> None:
-    frame = pd.DataFrame({"Bill": 1, "SKU": ["egg", "ham"], **columns})
-    with pytest.raises(InvalidInputError, match="date_column='none'"):
-        format_receipts(frame)
-    assert format_receipts(frame, date_column="none") == "egg ham"
-    assert format_receipts(frame, ignore_columns=list(columns)) == "egg ham"
+def test_ids_have_named_and_typed_fields(
+    value: Any, basket_column: Any, expected_fields: list[str], expected_id: str
+) -> None:
+    table = read_table(
+        pd.DataFrame({"Bill No.": [value], "SKU": "egg"}), basket_column=basket_column
+    )
+    assert (table.id_fields, table.partitions["a", None][0].id) == (expected_fields, expected_id)
+
+
+@pytest.mark.parametrize("value", [pd.Timedelta(seconds=1), pd.Period("2025-06-01", "D")])
+def test_id_without_one_text_is_refused(value: Any) -> None:
+    with pytest.raises(InvalidInputError, match="convert it"):
+        read_table(pd.DataFrame({"Bill": [value], "SKU": "egg"}))
+
+
+def test_timestamps_across_daylight_saving_have_local_dates() -> None:
+    texts = ["2026-03-07T23:30:00-08:00", "2026-03-08 23:30:00-07:00"]
+    instants = pd.to_datetime(texts, format="ISO8601", utc=True)
+    rule = DayRule(ZoneInfo("America/Los_Angeles"), None)
+    objects = list(map(datetime.datetime.fromisoformat, texts))
+    expected = "2026-03-07 egg + 2026-03-08 egg"
+    for column in (texts, objects, instants.tz_convert(rule.time_zone), instants):
+        frame = pd.DataFrame({"At": column, "Bill": 1, "SKU": "egg"})
+        assert format_receipts(frame, rule=rule) == expected
+        assert (format_receipts(frame, **DATE) == expected) == (column is not instants)
+
+
+def test_zoneless_int96_timestamp_is_local() -> None:
+    file = io.BytesIO()
+    frame = pd.DataFrame({"At": [pd.Timestamp("2025-06-02 01:00")], "Bill": 1, "SKU": "egg"})
+    frame.to_parquet(file, use_deprecated_int96_timestamps=True)
+    assert format_receipts(pd.read_parquet(file), rule=CHICAGO) == "2025-06-02 egg"
+
+
+@pytest.mark.parametrize("keys", [["2025-06-01", "2025-06-02"], [20250601, 20250602]])
+def test_unnamed_index_level_is_refused(keys: list[Any]) -> None:
+    frame = pd.concat([pd.DataFrame({"Bill": [1], "SKU": "egg"})] * 2, keys=keys)
+    with pytest.raises(InvalidInputError, match="unnamed level"):
+        read_table(frame)
+    with pytest.raises(InvalidInputError, match="dates or sites"):
+        check_no_partition_index(frame.index)
+    named = frame.rename_axis(["At", None])
+    assert format_receipts(named, **DATE) == "2025-06-01 egg + 2025-06-02 egg"
+
+
+@pytest.mark.parametrize("index", [pd.to_datetime(["2025-06-01"]), pd.Index(["a"], name="Store")])
+def test_baskets_with_an_index_of_dates_or_sites_are_refused(index: Any) -> None:
+    with pytest.raises(InvalidInputError, match="dates or sites"):
+        check_no_partition_index(index)
+    check_no_partition_index(pd.Index(["A1"], name="Receipt"))
+
+
+@pytest.mark.parametrize("item", ["egg\x85", "\u2028egg", "egg\u2029"])
+def test_line_separator_is_read_as_by_ingest(item: str) -> None:
+    assert format_receipts(pd.DataFrame({"Bill": ["1"], "SKU": [item]})) == item
 
 
 @pytest.mark.parametrize(
@@ -133,13 +251,6 @@ def test_item_that_an_earlier_release_stored_differently_needs_a_parameter(
     assert read_item(item, "remove") == "4011"
 
 
-def test_basket_id_with_direction_marks_needs_a_parameter() -> None:
-    frame = pd.DataFrame({"Bill": ["1", "\u202d1\u202c"], "SKU": ["egg", "ham"]})
-    with pytest.raises(InvalidInputError, match=r"invisible.*item_formatting"):
-        format_receipts(frame, item_formatting=None)
-    assert format_receipts(frame, item_formatting="keep") == "egg + ham"
-
-
 def test_category_with_direction_marks_needs_a_parameter() -> None:
     item = {"code": "5", "category": "\u202bFruit\u202c"}
     with pytest.raises(InvalidInputError, match="item_formatting"):
@@ -147,46 +258,10 @@ def test_category_with_direction_marks_needs_a_parameter() -> None:
     assert read_catalog_items(pd.DataFrame([item]), [], None, False, "keep") == [item]
 
 
-@pytest.mark.parametrize("column", ["Bill", "SKU"])
-@pytest.mark.parametrize("text", ["a\x85", "\u2028a", "a\u2029\u200b "])
-def test_line_separator_that_ingest_keeps_is_refused(column, text):
-    with pytest.raises(InvalidInputError, match="ingest keeps"):
-        format_receipts(pd.DataFrame({"Bill": ["1"], "SKU": ["egg"]} | {column: [text]}))
-
-
-@pytest.mark.xfail(raises=InvalidInputError, strict=True, reason="known bug W59")
-def test_line_separator_is_read_as_by_ingest():
-    assert format_receipts(pd.DataFrame({"Bill": ["1"], "SKU": ["egg\x85"]})) == "egg\x85"
-
-
-def test_columns_that_form_no_date_need_no_parameter() -> None:
-    columns = {"Year": 2025, "Month": 6, "Day": "Sun", "Weekday": 7, "Customer": 20250601}
-    assert format_receipts(pd.DataFrame({"Bill": 1, "SKU": ["egg"], **columns})) == "egg"
-
-
-@pytest.mark.parametrize("day_start", [None, datetime.time(4)])
-def test_hour_24_ends_the_written_date(day_start: datetime.time | None) -> None:
-    times = ["2025-06-01 23:58:00", "2025-06-01 24:00:00"]
-    frame = pd.DataFrame({"Date": times, "Bill": 1, "SKU": ["egg", "ham"]})
-    assert format_receipts(frame, day_start=day_start) == "2025-06-01 egg ham"
-
-
-def test_decimal_id_equals_integer_id() -> None:
-    frame = pd.DataFrame({"Bill": [Decimal("10.000")], "SKU": [Decimal("0E-10")]})
-    assert read_receipts(frame, ["Bill"], "SKU", {"site": "a"}) == {("a", None): [("10", ["0"])]}
-
-
 @pytest.mark.parametrize("codes", [[2.0**53], [1.5], np.array([2**24], dtype="float32")])
 def test_inexact_float_code_is_refused(codes: Any) -> None:
     with pytest.raises(InvalidInputError, match="floating point"):
         format_receipts(pd.DataFrame({"Bill": [1], "SKU": codes}))
-
-
-def test_site_does_not_merge_stores() -> None:
-    frame = pd.DataFrame({"Store": ["east", "west"], "Bill": 1, "SKU": ["egg", "ham"]})
-    with pytest.raises(InvalidInputError, match="has 2 sites"):
-        format_receipts(frame.set_index("Store"), site="east")
-    assert format_receipts(frame, site="east", where={"Store": "west"}) == "ham"
 
 
 @pytest.mark.parametrize(

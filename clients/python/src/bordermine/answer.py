@@ -227,7 +227,8 @@ def _convert_column(column: Any) -> Any:
     encoded = lists.values.dictionary_encode()
     items = encoded.dictionary.to_numpy(zero_copy_only=False)[encoded.indices.to_numpy()].tolist()
     offsets = lists.offsets.to_numpy().tolist()
-    # The cycle collector would rescan the new sets many times; see journal/decisions/python-client.md.
+    # The cycle collector would rescan the new sets many times.
+    # See journal/decisions/python-client.md.
     was_enabled = gc.isenabled()
     gc.disable()
     try:

@@ -11,9 +11,9 @@ from bordermine.cells import (
     check_float_codes,
     check_not_null,
     format_item,
+    normalize_name,
     read_text_column,
 )
-from bordermine.columns import normalize_name
 from bordermine.errors import create_input_error
 
 _FIELDS = {

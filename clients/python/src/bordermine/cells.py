@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Collection
+from collections.abc import Collection, Hashable
 from decimal import Decimal
 from typing import Any, Literal
 
@@ -12,14 +12,11 @@ from bordermine.errors import create_input_error
 
 ItemFormatting = Literal["keep", "remove"]
 
-MISSING_VALUE = re.compile(
-    r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]|[!-/:-@\[-`{-~]+", re.IGNORECASE
-)
-
 _NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
 _INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
 _SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
-_LINE_SEPARATORS = "\x85\u2028\u2029"
+# str.strip() would also remove U+0085, U+2028 and U+2029, which `ingest` keeps.
+_ASCII_WHITESPACE = " \t\n\v\f\r\x1c\x1d\x1e\x1f"
 _ZERO_FRACTION = re.compile(r"\d+[.,](00?|0{4,})")
 _EXPONENT = re.compile(r"\d(?:[.,]\d+)?([eE])\+(\d{1,3})")
 _MARKS = "\u034f\u061c\u180e\u202a-\u202e\u2061-\u2064\u2066-\u206f"
@@ -49,7 +46,12 @@ def normalize_text(text: str) -> str:
     """Remove the differences that a reader of the text cannot see, and the spaces around it."""
     if not text.isascii():
         text = unicodedata.normalize("NFC", _SPACE.sub(" ", text.translate(_INVISIBLE)))
-    return text.strip()
+    return text.strip(_ASCII_WHITESPACE)
+
+
+def normalize_name(name: Hashable) -> str:
+    """Return the letters and digits of a column's name, in lower case."""
+    return "".join(filter(str.isalnum, str(name))).lower()
 
 
 def normalize_item(text: str) -> str:
@@ -78,13 +80,7 @@ def format_item(value: Any, item_formatting: ItemFormatting | None) -> str:
 def format_code(value: Any) -> str:
     """Return the text of an item or an id. Refuse a value that has no exact text."""
     if isinstance(value, str):
-        text = normalize_text(value)
-        if not value.isascii() and any(value.count(c) != text.count(c) for c in _LINE_SEPARATORS):
-            raise create_input_error(
-                f"the item or id {value!r} begins or ends with a line separator that ingest keeps;"
-                " remove it with str.strip(), or use ingest if that has loaded such rows"
-            )
-        return text
+        return normalize_text(value)
     if pd.api.types.is_bool(value):
         raise create_input_error(
             "an item is a Boolean value; for a one-hot table, pass insert_baskets a DataFrame"

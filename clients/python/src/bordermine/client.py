@@ -1,49 +1,36 @@
 """The client of one cluster."""
 
-import datetime
 import json
 import logging
 import os
 import time
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
-from functools import partial
-from itertools import repeat
 from pathlib import Path
 from typing import Any, Self, Unpack
-from urllib.parse import quote
 
 import httpx
 import pandas as pd
 
 from bordermine.answer import Answer, parse_answer, parse_progress
-from bordermine.arrivals import check_arrival_dates
-from bordermine.baskets import Baskets, format_named_items, read_baskets
-from bordermine.cells import ItemFormatting
-from bordermine.concurrency import run_sequences
-from bordermine.day_start import check_previous_dates
+from bordermine.baskets import Baskets, format_named_items
+from bordermine.concurrency import MAX_THREADS
 from bordermine.documents import DocumentClient
 from bordermine.errors import (
-    InvalidInputError,
-    PartialInsertError,
     convert_errors,
     create_input_error,
 )
-from bordermine.keys import check_index
-from bordermine.lookup import assign_dates
-from bordermine.receipts import ReceiptOptions, read_receipts
+from bordermine.loading import LoadingClient
 from bordermine.records import (
     Change,
     ComparisonOptions,
     CountOptions,
     Item,
     ItemsetCounts,
-    LogEntry,
     Progress,
     QueryOptions,
     SubstituteSearchOptions,
     WatchOptions,
-    WriteReply,
     encode_options,
     parse_basket_count_bounds,
     parse_count,
@@ -56,18 +43,19 @@ from bordermine.spellings import (
 )
 from bordermine.tls import create_ssl_context
 from bordermine.transport import KEEPALIVE_OPTIONS, NodeGroup, iter_json_lines
-from bordermine.writes import Bodies, Insert, encode_batches, plan_date_replacements, plan_inserts
 
 _DEFAULT_QUERY_TIMEOUT_MS = 300_000
 _DEFAULT_RETRY_SECONDS = 60.0
 _TIMEOUT_MARGIN_SECONDS = 10.0
+# With fewer than the concurrent sites need, the pool closes a connection after each request.
+_MAX_IDLE_CONNECTIONS = 4 * MAX_THREADS
 # Three missed heartbeats.
 _HEARTBEAT_TIMEOUT_SECONDS = 1.5
 
 _logger = logging.getLogger("bordermine")
 
 
-class Client(DocumentClient):
+class Client(LoadingClient, DocumentClient):
     """A blocking client that repeats failed requests and fails over between coordinators.
 
     Args:
@@ -102,6 +90,7 @@ class Client(DocumentClient):
             transport=httpx.HTTPTransport(
                 verify=create_ssl_context(ca_file or os.environ.get("BORDERMINE_CA_FILE")),
                 socket_options=KEEPALIVE_OPTIONS,
+                limits=httpx.Limits(max_keepalive_connections=_MAX_IDLE_CONNECTIONS),
             ),
             # HTTP_PROXY would send baskets out of their site.
             trust_env=False,
@@ -126,7 +115,7 @@ class Client(DocumentClient):
         file = Path(path, "cluster.json") if Path(path).is_dir() else Path(path)
         cluster = json.loads(file.read_bytes())
         process_urls = {process["id"]: process["url"] for process in cluster["processes"]}
-        return cls(
+        client = cls(
             cluster["queryUrls"],
             {
                 site["id"]: [
@@ -139,153 +128,12 @@ class Client(DocumentClient):
             ca_file=file.parent / cluster["caFile"] if cluster.get("caFile") else None,
             retry_seconds=retry_seconds,
         )
+        client._knows_all_sites = True
+        return client
 
     @property
     def sites(self) -> list[str]:
         return sorted(self._sites)
-
-    @convert_errors()
-    def insert_baskets(
-        self,
-        baskets: Baskets | pd.DataFrame,
-        *,
-        site: str,
-        batch_id: str,
-        date: datetime.date | None = None,
-        replace_dates: bool = False,
-        quantity_matrix: bool = False,
-        null_value: str | None = None,
-        allow_float_codes: bool = False,
-        item_formatting: ItemFormatting | None = None,
-    ) -> list[WriteReply]:
-        """Insert lists of items, or a one-hot frame such as ``TransactionEncoder`` produces.
-
-        Repeating a call changes nothing. Input above 4 MiB continues in the batches
-        ``BATCH_ID.1``, ``BATCH_ID.2`` and so on. With ``replace_dates``, the baskets become the
-        whole content of the site and ``date``. With ``quantity_matrix``, the frame has quantities.
-        """
-        if not isinstance(date, datetime.date | None):
-            raise create_input_error(f"date must be a datetime.date, but is {date!r}")
-        rows = read_baskets(
-            baskets,
-            quantity_matrix=quantity_matrix,
-            null_value=null_value,
-            allow_float_codes=allow_float_codes,
-            item_formatting=item_formatting,
-        )
-        if isinstance(baskets, pd.DataFrame | pd.Series):
-            day = date.date() if isinstance(date, datetime.datetime) else date
-            check_index(baskets.index, site, day, self._sites)
-        bodies = {(site, date): encode_batches(zip(repeat(None), rows))}
-        if replace_dates:
-            return self._send_inserts(plan_date_replacements(bodies, batch_id))
-        return self._send_inserts(plan_inserts(bodies, batch_id, dated_ids=False))
-
-    @convert_errors()
-    def insert_receipts(
-        self,
-        frame: pd.DataFrame,
-        *,
-        batch_id: str,
-        basket_column: str | Sequence[str],
-        item_column: str,
-        replace: bool = False,
-        replace_dates: bool = False,
-        additional: bool = False,
-        **options: Unpack[ReceiptOptions],
-    ) -> list[WriteReply]:
-        """Insert a frame with one row per item, in any row order.
-
-        A receipt is the rows with equal site, date and ``basket_column``. One that is in the window
-        is skipped if it has the same items. Otherwise it is a conflict, or with ``replace`` a
-        correction, which removes a receipt that has no items left. With a date column, each date
-        is its own batch, ``BATCH_ID.YYYY-MM-DD``. Without one, a receipt that the site has keeps
-        its date, and a new one gets the day of its arrival.
-
-        With ``replace_dates``, the frame becomes the whole content of each site and date that it
-        has. ``additional`` says that its receipts are not among those dates' baskets without ids.
-        """
-        if replace_dates and (replace or additional):
-            raise create_input_error("replace_dates excludes replace and additional")
-        basket_columns = [basket_column] if isinstance(basket_column, str) else basket_column
-        keys_without_time: set[tuple[str, datetime.date | None, str]] = set()
-        groups = read_receipts(
-            frame, basket_columns, item_column, options, self._sites, keys_without_time
-        )
-        bodies = {key: encode_batches(receipts) for key, receipts in groups.items()}
-
-        def iter_checked(site: str, inserts: Iterable[Insert]) -> Iterator[Insert]:
-            receipts_by_date = {
-                date: [
-                    receipt for receipt in receipts if (site, date, receipt[0]) in keys_without_time
-                ]
-                for (other_site, date), receipts in groups.items()
-                if keys_without_time and date and other_site == site
-            }
-            check_previous_dates(self._get_site(site), site, receipts_by_date, replace=replace)
-            if not additional:
-                dated = {
-                    date: groups[site, date]
-                    for other_site, date in groups
-                    if date and other_site == site
-                }
-                check_arrival_dates(
-                    self._get_site(site), site, batch_id, dated, replace_dates=replace_dates
-                )
-            yield from inserts
-
-        if replace_dates:
-            plans = plan_date_replacements(bodies, batch_id)
-            return self._send_inserts({site: iter_checked(site, plans[site]) for site in plans})
-        plan = partial(
-            plan_inserts,
-            batch_id=batch_id,
-            replace=replace,
-            additional=additional,
-            # Another client may insert another spelling of an id after the lookup.
-            checkIdSpellings=True,
-        )
-        dates_by_site: dict[str, list[datetime.date | None]] = {}
-        for site, date in groups:
-            dates_by_site.setdefault(site, []).append(date)
-
-        def iter_inserts(site: str) -> Iterator[Insert]:
-            """Run in the site's own thread, so that its lookups delay no other site."""
-            nodes = self._get_site(site)
-            # An insert compares ids exactly, and any stored id may have invisible characters.
-            for date in dates_by_site[site]:
-                if date:
-                    assign_dates(nodes, site, batch_id, date, groups[site, date])
-            for date in dates_by_site[site]:
-                if date:
-                    yield from plan({(site, date): bodies[site, date]}, dated_ids=True)[site]
-                    continue
-                own_date, dated = assign_dates(nodes, site, batch_id, None, groups[site, None])
-                # The caller may expire batch_id, even if every receipt has an earlier date.
-                dated.setdefault(own_date, [])
-                for stored_date, receipts in dated.items():
-                    parts: Bodies = {(site, stored_date): encode_batches(receipts)}
-                    yield from plan(parts, dated_ids=stored_date != own_date)[site]
-
-        return self._send_inserts(
-            {site: iter_checked(site, iter_inserts(site)) for site in dates_by_site}
-        )
-
-    @convert_errors()
-    def expire_batch(self, site: str, batch_id: str, *, force: bool = False) -> WriteReply:
-        """Expire a batch. Without ``force``, none of its receipts may be another batch's too."""
-        parameters = {"force": "true"} if force else {}
-        return self._write_operation("DELETE", site, batch_id, params=parameters)
-
-    @convert_errors()
-    def read_log(self, site: str, from_sequence: int = 1) -> list[LogEntry]:
-        body = self._get_site(site).fetch_bytes(
-            "GET", f"/v1/sites/{site}/log", params={"from": from_sequence}
-        )
-        return [
-            LogEntry(line["sequence"], line["type"], line["batchId"], line["basketCount"])
-            for line in map(json.loads, body.splitlines())
-        ]
 
     def run_query(self, **options: Unpack[QueryOptions]) -> Answer:
         """Wait for the exact answer, or with ``stop_when_converged`` for a converged one.
@@ -442,72 +290,6 @@ class Client(DocumentClient):
         )
         with closing(answers):
             yield from filter(None, answers)
-
-    def _get_site(self, site: str) -> NodeGroup:
-        if site not in self._sites:
-            raise InvalidInputError("NOT_FOUND", f"the cluster has no site {site!r}")
-        return self._sites[site]
-
-    def _send_inserts(self, inserts: Mapping[str, Iterable[Insert]]) -> list[WriteReply]:
-        """Send each site's requests in order. A site that fails stops no other."""
-        for site in inserts:
-            self._get_site(site)
-        changed_sites: set[str] = set()
-
-        def send_insert(site: str, insert: Insert) -> WriteReply:
-            is_rejected = False
-            try:
-                return self._send_insert(site, insert)
-            except InvalidInputError:
-                is_rejected = True
-                raise
-            finally:
-                # A duplicate may be this call's own retry, and a failed request may have committed.
-                if not is_rejected:
-                    changed_sites.add(site)
-
-        def iter_calls(site: str) -> Iterator[Callable[[], WriteReply]]:
-            return (partial(send_insert, site, insert) for insert in inserts[site])
-
-        try:
-            return run_sequences([iter_calls(site) for site in inserts])
-        except InvalidInputError as error:
-            if not changed_sites:
-                raise
-            message = (
-                f"{error.message}; other batches were sent to {', '.join(sorted(changed_sites))}"
-            )
-            raise PartialInsertError(error.code, message, error.sites) from error
-
-    @convert_errors()
-    def _send_insert(self, site: str, insert: Insert) -> WriteReply:
-        return self._write_operation(
-            "PUT",
-            site,
-            insert.batch_id,
-            params=insert.parameters,
-            headers={"Content-Type": "application/x-ndjson"},
-            content=insert.body,
-        )
-
-    def _write_operation(
-        self, method: str, site: str, batch_id: str, **arguments: Any
-    ) -> WriteReply:
-        if not isinstance(batch_id, str):
-            raise create_input_error(f"batch_id must be a string, but is {batch_id!r}")
-        path = f"/v1/sites/{site}/batches/{quote(batch_id, safe='')}"
-        reply = self._get_site(site).fetch_json(method, path, **arguments)
-        return WriteReply(
-            site,
-            batch_id,
-            reply["sequence"],
-            reply["basketCount"],
-            reply["duplicate"],
-            reply.get("skippedCount", 0),
-            reply.get("replacedCount", 0),
-            reply.get("removedCount", 0),
-            reply.get("outdatedCount", 0),
-        )
 
 
 def _log_awaited_sites(sites: list[str], logged_sites: list[str]) -> list[str]:

@@ -1,20 +1,18 @@
-"""Groups the rows of a frame into receipts, with the result or refusal of ``ingest``."""
+"""Groups the rows of a frame into receipts, by the columns that the caller names."""
 
 import datetime
-import json
+import logging
+import math
 import re
-import unicodedata
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import compress
-from typing import Any, TypedDict
+from typing import Any, Literal, NamedTuple, TypedDict
 
 import pandas as pd
 
 from bordermine.cells import (
-    CONTROL_CHARACTERS,
-    FORMATTING,
-    MISSING_VALUE,
     ItemFormatting,
     check_float_codes,
     check_items,
@@ -22,408 +20,309 @@ from bordermine.cells import (
     format_item,
     format_value,
     get_column,
-    normalize_item,
+    normalize_name,
     normalize_text,
     read_text_column,
 )
-from bordermine.columns import (
-    DATE_ADVICE,
-    NO_COLUMN,
-    UnusedColumn,
-    check_no_numeric_dates,
-    find_usual_columns,
-    normalize_name,
-)
-from bordermine.dates import DateCell, Midnight, read_date_column
-from bordermine.day_start import check_day_start, check_padded_dates
+from bordermine.dates import DayRule, read_business_dates, read_dates
 from bordermine.errors import create_input_error
-from bordermine.keys import (
-    find_other_date,
-    find_other_site,
-    get_unnamed_levels,
-    has_only_text,
-    has_text,
+from bordermine.ids import BasketColumns, check_distinct_ids, map_id_columns, read_ids
+
+_NO_COLUMN = "none"
+# The names under which `ingest` gives a column its role.
+_USUAL_NAMES = {
+    "site_column": r"(site|store|shop|branch|outlet)(id|no|nr|number|code|name)?",
+    "date_column": r"(transaction|receipt|order|invoice|bill|ticket|sales?|purchase|business)?"
+    r"(date|datetime|timestamp)",
+    "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
+}
+_MISSING_VALUE = re.compile(
+    r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]|[!-/:-@\[-`{-~]+|[(<\[][A-Z _/-]+[)>\]]",
+    re.IGNORECASE,
 )
-from bordermine.lists import parse_list
-from bordermine.quantities import QuantityParser
-
-_ID_SEPARATOR = "\x1f"
 _TOTAL_LABEL = re.compile(r"((grand |sub)?totals?|sum):?", re.IGNORECASE)
-_SIGNIFICANT_RECEIPT_COUNT = 20
-_HALF_HOUR = datetime.timedelta(minutes=30)
+_PRINTED_LIST = re.compile(r"""\[[^\]]*\]|\[[\[{].*\]|\{.*\}|\w*\(['"\[{].*\)""", re.DOTALL)
+_ITEM_SEPARATOR = re.compile(r"[,;|\t\n]")
+_NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?", re.ASCII)
 
-# The site, date and id of a receipt.
-_Key = tuple[str, datetime.date | None, str]
-Receipts = dict[tuple[str, datetime.date | None], list[tuple[str, list[str]]]]
+_logger = logging.getLogger("bordermine")
+
+Partition = tuple[str, datetime.date | None]
+"""A site and a business date. ``None`` is the undated partition."""
 
 
 class ReceiptOptions(TypedDict, total=False):
-    """How to read a frame. A column that is not given is found by name; ``"none"`` disables it."""
+    """How to read a frame. A column has a role only if a parameter names it."""
 
     site: str | None
     site_column: str | None
     date_column: str | None
+    time_column: str | None
     quantity_column: str | None
+    sales_sign: Literal["positive", "negative"] | None
     ignore_columns: Sequence[str]
     where: Mapping[str, Any]
     item_separator: str | None
     null_value: str | None
     allow_float_codes: bool
     item_formatting: ItemFormatting | None
-    time_zone: str | None
-    date_order: str | None
-    day_start: datetime.time | None
-    midnight: Midnight | None
+
+
+class Basket(NamedTuple):
+    """With an ``id`` and no items, a void."""
+
+    id: str | None
+    items: list[str]
+    has_returns: bool = False
+
+
+@dataclass(frozen=True)
+class Table:
+    """The baskets of each partition of an input."""
+
+    partitions: Mapping[Partition, list[Basket]]
+    id_fields: Sequence[str] = ()
+    day_rules: Mapping[str, DayRule] = field(default_factory=dict)
 
 
 def read_receipts(
     frame: pd.DataFrame,
-    basket_columns: Sequence[str],
+    basket_columns: BasketColumns,
     item_column: str,
     options: ReceiptOptions,
     cluster_sites: Collection[str] = (),
-    keys_without_time: set[_Key] | None = None,
-) -> Receipts:
-    """Return the ids and items of the receipts of each site and date, sorted by id.
-
-    ``keys_without_time`` gains the receipts without a time that release 0.3.0 would have moved.
-    """
+    fetch_day_rules: Callable[[Collection[str]], Mapping[str, DayRule]] = lambda _: {},
+) -> Table:
+    """Return the receipts of each partition, sorted by id."""
     if unknown := options.keys() - ReceiptOptions.__annotations__.keys():
         raise create_input_error(f"unexpected keyword arguments {sorted(unknown)}")
-    if not basket_columns:
-        raise create_input_error("basket_column must name at least one column")
-    frame, unused_levels = _move_index(frame, basket_columns, options)
-    roles, unused_names = _assign_roles(frame, [*basket_columns, item_column], options)
-    frame = _select_rows(frame, basket_columns, roles.get("date_column"), options.get("where", {}))
-    rows, has_lists = _read_items(frame, item_column, options)
-    if len(frame) and not any(rows):
-        raise create_input_error(f"column {item_column!r} has no values")
-    key_columns = [*basket_columns, *filter(None, map(roles.get, ("site_column", "date_column")))]
-    # A row without an item states a receipt only if it has an id, and its site and date.
-    incomplete = _find_incomplete_rows(frame, key_columns, rows)
-    frame = frame.loc[[not skipped for skipped in incomplete]]
-    rows = [items for items, skipped in zip(rows, incomplete, strict=True) if not skipped]
+    id_columns = map_id_columns(basket_columns)
+    _check_index_names(frame.index)
+    if levels := [name for name in frame.index.names if name and name not in frame.columns]:
+        frame = frame.reset_index(levels)
+    roles = _get_roles(frame, [*id_columns.values(), item_column], options)
+    key_columns = [*id_columns.values(), *(roles[r] for r in roles if r != "quantity_column")]
+    frame = _select_rows(frame, key_columns, item_column, options.get("where", {}))
+    rows = _read_items(frame, item_column, options)
     sites = _read_sites(frame, roles.get("site_column"), options, cluster_sites)
-    date_column = roles.get("date_column")
-    keys, dates = _read_keys(frame, basket_columns, date_column, sites, options)
+    fields, ids = read_ids(frame, id_columns, options.get("allow_float_codes", False))
+    _check_not_labels(ids)
+    day_rules: Mapping[str, DayRule] = {}
+    dates: Sequence[datetime.date | None] = [None] * len(frame)
+    if "date_column" in roles:
+        dates = read_dates(frame, roles["date_column"])
+    elif "time_column" in roles:
+        day_rules = fetch_day_rules(set(sites))
+        dates = read_business_dates(frame, roles["time_column"], sites, ids, day_rules)
 
-    sales = frame.loc[[bool(items) for items in rows]]
-    index_columns = _read_unused_levels(sales.index, unused_levels)
-    sales = sales.assign(**index_columns)
-    unused_names += index_columns
-    sale_keys = [key for key, items in zip(keys, rows, strict=True) if items]
-    sale_rows = [items for items in rows if items]
-    day_start = options.get("day_start") or datetime.time()
-    sale_dates = list(compress(dates, rows))
-    if date_column is not None and day_start != datetime.time():
-        date_texts = read_text_column(sales, date_column, is_code=False)
-        check_day_start(
-            day_start,
-            date_column,
-            list(zip(date_texts, sale_dates, strict=True)),
-            ((name, _read_unused_column(sales, name)) for name in unused_names),
-        )
-    time_zone = options.get("time_zone")
-    moves_dates = time_zone or day_start != datetime.time()
-    if date_column is not None and moves_dates and options.get("midnight") is None:
-        dated_keys = zip(sale_keys, sale_dates, strict=True)
-        check_padded_dates(day_start, time_zone, date_column, dated_keys)
-    if keys_without_time is not None and (
-        day_start != datetime.time() or (time_zone and options.get("midnight") == "padding")
-    ):
-        keys_without_time.update(compress(keys, (not date.has_time for date in dates)))
-    sort_keys = [(date, site, len(text), text) for site, date, text in sale_keys]
-    for name in unused_names if sale_rows else ():
-        column = UnusedColumn(name, _read_unused_column(sales, name), sale_rows)
-        column.check_nested_values(roles)
-        if "date_column" not in roles:
-            column.check_not_dates()
-        if "quantity_column" not in roles and name not in index_columns:
-            column.check_not_quantities()
-        column.check_not_key(sort_keys, basket_columns)
-        if name not in options.get("where", {}):
-            column.check_not_flag()
-    if "date_column" not in roles:
-        check_no_numeric_dates(sales, unused_names)
-    key_names = [name for name in basket_columns if name not in _get_ignored_names(options)]
-    if "date_column" not in roles and (
-        evidence := find_other_date(sales, key_names, len(basket_columns) == 1)
-    ):
-        raise create_input_error(f"{evidence}, but the receipts would get none. {DATE_ADVICE}")
-    if (
-        "site_column" not in roles
-        and sites
-        and (
-            evidence := find_other_site(
-                sales, [*key_names, *index_columns], sites[0], cluster_sites
-            )
-        )
+    quantities = _read_quantities(frame, roles.get("quantity_column"), rows)
+    sums: dict[Partition, dict[str, dict[str, int]]] = defaultdict(lambda: defaultdict(dict))
+    for site, date, text, items, quantity in zip(sites, dates, ids, rows, quantities, strict=True):
+        totals = sums[site, date][text]
+        for item in items:
+            totals[item] = totals.get(item, 0) + quantity
+    receipts = [totals for partition in sums.values() for totals in partition.values()]
+    if options.get("item_separator") is None and not _has_lists(get_column(frame, item_column)):
+        _check_not_joined(set().union(*receipts), 1 < len(receipts) == len(frame))
+    sign = _get_sales_sign(receipts, options.get("sales_sign"))
+    partitions = {key: _create_baskets(key, sums[key], sign) for key in sums}
+    return Table(
+        {key: baskets for key, baskets in partitions.items() if baskets}, fields, day_rules
+    )
+
+
+def _check_index_names(index: "pd.Index[Any]") -> None:
+    """Refuse unnamed levels other than row numbers, as ``pd.concat`` makes of sites or dates."""
+    *outer_names, name = index.names
+    if None in outer_names or (
+        name is None and index.get_level_values(-1).dtype.kind not in "iu" and len(index)
     ):
         raise create_input_error(
-            f"{evidence}, but every receipt would be stored at {sites[0]!r}; pass site_column in"
-            " place of site (if the frame has been loaded, expire its batches first), or"
-            " site_column='none' to store them there"
+            "the index has an unnamed level that may identify receipts; name it with rename_axis to"
+            " use it as a column, or remove it with reset_index(drop=True)"
         )
 
-    # An item has a sum for each decimal mark.
-    sums: dict[_Key, dict[str, tuple[int, int]]] = {key: {} for key in keys}
-    parser = QuantityParser()
-    quantities = _read_quantities(sales, roles.get("quantity_column"), parser)
-    for key, items, quantity in zip(sale_keys, sale_rows, quantities, strict=True):
-        totals = sums[key]
-        for item in items:
-            total = totals.get(item)
-            totals[item] = (total[0] + quantity[0], total[1] + quantity[1]) if total else quantity
-    names = {item for items in sale_rows for item in items}
-    for name in names if options.get("null_value") is None else ():
-        if name.lower() in ("total", "subtotal"):
+
+def check_no_partition_index(index: "pd.Index[Any]") -> None:
+    """Refuse an index of dates or sites for baskets that all go to one partition."""
+    pattern = f"{_USUAL_NAMES['site_column']}|{_USUAL_NAMES['date_column']}"
+    for number, name in enumerate(index.names):
+        level = index.get_level_values(number)
+        if level.inferred_type in ("datetime64", "datetime", "date", "period") or (
+            re.fullmatch(pattern, normalize_name(name))
+            or (name is None and number < index.nlevels - 1)
+        ):
             raise create_input_error(
-                f"the item {name!r} may be a sum of other rows; pass null_value={name!r}, or"
-                " null_value='' if it is a product"
+                f"level {number} of the index may have dates or sites; insert each partition by"
+                " itself, after reset_index(drop=True)"
             )
-    check_items(names, options.get("null_value"), options.get("allow_float_codes", False))
-    if not options.get("item_separator") and not has_lists:
-        _check_not_joined(names, len(sale_keys) if len(set(sale_keys)) == len(sale_keys) else 0)
-    receipts: Receipts = defaultdict(list)
-    for (site, date, receipt_id), totals in sums.items():
-        purchases = [item for item, total in totals.items() if parser.is_purchase(*total, item)]
-        receipts[site, date].append((receipt_id, purchases))
-    return {key: sorted(group) for key, group in receipts.items()}
 
 
-def _move_index(
-    frame: pd.DataFrame, basket_columns: Sequence[str], options: ReceiptOptions
-) -> tuple[pd.DataFrame, dict[str, int]]:
-    """Make columns of the index levels that have a name or a role.
-
-    Also return the positions of the other unnamed levels in the new index, unless they are ignored.
-    """
-    named = [name for name in frame.index.names if name and name not in frame.columns]
-    kept = [i for i, name in enumerate(frame.index.names) if name not in named]
-    stated = {*basket_columns, options.get("site_column"), options.get("date_column")}
-    stated.update(options.get("where", {}))
-    unused_levels = {}
-    for name, level in get_unnamed_levels(frame.index).items():
-        if name in frame.columns:
+def _get_roles(frame: pd.DataFrame, named: list[str], options: ReceiptOptions) -> dict[str, str]:
+    """Return the column of each optional role. Refuse to omit one that ``ingest`` would use."""
+    parameters: Mapping[str, Any] = options
+    stated = {
+        role: parameters[role]
+        for role in (*_USUAL_NAMES, "time_column")
+        if parameters.get(role) is not None
+    }
+    roles = {r: name for r, name in stated.items() if name != _NO_COLUMN or name in frame.columns}
+    if "date_column" in roles and "time_column" in roles:
+        raise create_input_error("pass only one of date_column and time_column")
+    ignored = options.get("ignore_columns", ())
+    reserved = {*named, *roles.values(), *([ignored] if isinstance(ignored, str) else ignored)}
+    for role, pattern in _USUAL_NAMES.items():
+        if role in stated or (role == "date_column" and "time_column" in roles):
             continue
-        if name in stated:
-            frame = frame.assign(**{name: frame.index.get_level_values(level)})
-        elif name not in _get_ignored_names(options):
-            unused_levels[name] = kept.index(level)
-    return (frame.reset_index(named) if named else frame), unused_levels
-
-
-def _read_unused_levels(index: "pd.Index[Any]", levels: Mapping[str, int]) -> dict[str, Any]:
-    """Return the values of ``levels``, except an innermost one that numbers the rows."""
-    columns = {}
-    for name, level in levels.items():
-        values = index.get_level_values(level)
-        numbers_rows = level == index.nlevels - 1 and (
-            pd.api.types.is_numeric_dtype(values) or all(str(value).isdigit() for value in values)
-        )
-        if not numbers_rows:
-            columns[name] = values if has_only_text(values) else list(map(str, values))
-    return columns
+        # A site or date that is part of the id still has to select the partition.
+        for name in (name for name in frame.columns if name not in reserved or name in named[:-1]):
+            if re.fullmatch(pattern, normalize_name(name)):
+                raise create_input_error(
+                    f"column {name!r} has no role; pass {role}={name!r}, or {role}='none'"
+                )
+    return roles
 
 
 def _select_rows(
-    frame: pd.DataFrame,
-    basket_columns: Sequence[str],
-    date_column: str | None,
-    conditions: Mapping[str, Any],
+    frame: pd.DataFrame, key_columns: Iterable[str], item_column: str, where: Mapping[str, Any]
 ) -> pd.DataFrame:
-    """Drop empty rows, repeated headers, totals and the rows that fail ``conditions``."""
-    frame = frame.dropna(how="all")
-    if date_column is not None:
-        dates = read_text_column(frame, date_column, is_code=False)
-        total_labels = set(filter(_TOTAL_LABEL.fullmatch, set(dates)))
-        frame = frame.loc[[text not in total_labels for text in dates]]
-    ids = read_text_column(frame, basket_columns[0], is_code=False)
-    header = list(map(normalize_name, frame.columns))
-
-    def is_label_row(index: int) -> bool:
-        cells = list(map(str, frame.iloc[index].dropna()))
-        label = ids[index] or next(filter(None, cells), "")
-        return bool(_TOTAL_LABEL.fullmatch(label)) or list(map(normalize_name, cells)) == header
-
-    labels = {
-        text
-        for text in set(ids)
-        if not text or _TOTAL_LABEL.fullmatch(text) or normalize_name(text) in header
-    }
-    frame = frame.loc[[text not in labels or not is_label_row(i) for i, text in enumerate(ids)]]
-    for name, values in conditions.items():
+    """Drop totals, repeated headers, rows without key and item, and those that fail ``where``."""
+    incomplete: dict[str, set[str]] = {}
+    for name in key_columns:
+        column = get_column(frame, name)
+        values = column.unique() if column.dtype.kind in "OU" else ()
+        texts = {value: normalize_text(value) for value in values if isinstance(value, str)}
+        labels = [v for v, text in texts.items() if text == name or _TOTAL_LABEL.fullmatch(text)]
+        frame = frame.loc[~column.isin(labels).to_numpy()] if labels else frame
+        incomplete[name] = {v for v, text in texts.items() if _MISSING_VALUE.fullmatch(text)}
+    for name, missing_values in incomplete.items():
+        is_missing = frame[name].isna() | (
+            frame[name].isin(missing_values) if missing_values else False
+        )
+        for index, cell in get_column(frame, item_column).loc[is_missing.to_numpy()].items():
+            if pd.api.types.is_list_like(cell) or format_code(cell):
+                raise create_input_error(f"column {name!r} has no value at index {index}")
+        frame = frame.loc[~is_missing.to_numpy()]
+    for name, values in where.items():
         listed = values if pd.api.types.is_list_like(values) else [values]
         accepted = {normalize_text(format_value(value)).lower() for value in listed}
         cells = read_text_column(frame, name, is_code=False)
+        if "" in cells and "" not in accepted:
+            raise create_input_error(
+                f"column {name!r} of where has no value at index {frame.index[cells.index('')]};"
+                " fill it, with ffill if only the first line of a receipt has it"
+            )
         frame = frame.loc[[cell.lower() in accepted for cell in cells]]
         if frame.empty:
             raise create_input_error(f"no row meets the condition of where for {name!r}")
     return frame
 
 
-def _get_ignored_names(options: ReceiptOptions) -> Sequence[str]:
-    ignored = options.get("ignore_columns", ())
-    return [ignored] if isinstance(ignored, str) else ignored
+def _has_lists(column: "pd.Series[Any]") -> bool:
+    may_have_lists = column.dtype == object or isinstance(column.dtype, pd.ArrowDtype)
+    return may_have_lists and any(map(pd.api.types.is_list_like, column.tolist()))
 
 
-def _assign_roles(
-    frame: pd.DataFrame, stated_names: list[str], options: ReceiptOptions
-) -> tuple[dict[str, str | None], list[str]]:
-    """Return the column of each parameter, None if it is disabled, and the unused columns."""
-    stated = {
-        "site_column": options.get("site_column"),
-        "date_column": options.get("date_column"),
-        "quantity_column": options.get("quantity_column"),
-    }
-    reserved = {*stated_names, *stated.values(), *_get_ignored_names(options)}
-    unused_names = [name for name in frame.columns if name not in reserved]
-    roles: dict[str, str | None] = {}
-    for parameter, name in stated.items():
-        matches = find_usual_columns(unused_names, parameter)
-        if name is None and len(matches) > 1:
-            raise create_input_error(f"{parameter} may be any of {matches}; pass it")
-        if name == NO_COLUMN and name not in frame.columns:
-            roles[parameter] = None
-        elif name is not None:
-            roles[parameter] = name
-            continue
-        elif matches:
-            roles[parameter] = matches[0]
-        unused_names = [other for other in unused_names if other not in matches]
-    return roles, unused_names
-
-
-def _read_items(
-    frame: pd.DataFrame, name: str, options: ReceiptOptions
-) -> tuple[list[tuple[str, ...]], bool]:
-    """Return the items of each row, and whether the cells are lists or printed lists."""
-    column = get_column(frame, name)
-    separator = options.get("item_separator")
-    skipped = ("", options.get("null_value"))
-    has_lists = False
-    # The first text cell decides.
-    has_printed_lists: bool | None = None
-
-    def split_text(cell: str) -> Sequence[str]:
-        nonlocal has_printed_lists
-        items = None if separator == NO_COLUMN else parse_list(cell)
-        if has_printed_lists is None:
-            has_printed_lists = items is not None
-        # Among plain cells, one value in brackets is a code.
-        if items is None if has_printed_lists else items is not None and len(items) != 1:
-            raise create_input_error(
-                f"column {name!r} has both lists and other text, such as {cell[:60]!r}; write every"
-                " cell as a list, or pass item_separator='none' if each is one item"
-            )
-        if has_printed_lists and items is not None:
-            return items
-        return [cell] if separator in (None, NO_COLUMN) else cell.split(separator)
+def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list[tuple[str, ...]]:
+    """Return the items of each row."""
+    separator, null_value = options.get("item_separator"), options.get("null_value")
 
     def split_cell(cell: Any) -> tuple[str, ...]:
         if isinstance(cell, Mapping):
             raise create_input_error(f"column {name!r} has a mapping; pass one row for each item")
         if not pd.api.types.is_list_like(cell):
             text = format_code(cell)
-            cell = () if text in skipped else split_text(text)
-        items = (format_item(value, options.get("item_formatting")) for value in cell)
-        return tuple(item for item in items if item not in skipped)
-
-    if column.dtype == object or isinstance(column.dtype, pd.ArrowDtype):
-        has_lists = any(map(pd.api.types.is_list_like, column.tolist()))
-    if has_lists:
-        return list(map(split_cell, column.tolist())), True
-    cells = read_text_column(frame, name, is_code=True)
-    items = {cell: split_cell(cell) for cell in dict.fromkeys(cells)}
-    return [items[cell] for cell in cells], bool(has_printed_lists)
-
-
-def _find_incomplete_rows(
-    frame: pd.DataFrame, key_columns: Iterable[str], rows: Sequence[Collection[str]]
-) -> list[bool]:
-    """Return for each row whether it lacks a part of its key. Such a row must have no item."""
-    incomplete = [False] * len(frame)
-    for name in key_columns:
-        cells = read_text_column(frame, name, is_code=False)
-        missing = set(filter(MISSING_VALUE.fullmatch, set(cells)))
-        for index, cell in enumerate(cells if missing else ()):
-            if cell in missing and rows[index]:
+            if separator != _NO_COLUMN and _PRINTED_LIST.fullmatch(text):
                 raise create_input_error(
-                    f"column {name!r} has no value at index {frame.index[index]}"
+                    f"{text[:60]!r} in column {name!r} may be a printed list; convert the cells to"
+                    " lists, or pass item_separator='none' if each is one item"
                 )
-            incomplete[index] |= cell in missing
-    return incomplete
+            cell = [text] if separator in (None, _NO_COLUMN) else text.split(separator)
+        items = (format_item(value, options.get("item_formatting")) for value in cell)
+        return tuple(item for item in items if item not in ("", null_value))
 
-
-def _read_keys(
-    frame: pd.DataFrame,
-    basket_columns: Sequence[str],
-    date_column: str | None,
-    sites: list[str],
-    options: ReceiptOptions,
-) -> tuple[list[_Key], list[DateCell]]:
-    """Return the key of each row, and the cells of ``date_column`` if there is one."""
-    formatting = options.get("item_formatting")
-    id_columns = [_read_id_column(frame, name, formatting) for name in basket_columns]
-    if not options.get("allow_float_codes"):
-        check_float_codes(set().union(*id_columns))
-    for column in id_columns:
-        _check_id_spelling(set(column))
-    _check_not_labels(id_columns[0])
-    ids = list(map(_ID_SEPARATOR.join, zip(*id_columns, strict=True)))
-    if date_column is None:
-        return list(zip(sites, [None] * len(ids), ids, strict=True)), []
-    cells = read_date_column(
-        frame,
-        date_column,
-        options.get("time_zone"),
-        options.get("date_order"),
-        options.get("midnight"),
-    )
-    day_start = options.get("day_start")
-    if day_start is None:
-        _check_midnight(
-            (site, cell.local_time, receipt_id)
-            for site, cell, receipt_id in zip(sites, cells, ids, strict=True)
-            if cell.has_time
-        )
-    start = day_start or datetime.time()
-    dates = (cell.get_date(start) for cell in cells)
-    return list(zip(sites, dates, ids, strict=True)), cells
-
-
-def _read_id_column(frame: pd.DataFrame, name: str, formatting: ItemFormatting | None) -> list[str]:
-    """No frame shows whether the cluster has its ids with their direction marks and joiners."""
-    cells = read_text_column(frame, name, is_code=True)
-    if formatting == "keep":
-        return cells
-    ids = {}
-    for text in set(cells):
-        plain = text if text.isascii() else FORMATTING.sub("", text)
-        if formatting is None and plain != text:
+    if _has_lists(column := get_column(frame, name)):
+        rows = list(map(split_cell, column.tolist()))
+    else:
+        cells = read_text_column(frame, name, is_code=True)
+        items_by_cell = {cell: split_cell(cell) for cell in dict.fromkeys(cells)}
+        rows = [items_by_cell[cell] for cell in cells]
+    names: set[str] = set().union(*rows)
+    if rows and not names:
+        raise create_input_error(f"column {name!r} has no values")
+    for item in names if null_value is None else ():
+        if item.lower() in ("total", "subtotal"):
             raise create_input_error(
-                f"the basket id {text!r} has invisible characters, which releases before 0.4.0"
-                " stored; pass item_formatting='keep' if the cluster has its ids with them, or"
-                " else item_formatting='remove'"
+                f"the item {item!r} may be a sum of other rows; pass null_value={item!r}, or"
+                " null_value='' if it is a product"
             )
-        ids[text] = normalize_text(plain).strip(CONTROL_CHARACTERS)
-        if ids[text] != text and MISSING_VALUE.fullmatch(ids[text]):
-            index = frame.index[cells.index(text)]
-            raise create_input_error(f"column {name!r} has no value at index {index}")
-    return [ids[text] for text in cells]
+    check_items(names, null_value, options.get("allow_float_codes", False))
+    return rows
 
 
-def _check_id_spelling(distinct_ids: Collection[str]) -> None:
-    for text in distinct_ids:
-        if not text.isascii() and any(part.isdecimal() and not part.isascii() for part in text):
-            raise create_input_error(f"the basket id {text!r} has non-ASCII digits; use 0 to 9")
-    numbers = [text for text in distinct_ids if text.isdigit()]
-    padded_length = max((len(text) for text in numbers if text[0] == "0"), default=0)
-    if any((text[0] != "0" or text == "0") and len(text) < padded_length for text in numbers):
-        raise create_input_error(
-            "some basket ids have leading zeros that shorter ids lack, which may divide a receipt;"
-            " use one spelling"
-        )
+def _read_sites(
+    frame: pd.DataFrame, name: str | None, options: ReceiptOptions, cluster_sites: Collection[str]
+) -> list[str]:
+    site = options.get("site")
+    if site is None and name is None and len(cluster_sites) == 1:
+        (site,) = cluster_sites
+    if site is not None and name is None:
+        return [site] * len(frame)
+    if name is None or site is not None:
+        raise create_input_error("pass exactly one of site and site_column")
+    sites = read_text_column(frame, name, is_code=True)
+    if not options.get("allow_float_codes"):
+        check_float_codes(set(sites))
+    return sites
+
+
+def _read_quantities(
+    frame: pd.DataFrame, name: str | None, rows: Sequence[Collection[str]]
+) -> list[int]:
+    """Return the quantities in millionths, so that a return cancels a weighed sale exactly."""
+    if name is None:
+        return [1] * len(frame)
+    # The values of a nullable type would be widened, and 30.1 + 20.2 would exceed 50.3.
+    if getattr(get_column(frame, name).dtype, "numpy_dtype", None) == "float32":
+        frame = frame[[name]].astype("float32")
+    cells = read_text_column(frame, name, is_code=False)
+    millionths = {}
+    for cell in set(compress(cells, rows)):
+        if not (_NUMBER.fullmatch(cell) and math.isfinite(number := float(cell) * 1e6)):
+            raise create_input_error(
+                f"the quantity {cell!r} at index {frame.index[cells.index(cell)]} is not a number;"
+                " convert the column to numbers, as read_csv does with decimal and thousands"
+            )
+        millionths[cell] = round(number)
+    return [millionths.get(cell, 0) for cell in cells]
+
+
+def _get_sales_sign(receipts: Iterable[Mapping[str, int]], sales_sign: str | None) -> int:
+    if sales_sign is None:
+        if sum((total > 0) - (total < 0) for totals in receipts for total in totals.values()) < 0:
+            raise create_input_error(
+                "most quantities are negative; pass sales_sign='negative' if those are sales, as"
+                " in a stock ledger, or sales_sign='positive' if they are returns"
+            )
+    elif sales_sign not in ("positive", "negative"):
+        raise create_input_error(f"sales_sign must be 'positive' or 'negative': {sales_sign!r}")
+    return -1 if sales_sign == "negative" else 1
+
+
+def _create_baskets(
+    partition: Partition, sums: Mapping[str, Mapping[str, int]], sales_sign: int
+) -> list[Basket]:
+    check_distinct_ids(sums)
+    baskets = []
+    for text, totals in sorted(sums.items()):
+        items = sorted(item for item, total in totals.items() if total * sales_sign > 0)
+        has_returns = len(items) < len(totals) and min(t * sales_sign for t in totals.values()) < 0
+        # Returns alone are a part of a receipt, which a void would remove as a whole.
+        if items or not has_returns:
+            baskets.append(Basket(text, items, has_returns))
+    if skipped_count := len(sums) - len(baskets):
+        _logger.warning("site %s, %s: %d returns skipped", *partition, skipped_count)
+    return baskets
 
 
 def _check_not_labels(ids: Sequence[str]) -> None:
@@ -438,109 +337,11 @@ def _check_not_labels(ids: Sequence[str]) -> None:
         )
 
 
-def _read_sites(
-    frame: pd.DataFrame, name: str | None, options: ReceiptOptions, cluster_sites: Collection[str]
-) -> list[str]:
-    site = options.get("site")
-    if site is None and name is None and len(cluster_sites) == 1:
-        (site,) = cluster_sites
-    if (site is None and name is None) or (site and name and options.get("site_column")):
-        raise create_input_error("pass exactly one of site and site_column")
-    if name is None:
-        return [site or ""] * len(frame)
-    sites = read_text_column(frame, name, is_code=True)
-    if not options.get("allow_float_codes"):
-        check_float_codes(set(sites))
-    spellings: dict[str, str] = {}
-    for value in sorted(set(sites)):
-        folded = unicodedata.normalize("NFKC", normalize_item(value)).lower().removesuffix(".")
-        if spellings.setdefault(folded, value) != value:
-            raise create_input_error(
-                f"column {name!r} has both {spellings[folded]!r} and {value!r}; use one spelling"
-            )
-    if site is not None and len(spellings) > 1:
-        raise create_input_error(
-            f"site is {site!r}, but column {name!r} has {len(spellings)} sites; omit site, select"
-            " one with where, or pass site_column='none' if the column names no sites"
-        )
-    # One value that names no site, such as the site's store number, does not route.
-    if site is not None and sites and sites[0] != site and sites[0] in cluster_sites:
-        raise create_input_error(
-            f"site is {site!r}, but column {name!r} has the site {sites[0]!r}; omit site, or pass"
-            " site_column='none' to store the rows at site"
-        )
-    return sites if site is None else [site] * len(frame)
-
-
-def _check_midnight(lines: Iterable[tuple[str, datetime.datetime, str]]) -> None:
-    """Refuse a receipt whose lines would be divided between two dates."""
-    late_keys: set[_Key] = set()
-    early_keys: set[_Key] = set()
-    for site, time, receipt_id in lines:
-        if time.hour == 23 and time.minute >= 30:
-            late_keys.add((site, (time + _HALF_HOUR).date(), receipt_id))
-        elif time.hour == 0 and time.minute <= 30:
-            early_keys.add((site, time.date(), receipt_id))
-    for _, _, receipt_id in late_keys & early_keys:
-        raise create_input_error(
-            f"receipt {receipt_id!r} has lines just before and after midnight; pass"
-            " day_start=datetime.time(4) to keep them on the earlier date, or"
-            " day_start=datetime.time(0) if they are two receipts"
-        )
-
-
-def _read_unused_column(frame: pd.DataFrame, name: str) -> list[str]:
-    column = get_column(frame, name)
-    if column.dtype == object or isinstance(column.dtype, pd.ArrowDtype):
-        return [
-            normalize_text(format_value(cell))
-            if has_text(cell)
-            else json.dumps(cell, default=_convert_nested, ensure_ascii=False, skipkeys=True)
-            for cell in column.tolist()
-        ]
-    return read_text_column(frame, name, is_code=False)
-
-
-def _convert_nested(value: Any) -> Any:
-    if hasattr(value, "tolist"):
-        return value.tolist()
-    return list(value) if isinstance(value, set | frozenset) else str(value)
-
-
-def _read_quantities(
-    frame: pd.DataFrame, name: str | None, parser: QuantityParser
-) -> list[tuple[int, int]]:
-    """Return the quantities in millionths, so that a return cancels a weighed sale exactly."""
-    if name is None:
-        return [(1, 1)] * len(frame)
-    # The values of a nullable type would be widened, and 30.1 + 20.2 would exceed 50.3.
-    if getattr(get_column(frame, name).dtype, "numpy_dtype", None) == "float32":
-        frame = frame[[name]].astype("float32")
-    cells = read_text_column(frame, name, is_code=False)
-    quantities: dict[str, tuple[int, int]] = {}
-    for cell in set(cells):
-        if (number := parser.parse_quantity(cell)) is None:
-            raise create_input_error(
-                f"the quantity {cell!r} at index {frame.index[cells.index(cell)]} is not a number;"
-                " correct it, or pass quantity_column='none' to count every row"
-            )
-        quantities[cell] = number
-    return [quantities[cell] for cell in cells]
-
-
-def _check_not_joined(names: Collection[str], single_row_count: int) -> None:
-    """``single_row_count`` is the number of receipts if each has one row, otherwise 0."""
-    for name in names:
-        for separator in re.findall(r"[,;|\t\n/+&:]| (?![,;|/+&:])", name[1:-1]):
-            parts = name.split(separator)
-            known = [parts[0].strip() in names, parts[-1].strip() in names]
-            is_usual = separator in ",;|\t\n"
-            if (
-                (is_usual or any(known) or single_row_count >= _SIGNIFICANT_RECEIPT_COUNT)
-                if single_row_count > 1
-                else is_usual and all(known)
-            ):
+def _check_not_joined(items: Collection[str], has_one_row_per_receipt: bool) -> None:
+    for item in items:
+        for separator in _ITEM_SEPARATOR.findall(item):
+            if has_one_row_per_receipt or all(p.strip() in items for p in item.split(separator)):
                 raise create_input_error(
-                    f"{name!r} may be several items; pass item_separator={separator!r}, or"
+                    f"{item!r} may be several items; pass item_separator={separator!r}, or"
                     " item_separator='none' if it is one"
                 )

@@ -168,7 +168,8 @@ class WriteReply:
     """The acknowledgement of one batch. ``duplicate`` means that nothing changed.
 
     ``basket_count`` includes the replaced receipts, but not the skipped ones.
-    ``outdated_count`` is the part of ``skipped_count`` that an earlier correction has changed.
+    ``outdated_count`` and ``voided_count`` are the parts of ``skipped_count`` that an earlier
+    correction has changed or voided. ``unmatched_count`` counts the voids that match no receipt.
     """
 
     site: str
@@ -180,6 +181,8 @@ class WriteReply:
     replaced_count: int = 0
     removed_count: int = 0
     outdated_count: int = 0
+    voided_count: int = 0
+    unmatched_count: int = 0
 
 
 @dataclass(frozen=True)

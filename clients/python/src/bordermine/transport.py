@@ -3,6 +3,7 @@
 import ipaddress
 import itertools
 import json
+import math
 import random
 import socket
 import ssl
@@ -61,6 +62,7 @@ class NodeGroup:
         path: str,
         *,
         read_timeout: float = _INITIAL_READ_TIMEOUT_SECONDS,
+        retry_seconds: float | None = None,
         **arguments: Any,
     ) -> bytes:
         """Return the response body. ``arguments`` are those of ``httpx.Client.build_request``."""
@@ -71,6 +73,7 @@ class NodeGroup:
             lambda reply: [reply.read()],
             read_timeout,
             check_health=read_timeout > _INITIAL_READ_TIMEOUT_SECONDS,
+            retry_seconds=retry_seconds,
         )
         return body
 
@@ -86,11 +89,12 @@ class NodeGroup:
         read_timeout: float = _INITIAL_READ_TIMEOUT_SECONDS,
         *,
         check_health: bool = False,
+        retry_seconds: float | None = None,
     ) -> Generator[T, None, None]:
         """Yield from ``read_response``. Both callbacks are called again for each attempt.
 
         With ``check_health``, the whole body is read first, and an attempt fails as soon as its
-        node does not answer a health check.
+        node does not answer a health check. ``retry_seconds`` shortens the group's retry time.
         """
         if not self._urls:
             raise create_input_error("query_urls is empty")
@@ -127,7 +131,7 @@ class NodeGroup:
                     health_timeout = health_timeout and 2 * health_timeout
                 failure = UnavailableError("UNAVAILABLE", f"{method} {url} failed: {error!r}")
             if failure_count == 0:
-                deadline = time.monotonic() + self._retry_seconds
+                deadline = time.monotonic() + min(self._retry_seconds, retry_seconds or math.inf)
             failure_count += 1
             remaining_seconds = max(0.0, deadline - time.monotonic())
             if remaining_seconds == 0 and failure_count >= len(self._urls):
