@@ -1,107 +1,132 @@
 package io.bordermine.systemtests.loading;
 
-import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
-import io.bordermine.core.ItemsetTable;
+import io.bordermine.client.RequestBody;
 import io.bordermine.systemtests.ClusterFixture;
-import io.bordermine.systemtests.Commands;
 import io.bordermine.systemtests.PortRange;
+import io.bordermine.systemtests.loading.drivers.Launcher;
+import io.bordermine.systemtests.loading.model.DateRange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-/**
- * A cluster of the classes under test, or of the launcher in the property {@code loading.launcher}.
- */
+/** A cluster of real processes whose sites the concurrent scenarios divide among themselves. */
 final class LoadingCluster implements AutoCloseable {
-  private static final @Nullable String LAUNCHER = System.getProperty("loading.launcher");
+  /** Their counts determine the baskets of a window. */
+  static final List<List<String>> ITEMSETS =
+      IntStream.range(1, 1 << CommandGenerator.ITEMS.size())
+          .mapToObj(mask ->
+              CommandGenerator.ITEMS.stream()
+                  .filter(item -> (mask >> CommandGenerator.ITEMS.indexOf(item) & 1) == 1)
+                  .toList())
+          .toList();
 
-  /** They are 26 hours apart, so their dates always differ. */
-  private static final List<String> TIME_ZONES = List.of("Etc/GMT+12", "Etc/GMT-14");
+  private static final List<String> SITE_PROCESSES = List.of("sites-0", "sites-1", "sites-2");
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
   private final ClusterFixture fixture;
   private final PortRange ports = PortRange.reservePorts();
-  private int startCount;
+
+  /** Odd during a fault. */
+  private final AtomicInteger faultVersion = new AtomicInteger();
+
+  private @Nullable BordermineClient client;
 
   LoadingCluster(Path directory) throws IOException {
     this.directory = directory;
     fixture = ClusterFixture.openDirectory(directory);
   }
 
-  /** Starts or restarts the cluster, on another day than before. */
-  void startProcesses() throws Exception {
+  /** Starts {@code sites}, of which those of {@link ReleaseSites} have their release's log. */
+  void startSites(List<String> sites) throws Exception {
+    for (String process : SITE_PROCESSES) {
+      ReleaseSites.extractLogs(directory.resolve("data", process, "sites"));
+    }
     List<String> arguments =
-        new ArrayList<>(List.of("cluster", "start", "--data-dir=" + directory, "--timeout=180"));
-    if (startCount == 0) {
-      arguments.addAll(
-          List.of(
-              "--sites=2",
-              "--coordinators=1",
-              "--site-processes=2",
-              "--base-port=" + ports.getBasePort()));
-    } else {
-      runCommand(List.of("cluster", "stop", "--data-dir=" + directory)).assertSuccess();
+        List.of(
+            "cluster",
+            "start",
+            "--data-dir=" + directory,
+            "--site-ids=" + String.join(",", sites),
+            "--spares",
+            "--site-processes=" + SITE_PROCESSES.size(),
+            "--timeout=" + TIMEOUT.toSeconds(),
+            "--base-port=" + ports.getBasePort());
+    Launcher.runProcess(arguments).assertSuccess();
+    client = fixture.createClient();
+  }
+
+  /** Writes a {@code cluster.json} that has only {@code sites}, into a new directory. */
+  Path createClusterFile(List<String> sites) throws IOException {
+    JsonNode cluster = JsonMapper.shared().readTree(fixture.getClusterFile());
+    cluster.withArray("sites").removeIf(site -> !sites.contains(site.get("id").asString()));
+    Path file = Files.createTempDirectory(directory, "scenario").resolve("cluster.json");
+    return Files.writeString(file, cluster.toString());
+  }
+
+  /** Returns each site's number of baskets and its counts of {@link #ITEMSETS}. */
+  Map<String, List<Long>> countItemsets(List<String> sites, @Nullable DateRange range) {
+    Map<String, Object> scope = new HashMap<>(Map.of("sites", sites));
+    if (range != null) {
+      scope.putAll(Map.of("fromDate", range.from().toString(), "toDate", range.to().toString()));
     }
-    arguments.add("--time-zone=" + TIME_ZONES.get(startCount++ % TIME_ZONES.size()));
-    runCommand(arguments).assertSuccess();
-  }
-
-  Commands.Result runCommand(List<String> arguments) throws IOException, InterruptedException {
-    return Commands.runProcess(createProcess(arguments));
-  }
-
-  void killCommand(List<String> arguments, Duration delay) throws Exception {
-    Process process =
-        createProcess(arguments)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    var _ = process.waitFor(delay);
-    process.destroyForcibly().waitFor();
-  }
-
-  BordermineClient createClient() {
-    return fixture.createClient();
-  }
-
-  /** Returns the exact count of each item, after all acknowledged writes. */
-  Map<Integer, Long> countItems() {
-    try (BordermineClient client = createClient()) {
-      ItemsetTable table =
-          client.runQueryAndDownload(
-              Map.of("minCount", 1, "allowLag", "none", "exactOnly", true),
-              _ -> {},
-              answer -> client.readResult(answer.resultId()));
-      Map<Integer, Long> counts = new TreeMap<>();
-      for (int row = 0; row < table.getRowCount(); row++) {
-        counts.put(
-            Integer.parseInt(table.getItems(row).getFirst()), table.getIntervals().lower()[row]);
-      }
-      return counts;
+    JsonNode reply =
+        Objects.requireNonNull(client)
+            .withRetryTimeout(TIMEOUT)
+            .callCoordinator(
+                ApiRequest.createPost("/v1/counts", Map.of("itemsets", ITEMSETS, "scope", scope)));
+    Map<String, List<Long>> counts = new TreeMap<>();
+    for (String site : sites) {
+      counts.put(
+          site,
+          Stream.concat(
+                  Stream.of(reply.get("siteBasketCounts")),
+                  reply.get("itemsets").valueStream().map(row -> row.get("siteCounts")))
+              .map(siteCounts -> siteCounts.path(site).asLong(0))
+              .toList());
     }
+    return counts;
   }
 
-  private ProcessBuilder createProcess(List<String> arguments) {
-    List<String> command =
-        new ArrayList<>(
-            LAUNCHER == null
-                ? LocalCluster.createJavaCommand("-XX:+UseSerialGC")
-                : List.of(LAUNCHER));
-    command.addAll(arguments);
-    var builder = new ProcessBuilder(command);
-    builder.environment().put("BORDERMINE_CLUSTER", directory.toString());
-    return builder;
+  /**
+   * Kills the site process {@code index}, and starts it again. With {@code awaitsFailover} it stays
+   * down until spares have replaced its copies, which {@code site} shows by taking a write.
+   */
+  void restartProcess(int index, boolean awaitsFailover, String site) throws Exception {
+    String process = SITE_PROCESSES.get(index % SITE_PROCESSES.size());
+    faultVersion.incrementAndGet();
+    fixture.killProcess(process);
+    if (awaitsFailover) {
+      Objects.requireNonNull(client)
+          .withRetryTimeout(TIMEOUT)
+          .insertBatch(site, "failover-" + faultVersion, null, RequestBody.ofText(new byte[0]));
+    }
+    fixture.startProcesses(process);
+    faultVersion.incrementAndGet();
+  }
+
+  int getFaultVersion() {
+    return faultVersion.get();
   }
 
   @Override
   public void close() throws IOException {
-    try (ports) {
+    try (ports;
+        var _ = client) {
       fixture.close();
     }
   }

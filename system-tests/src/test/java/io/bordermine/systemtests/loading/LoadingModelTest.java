@@ -1,30 +1,131 @@
 package io.bordermine.systemtests.loading;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.systemtests.loading.drivers.CommandLineDriver;
+import io.bordermine.systemtests.loading.drivers.Driver;
+import io.bordermine.systemtests.loading.drivers.HttpSiteApi;
+import io.bordermine.systemtests.loading.drivers.JavaSiteApi;
+import io.bordermine.systemtests.loading.drivers.Launcher;
+import io.bordermine.systemtests.loading.drivers.PythonDriver;
+import io.bordermine.systemtests.loading.drivers.PythonWorkers;
+import io.bordermine.systemtests.loading.drivers.RequestDriver;
 import java.nio.file.Path;
-import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs random {@code ingest} and {@code expire} commands on a real cluster. After each, the window
- * equals {@link LoadingModel}, or the command was refused as documented and changed nothing.
+ * Runs the seeds from {@code loading.seed} on, {@code loading.seedCount} of them, while site
+ * processes are killed.
  */
+@Tag("slow")
 final class LoadingModelTest {
-  private static final long FIRST_SEED = Long.getLong("loading.seed", 1);
-  private static final int SEED_COUNT = Integer.getInteger("loading.seedCount", 1);
-  private static final int STEP_COUNT = Integer.getInteger("loading.steps", 40);
+  private static final int FIRST_SEED = Integer.getInteger("loading.seed", 0);
+  private static final int SEED_COUNT = Integer.getInteger("loading.seedCount", 48);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int THREAD_COUNT = Math.clamp(3L * CORE_COUNT, 8, 24);
 
-  static LongStream listSeeds() {
-    return LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT);
+  /** A cluster is idle for much of its start and its failover, which another one can use. */
+  private static final int CLUSTER_COUNT = CORE_COUNT >= 8 ? 2 : 1;
+
+  private static final int MAX_REPORTED_COUNT = Integer.getInteger("loading.reportCount", 3);
+
+  /** It takes the writes that show a failover. */
+  private static final String PROBE_SITE = "site-999";
+
+  private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
+  private final Map<String, Integer> eventCounts = new ConcurrentSkipListMap<>();
+
+  @Test
+  void everyRefusalAndCountEqualsTheModel(@TempDir Path directory) throws Exception {
+    try (var python = new PythonWorkers(Math.clamp(CORE_COUNT, 2, 6));
+        var launcher = new Launcher()) {
+      List<Driver> drivers =
+          List.of(
+              new RequestDriver("HTTP", HttpSiteApi::new),
+              new RequestDriver("Java", JavaSiteApi::new),
+              new CommandLineDriver(launcher, python),
+              new PythonDriver(python));
+      List<Callable<Object>> rounds = new ArrayList<>();
+      for (List<Integer> seeds :
+          IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+              .boxed()
+              .gather(Gatherers.windowFixed(SeededScenario.SEEDS_PER_CLUSTER))
+              .toList()) {
+        rounds.add(() -> {
+          try (var cluster = new LoadingCluster(directory.resolve("cluster-" + seeds.getFirst()))) {
+            runSeeds(cluster, seeds, drivers);
+          }
+          return seeds;
+        });
+      }
+      try (ExecutorService executor = Executors.newFixedThreadPool(CLUSTER_COUNT)) {
+        for (Future<Object> round : executor.invokeAll(rounds)) {
+          round.get();
+        }
+      }
+    }
+    System.out.println(SEED_COUNT + " seeds from " + FIRST_SEED + ": " + eventCounts);
+    assertTrue(
+        failures.isEmpty(),
+        () ->
+            "the seeds %s failed%n%s"
+                .formatted(
+                    failures.keySet(),
+                    failures.values().stream()
+                        .limit(MAX_REPORTED_COUNT)
+                        .collect(Collectors.joining("\n"))));
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void windowEqualsTheModelAfterEachCommand(long seed, @TempDir Path directory) throws Exception {
-    try (var cluster = new LoadingCluster(directory.resolve("cluster"))) {
-      cluster.startProcesses();
-      new LoadingScenario(cluster, directory, seed).runSteps(STEP_COUNT);
+  private void runSeeds(LoadingCluster cluster, List<Integer> seeds, List<Driver> drivers)
+      throws Exception {
+    List<String> sites = new ArrayList<>(List.of(PROBE_SITE));
+    seeds.forEach(seed -> sites.addAll(SeededScenario.listSites(seed)));
+    cluster.startSites(sites);
+    var finishedSeeds = new Semaphore(0);
+    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      for (int seed : seeds) {
+        executor.execute(() -> {
+          runSeed(cluster, seed, drivers);
+          finishedSeeds.release();
+        });
+      }
+      // Each fault hits the commands of all running seeds.
+      for (boolean awaitsFailover : List.of(true, false)) {
+        finishedSeeds.acquire(seeds.size() / 4);
+        cluster.restartProcess(
+            seeds.getFirst() / seeds.size() + (awaitsFailover ? 0 : 1), awaitsFailover, PROBE_SITE);
+      }
+    }
+  }
+
+  private void runSeed(LoadingCluster cluster, int seed, List<Driver> drivers) {
+    Scenario scenario = null;
+    try {
+      scenario =
+          new Scenario(
+              cluster,
+              SeededScenario.listSites(seed),
+              event -> eventCounts.merge(event, 1, Integer::sum));
+      new SeededScenario(seed, scenario, drivers).runSteps();
+    } catch (Exception | AssertionError failure) {
+      failures.put(
+          seed,
+          "seed %d: %s, after%n%s%n"
+              .formatted(seed, failure, scenario == null ? "" : scenario.formatHistory()));
     }
   }
 }

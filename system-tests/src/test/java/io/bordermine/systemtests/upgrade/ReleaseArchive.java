@@ -22,12 +22,12 @@ import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Unpacks the output of {@code system-tests/upgrade/write-fixtures}. */
-final class ReleaseArchive {
+public final class ReleaseArchive {
   private static final String CERTIFICATE_END = "-----END CERTIFICATE-----";
 
   private ReleaseArchive() {}
 
-  static void extractArchive(String name, Path directory) throws IOException {
+  public static void extractArchive(String name, Path directory) throws IOException {
     Path file = Commands.ROOT.resolve("system-tests/upgrade").resolve(name);
     try (FileSystem archive = FileSystems.newFileSystem(file);
         Stream<Path> paths = Files.walk(archive.getPath(""))) {

@@ -1,0 +1,96 @@
+package io.bordermine.systemtests.loading;
+
+import io.bordermine.systemtests.loading.Scenario.Call;
+import io.bordermine.systemtests.loading.drivers.Driver;
+import io.bordermine.systemtests.loading.drivers.Layout;
+import io.bordermine.systemtests.loading.model.Command;
+import io.bordermine.systemtests.loading.model.Operation;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/** The steps of one seed. They do not depend on the other seeds or on any outcome. */
+final class SeededScenario {
+  /** This many consecutive seeds have different sites. */
+  static final int SEEDS_PER_CLUSTER = 4 * ReleaseSites.SITE_COUNT;
+
+  private static final int STEP_COUNT = 24;
+  private static final List<Operation> FIRST_OPERATIONS =
+      List.of(Operation.INSERT, Operation.CREATE, Operation.APPEND);
+
+  private final int seed;
+  private final Scenario scenario;
+  private final List<Driver> drivers;
+  private final Random random;
+  private final CommandGenerator generator;
+
+  SeededScenario(int seed, Scenario scenario, List<Driver> drivers) {
+    this.seed = seed;
+    this.scenario = scenario;
+    this.drivers = drivers;
+    random = new Random(new SplittableRandom(seed).nextLong());
+    generator =
+        new CommandGenerator(
+            random,
+            listSites(seed),
+            !ReleaseSites.listBatches(listSites(seed).getFirst()).isEmpty());
+  }
+
+  /** The first site of every fourth seed has the log of an earlier release. */
+  static List<String> listSites(int seed) {
+    int index = seed % SEEDS_PER_CLUSTER;
+    int firstNumber = index % 4 == 0 ? ReleaseSites.getSiteNumber(index / 4) : 100 + index;
+    return List.of("site-%03d".formatted(firstNumber), "site-%03d".formatted(200 + index));
+  }
+
+  void runSteps() throws Exception {
+    runOperationOnEachKind();
+    for (int step = 0; step < STEP_COUNT; step++) {
+      int percentile = random.nextInt(100);
+      if (percentile < 8) {
+        String site = generator.selectSite();
+        LocalDate date = generator.selectDate();
+        Command first =
+            generator.generateSingleLoad(
+                generator.selectOne(List.of(Operation.values())), site, date);
+        Command second =
+            percentile < 3
+                ? first
+                : generator.generateSingleLoad(
+                    generator.selectOne(List.of(Operation.values())), site, date);
+        scenario.runConcurrently(createCall(first), createCall(second));
+      } else if (percentile < 18) {
+        scenario.runWithCrash(
+            createCall(generator.generateCommand()), generator.selectOne(List.of(1, 1, 2, 3)));
+      } else {
+        scenario.runCall(createCall(generator.generateCommand()));
+      }
+    }
+    scenario.assertAllDates();
+  }
+
+  /** Any 20 consecutive seeds have each operation on each kind through each interface. */
+  private void runOperationOnEachKind() throws Exception {
+    Operation operation = Operation.values()[seed % Operation.values().length];
+    Driver driver = drivers.get(seed % drivers.size());
+    String site = listSites(seed).getLast();
+    for (int index = 0; index < FIRST_OPERATIONS.size(); index++) {
+      LocalDate date = CommandGenerator.DATES.get(index);
+      scenario.runCall(
+          createCall(generator.generateSingleLoad(FIRST_OPERATIONS.get(index), site, date)));
+      scenario.runCall(
+          new Call(generator.generateSingleLoad(operation, site, date), driver, generateLayout()));
+    }
+  }
+
+  private Call createCall(Command command) {
+    Driver driver =
+        generator.selectOne(drivers.stream().filter(other -> other.isSupported(command)).toList());
+    return new Call(command, driver, generateLayout());
+  }
+
+  private Layout generateLayout() {
+    return Layout.generateLayout(random, scenario.getDayRules());
+  }
+}

@@ -1,0 +1,97 @@
+package io.bordermine.systemtests.loading.model;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a user asks for, independent of the interface and of the layout of the input. */
+public sealed interface Command {
+  List<String> sites();
+
+  /**
+   * A file or frame.
+   *
+   * @param idFields sorted; empty without ids
+   * @param range the dates that an overwrite names
+   * @param isSpread whether the baskets, which each site has alike, are given as one list
+   */
+  record Load(
+      Operation operation,
+      List<String> sites,
+      List<Basket> baskets,
+      List<String> idFields,
+      Key key,
+      @Nullable DateRange range,
+      Dating dating,
+      boolean isSpread)
+      implements Command {
+    /** Returns the baskets of {@code site} that are more than a return. */
+    public List<Basket> selectBaskets(String site) {
+      return baskets.stream()
+          .filter(basket -> basket.site().equals(site))
+          .filter(
+              basket -> !basket.items().isEmpty() || !(basket.hasReturn() || idFields.isEmpty()))
+          .toList();
+    }
+
+    /** Returns whether each site takes the input as one step, whatever its dates. */
+    public boolean isAtomic() {
+      return operation == Operation.OVERWRITE || operation == Operation.APPEND;
+    }
+  }
+
+  /**
+   * A request of the API of release 0.4.0, whose ids have one unnamed value.
+   *
+   * @param operation insert, upsert, append or overwrite
+   * @param date {@link SiteModel#ARRIVAL_DATE} if the request has none
+   */
+  record TillWrite(
+      Operation operation,
+      String site,
+      LocalDate date,
+      List<Basket> baskets,
+      String batchId,
+      boolean isAdditional)
+      implements Command {
+    @Override
+    public List<String> sites() {
+      return List.of(site);
+    }
+  }
+
+  /** Without any of {@code range}, {@code source} and {@code batchId}, it expires all dates. */
+  record Expiry(
+      List<String> sites,
+      @Nullable DateRange range,
+      @Nullable String source,
+      @Nullable String batchId,
+      boolean isForced)
+      implements Command {}
+
+  /** {@code idFields} is in the order in which the earlier release was given the columns. */
+  record Adoption(List<String> sites, LocalDate fromDate, List<String> idFields)
+      implements Command {}
+
+  /** The name of a load, and its statement that it repeats no baskets of another kind. */
+  record Key(@Nullable String source, @Nullable String batchId, boolean statesAdditional) {
+    public static final Key NONE = new Key(null, null, false);
+
+    public boolean isAdditional() {
+      return statesAdditional || source != null;
+    }
+  }
+
+  /** Whether times give the baskets their dates, by {@code statedRule} or else by their site's. */
+  record Dating(boolean usesTimes, @Nullable DayRule statedRule, boolean changesRule) {
+    public static final Dating BY_DATE = new Dating(false, null, false);
+
+    /** Returns null if the baskets have dates. */
+    public @Nullable DayRule resolveRule(@Nullable DayRule storedRule) {
+      return statedRule != null || !usesTimes
+          ? statedRule
+          : Objects.requireNonNullElse(storedRule, DayRule.DEFAULT);
+    }
+  }
+}

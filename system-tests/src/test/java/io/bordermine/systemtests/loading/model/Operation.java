@@ -1,0 +1,10 @@
+package io.bordermine.systemtests.loading.model;
+
+/** The rows of the contract's table. */
+public enum Operation {
+  INSERT,
+  UPSERT,
+  CREATE,
+  APPEND,
+  OVERWRITE
+}

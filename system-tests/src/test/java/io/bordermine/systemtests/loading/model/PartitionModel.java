@@ -1,0 +1,189 @@
+package io.bordermine.systemtests.loading.model;
+
+import io.bordermine.systemtests.loading.model.Write.Kind;
+import io.bordermine.systemtests.loading.model.Write.Version;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rules within one site and date. {@code writes} are its unexpired writes, in order. */
+record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
+  /** The field of a till's id, which stands for any single text field. */
+  static final List<String> UNNAMED_FIELD = List.of("id");
+
+  Stream<Write> streamCurrentWrites() {
+    return writes.stream().filter(write -> !write.isOverwritten);
+  }
+
+  /** Returns the kind that the first write has fixed. */
+  @Nullable Kind getKind() {
+    return streamCurrentWrites()
+        .filter(Write::hasContent)
+        .findFirst()
+        .map(write -> write.kind)
+        .orElse(null);
+  }
+
+  boolean isOverwritten() {
+    return writes.stream().anyMatch(write -> write.isOverwrite);
+  }
+
+  boolean hasOtherIdFields(List<String> fields) {
+    return streamCurrentWrites()
+        .filter(write -> write.hasContent() && !write.idFields.isEmpty() && write.kind != null)
+        .filter(write -> !(write.isAddition && write.idFields.equals(UNNAMED_FIELD)))
+        .map(write -> write.idFields)
+        .anyMatch(stored ->
+            stored.contains("id") || fields.contains("id")
+                ? stored.size() != fields.size()
+                : !stored.equals(fields));
+  }
+
+  /** Inserts, or with {@code replaces} upserts, {@code receipts} as part of {@code write}. */
+  Counts writeReceipts(Write write, List<Basket> receipts, boolean replaces, boolean isTill) {
+    Counts counts = Counts.ZERO;
+    for (Basket receipt : receipts) {
+      counts =
+          counts.add(
+              receipt.items().isEmpty()
+                  ? writeVoid(write, receipt.id(), replaces)
+                  : writeReceipt(write, receipt, replaces, isTill));
+    }
+    boolean addsReceipts =
+        counts.inserted() > counts.replaced() || write.tombstones.containsValue(false);
+    // A new receipt may be one of the baskets whose ids the site does not know.
+    if (addsReceipts
+        && !write.key.isAdditional()
+        && streamCurrentWrites()
+            .anyMatch(other ->
+                other.hasBasketsWithoutIds()
+                    && !(other.isAddition && getKind() == Kind.RECEIPTS))) {
+      refusals.add(Refusal.OTHER_KIND);
+    }
+    return counts;
+  }
+
+  /** Stores {@code baskets} as the snapshot, unless the partition has an equal one. */
+  Counts createSnapshot(Write write, List<Basket> baskets) {
+    Kind kind = getKind();
+    if (kind == null) {
+      baskets.forEach(write::addBasket);
+      return Counts.ofInserted(baskets.size());
+    }
+    List<Write> snapshot =
+        streamCurrentWrites()
+            .filter(other -> other.kind == Kind.SNAPSHOT && other.hasContent())
+            .toList();
+    if (kind != Kind.SNAPSHOT) {
+      refusals.add(Refusal.OTHER_KIND);
+    } else if (snapshot.stream().anyMatch(other -> !Objects.equals(other.claim, write.claim))) {
+      refusals.addAll(List.of(Refusal.OTHER_CLAIM, Refusal.OTHER_SNAPSHOT));
+    } else if (!hasContent(snapshot, baskets)) {
+      refusals.add(Refusal.OTHER_SNAPSHOT);
+    }
+    write.claim = null;
+    return Counts.ofPresent(baskets.size());
+  }
+
+  Counts appendBaskets(Write write, List<Basket> baskets) {
+    Kind kind = getKind();
+    write.isAddition = kind != null && kind != Kind.BATCHES && write.key.isAdditional();
+    baskets.forEach(write::addBasket);
+    return Counts.ofInserted(baskets.size());
+  }
+
+  /** Makes {@code baskets} the whole content. Earlier tombstones end. */
+  Counts overwriteBaskets(Write write, List<Basket> baskets) {
+    List<Version> removed = streamLiveVersions().toList();
+    removed.forEach(version -> version.correction = write);
+    writes.forEach(other -> other.isOverwritten = true);
+    write.isOverwrite = true;
+    baskets.forEach(write::addBasket);
+    return Counts.ofInserted(baskets.size()).add(Counts.ofRemoved(removed.size()));
+  }
+
+  /** Compares the ids and items of what {@code writes} have stored, in any order. */
+  static boolean hasContent(List<Write> writes, List<Basket> baskets) {
+    return formatContent(
+            writes.stream()
+                .flatMap(write -> write.versions.stream())
+                .map(version -> version.basket))
+        .equals(formatContent(baskets.stream()));
+  }
+
+  static List<String> formatContent(Stream<Basket> baskets) {
+    return baskets
+        .map(basket -> "%s %s %s".formatted(basket.date(), basket.id(), basket.items()))
+        .sorted()
+        .toList();
+  }
+
+  private Counts writeReceipt(Write write, Basket receipt, boolean replaces, boolean isTill) {
+    Version live = findLiveVersion(receipt.id()).orElse(null);
+    Boolean hasMatchedVoid = live == null ? findTombstone(receipt.id()).orElse(null) : null;
+    boolean isSuperseded =
+        writes.stream()
+            .flatMap(other -> other.versions.stream())
+            .filter(version -> version.correction != null && !version.correction.isExpired)
+            .anyMatch(version ->
+                version.basket.id().equals(receipt.id())
+                    && version.basket.items().equals(receipt.items()));
+    if (live != null && live.basket.items().equals(receipt.items())) {
+      write.skippedIds.add(receipt.id());
+      return Counts.PRESENT;
+    }
+    if (replaces
+        ? hasMatchedVoid != null && (!hasMatchedVoid || (isSuperseded && !isTill))
+        : hasMatchedVoid != null || isSuperseded) {
+      write.skippedIds.add(receipt.id());
+      return Counts.CORRECTED;
+    }
+    write.addBasket(receipt);
+    if (live == null) {
+      return Counts.INSERTED;
+    }
+    if (!replaces) {
+      refusals.add(Refusal.OTHER_ITEMS);
+    }
+    live.correction = write;
+    return Counts.REPLACED;
+  }
+
+  private Counts writeVoid(Write write, List<String> id, boolean replaces) {
+    Version live = findLiveVersion(id).orElse(null);
+    if (!replaces) {
+      if (live != null) {
+        refusals.add(Refusal.OTHER_ITEMS);
+      }
+      return Counts.ZERO;
+    }
+    if (live != null) {
+      live.correction = write;
+      write.tombstones.put(id, true);
+      return Counts.ofRemoved(1);
+    }
+    Optional<Boolean> hasMatched = findTombstone(id);
+    if (hasMatched.isEmpty()) {
+      write.tombstones.put(id, false);
+    }
+    return hasMatched.orElse(false) ? Counts.ZERO : Counts.UNMATCHED;
+  }
+
+  private Stream<Version> streamLiveVersions() {
+    return writes.stream().flatMap(write -> write.listLiveVersions().stream());
+  }
+
+  private Optional<Version> findLiveVersion(List<String> id) {
+    return streamLiveVersions().filter(version -> version.basket.id().equals(id)).findAny();
+  }
+
+  /** Returns whether the last void of {@code id} has matched a receipt. */
+  private Optional<Boolean> findTombstone(List<String> id) {
+    return streamCurrentWrites()
+        .flatMap(write -> Stream.ofNullable(write.tombstones.get(id)))
+        .reduce((_, last) -> last);
+  }
+}

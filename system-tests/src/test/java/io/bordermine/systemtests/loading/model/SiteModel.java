@@ -1,0 +1,347 @@
+package io.bordermine.systemtests.loading.model;
+
+import io.bordermine.systemtests.loading.model.Command.Adoption;
+import io.bordermine.systemtests.loading.model.Command.Expiry;
+import io.bordermine.systemtests.loading.model.Command.Key;
+import io.bordermine.systemtests.loading.model.Command.Load;
+import io.bordermine.systemtests.loading.model.Command.TillWrite;
+import io.bordermine.systemtests.loading.model.Write.Kind;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of one site. A command that adds to {@link #getRefusals} leaves the state undefined, so
+ * the caller then discards this object.
+ */
+public final class SiteModel {
+  /** Stands for the day of a write's arrival, which is after all dates of the inputs. */
+  public static final LocalDate ARRIVAL_DATE = LocalDate.of(2025, 1, 1);
+
+  private final String site;
+  private final List<Write> writes = new ArrayList<>();
+  private final Set<Refusal> refusals = EnumSet.noneOf(Refusal.class);
+
+  /** The content of each named batch, also after its expiry. */
+  private final Map<String, Object> requestsByBatchId = new HashMap<>();
+
+  SiteModel(String site) {
+    this.site = site;
+  }
+
+  Set<Refusal> getRefusals() {
+    return refusals;
+  }
+
+  List<Basket> listBaskets() {
+    return writes.stream()
+        .flatMap(write -> write.listLiveVersions().stream())
+        .map(version -> version.basket)
+        .toList();
+  }
+
+  @Nullable DayRule getDayRule() {
+    return writes.isEmpty() ? null : writes.getLast().dayRule;
+  }
+
+  /** Adds the batch that an earlier release has made of {@code load}. */
+  void addEarlierBatch(Load load) {
+    LocalDate date = Objects.requireNonNull(load.baskets().getFirst().date());
+    var write = new Write(date, load.key(), null);
+    write.idFields = load.idFields();
+    write.lastBlockedDate = date.plusDays(1);
+    load.baskets().forEach(write::addBasket);
+    writes.add(write);
+  }
+
+  /**
+   * Returns null if the reply is not specified, as that of an adoption or of a repeated batch id.
+   */
+  @Nullable Counts applyCommand(Command command) {
+    return switch (command) {
+      case Load load -> applyLoad(load);
+      case TillWrite write -> applyTillWrite(write);
+      case Expiry expiry -> applyExpiry(expiry);
+      case Adoption adoption -> {
+        applyAdoption(adoption);
+        yield null;
+      }
+    };
+  }
+
+  private @Nullable Counts applyLoad(Load load) {
+    List<Basket> baskets = load.selectBaskets(site);
+    if (isRepeat(
+        load.key().batchId(),
+        baskets.stream().map(Basket::items).map(List::toString).sorted().toList())) {
+      return null;
+    }
+    List<@Nullable LocalDate> dates = new ArrayList<>();
+    baskets.stream().map(Basket::date).distinct().forEach(dates::add);
+    DateRange range = load.range();
+    if (load.operation() == Operation.OVERWRITE) {
+      if (!dates.stream().allMatch(date -> range == null ? date == null : range.contains(date))) {
+        refusals.add(Refusal.DATE_NOT_NAMED);
+      }
+      if (range != null) {
+        dates.clear();
+        dates.addAll(range.listDates());
+      }
+    }
+    dates.forEach(this::checkDate);
+    DayRule storedRule = getDayRule();
+    DayRule statedRule = load.dating().resolveRule(storedRule);
+    if (!dates.isEmpty()
+        && storedRule != null
+        && statedRule != null
+        && !storedRule.equals(statedRule)
+        && !load.dating().changesRule()) {
+      refusals.add(Refusal.OTHER_DAY_RULE);
+    }
+    List<Basket> sales = baskets.stream().filter(basket -> !basket.items().isEmpty()).toList();
+    if (dates.isEmpty() || isStoredSource(load, sales)) {
+      return Counts.ofPresent(sales.size());
+    }
+    if (isStoredOverwrite(load, dates, sales)) {
+      // With another spelling of its ids, the site may write the equal content again.
+      return load.idFields().isEmpty() ? Counts.ofPresent(sales.size()) : null;
+    }
+    int writeCount = writes.size();
+    Counts counts = Counts.ZERO;
+    for (LocalDate date : dates) {
+      counts =
+          counts.add(
+              loadPartition(
+                  load, date, baskets.stream().filter(basket -> basket.hasDate(date)).toList()));
+    }
+    if (statedRule != null) {
+      writes.subList(writeCount, writes.size()).forEach(write -> write.dayRule = statedRule);
+    }
+    return counts;
+  }
+
+  private Counts loadPartition(Load load, @Nullable LocalDate date, List<Basket> baskets) {
+    PartitionModel partition = getPartition(date);
+    Write write = createWrite(load, date);
+    List<Basket> sales = baskets.stream().filter(basket -> !basket.items().isEmpty()).toList();
+    Counts counts =
+        switch (load.operation()) {
+          case INSERT, UPSERT -> {
+            if (partition.hasOtherIdFields(load.idFields())) {
+              refusals.add(Refusal.OTHER_ID_FIELDS);
+            }
+            if (load.operation() == Operation.INSERT) {
+              yield partition.writeReceipts(write, baskets, false, false);
+            }
+            // An exchange may be a part of a stored receipt, so it is inserted.
+            Write exchanges = createWrite(load, date);
+            Counts inserted =
+                partition.writeReceipts(
+                    exchanges, baskets.stream().filter(Basket::hasReturn).toList(), false, false);
+            storeUnlessEmpty(exchanges);
+            yield inserted.add(
+                partition.writeReceipts(
+                    write,
+                    baskets.stream().filter(basket -> !basket.hasReturn()).toList(),
+                    true,
+                    false));
+          }
+          case CREATE -> partition.createSnapshot(write, sales);
+          case APPEND -> {
+            Kind kind = partition.getKind();
+            if (kind != null && kind != Kind.BATCHES && !load.key().isAdditional()) {
+              refusals.add(Refusal.OTHER_KIND);
+            }
+            yield partition.appendBaskets(write, sales);
+          }
+          case OVERWRITE -> {
+            checkNoClaim(partition, load.sites().size() == LoadingModel.SITE_COUNT);
+            yield partition.overwriteBaskets(write, sales);
+          }
+        };
+    storeUnlessEmpty(write);
+    return counts;
+  }
+
+  private Write createWrite(Load load, @Nullable LocalDate date) {
+    Kind kindWithoutIds = load.operation() == Operation.APPEND ? Kind.BATCHES : Kind.SNAPSHOT;
+    var write =
+        new Write(date, load.key(), load.idFields().isEmpty() ? kindWithoutIds : Kind.RECEIPTS);
+    write.idFields = load.idFields();
+    write.claim = getClaim(load);
+    write.dayRule = getDayRule();
+    return write;
+  }
+
+  private static @Nullable Object getClaim(Load load) {
+    return load.isSpread() ? load.baskets() : null;
+  }
+
+  private void storeUnlessEmpty(Write write) {
+    if (write.hasContent()) {
+      writes.add(write);
+    }
+  }
+
+  private void checkDate(@Nullable LocalDate date) {
+    for (Write write : writes) {
+      if (!write.listLiveVersions().isEmpty() && (write.date == null) != (date == null)) {
+        refusals.add(Refusal.UNDATED_BESIDE_DATED);
+      }
+      if (write.lastBlockedDate != null
+          && !write.listLiveVersions().isEmpty()
+          && (date == null || !date.isAfter(write.lastBlockedDate))) {
+        refusals.add(Refusal.UNCONFIRMED_DATE);
+      }
+    }
+  }
+
+  /** A part of a spread input at another site would count beside its replacement. */
+  private void checkNoClaim(PartitionModel partition, boolean overwritesAllSites) {
+    if (!overwritesAllSites
+        && partition.streamCurrentWrites().anyMatch(write -> write.claim != null)) {
+      refusals.add(Refusal.OTHER_CLAIM);
+    }
+  }
+
+  private boolean isStoredSource(Load load, List<Basket> baskets) {
+    String source = load.key().source();
+    List<Write> stored = selectWrites(write -> source != null && source.equals(write.key.source()));
+    if (stored.isEmpty()) {
+      return false;
+    }
+    if (stored.getFirst().idFields.isEmpty() != load.idFields().isEmpty()
+        || (load.idFields().isEmpty()
+            && !(PartitionModel.hasContent(stored, baskets)
+                && Objects.equals(stored.getFirst().claim, getClaim(load))))) {
+      refusals.add(Refusal.SOURCE_IN_USE);
+    }
+    return load.idFields().isEmpty();
+  }
+
+  /** Returns whether {@code dates} have only an overwrite with the content of {@code load}. */
+  private boolean isStoredOverwrite(
+      Load load, List<@Nullable LocalDate> dates, List<Basket> baskets) {
+    List<Write> stored = selectWrites(write -> !write.isOverwritten && dates.contains(write.date));
+    return load.operation() == Operation.OVERWRITE
+        && stored.size() == dates.size()
+        && stored.stream()
+            .allMatch(write ->
+                write.isOverwrite
+                    && write.idFields.equals(load.idFields())
+                    && Objects.equals(write.claim, getClaim(load)))
+        && PartitionModel.hasContent(stored, baskets);
+  }
+
+  private boolean isRepeat(@Nullable String batchId, Object request) {
+    Object first = batchId == null ? null : requestsByBatchId.putIfAbsent(batchId, request);
+    if (first != null && !first.equals(request)) {
+      refusals.add(Refusal.BATCH_ID_IN_USE);
+    }
+    return first != null;
+  }
+
+  private @Nullable Counts applyTillWrite(TillWrite request) {
+    if (isRepeat(request.batchId(), request)) {
+      return null;
+    }
+    PartitionModel partition = getPartition(request.date());
+    List<Basket> baskets = request.baskets();
+    boolean hasIds = !baskets.getFirst().id().isEmpty();
+    Kind kindWithoutIds = request.operation() == Operation.OVERWRITE ? Kind.SNAPSHOT : Kind.BATCHES;
+    var write =
+        new Write(
+            request.date(),
+            new Key(null, request.batchId(), request.isAdditional()),
+            hasIds ? Kind.RECEIPTS : kindWithoutIds);
+    write.idFields = hasIds ? PartitionModel.UNNAMED_FIELD : List.of();
+    write.dayRule = getDayRule();
+    if (request.date().equals(ARRIVAL_DATE)) {
+      write.lastBlockedDate = ARRIVAL_DATE;
+    }
+    writes.add(write);
+    if (request.operation() == Operation.OVERWRITE) {
+      return partition.overwriteBaskets(
+          write, baskets.stream().filter(basket -> !basket.items().isEmpty()).toList());
+    }
+    if (!hasIds) {
+      if (partition.isOverwritten() && !request.isAdditional()) {
+        refusals.add(Refusal.OVERWRITTEN_DATE);
+      }
+      return partition.appendBaskets(write, baskets);
+    }
+    write.isAddition = partition.hasOtherIdFields(write.idFields);
+    if (write.isAddition && !request.isAdditional()) {
+      refusals.add(Refusal.OTHER_ID_FIELDS);
+    }
+    return partition.writeReceipts(write, baskets, request.operation() == Operation.UPSERT, true);
+  }
+
+  private @Nullable Counts applyExpiry(Expiry expiry) {
+    DateRange range = expiry.range();
+    String source = expiry.source();
+    String batchId = expiry.batchId();
+    List<Write> expired =
+        selectWrites(write ->
+            (range == null || range.contains(write.date))
+                && (source == null || source.equals(write.key.source()))
+                && (batchId == null || batchId.equals(write.key.batchId())));
+    if (batchId != null && expired.isEmpty()) {
+      if (!requestsByBatchId.containsKey(batchId)) {
+        refusals.add(Refusal.UNKNOWN_BATCH);
+      }
+      return null;
+    }
+    writes.removeAll(expired);
+    long basketCount = 0;
+    for (Write write : expired) {
+      write.isExpired = true;
+      for (Write.Version version : write.listLiveVersions()) {
+        basketCount++;
+        List<String> id = version.basket.id();
+        if (!expiry.isForced()
+            && !id.isEmpty()
+            && getPartition(write.date).writes().stream().anyMatch(other -> other.hasBrought(id))) {
+          refusals.add(Refusal.SHARED_RECEIPTS);
+        }
+      }
+    }
+    return Counts.ofRemoved(basketCount);
+  }
+
+  private void applyAdoption(Adoption adoption) {
+    LocalDate lastReadOnlyDate = adoption.fromDate().minusDays(1);
+    for (Write write : writes) {
+      if (write.lastBlockedDate == null || write.date == null) {
+        continue;
+      }
+      if (write.date.isBefore(adoption.fromDate())) {
+        write.lastBlockedDate = Collections.min(List.of(write.lastBlockedDate, lastReadOnlyDate));
+        continue;
+      }
+      write.lastBlockedDate = null;
+      write.kind = write.idFields.isEmpty() ? Kind.SNAPSHOT : Kind.RECEIPTS;
+      if (!write.idFields.isEmpty()
+          && !write.isOverwritten
+          && write.idFields.size() != adoption.idFields().size()) {
+        refusals.add(Refusal.OTHER_ID_FIELDS);
+      }
+    }
+  }
+
+  private PartitionModel getPartition(@Nullable LocalDate date) {
+    return new PartitionModel(selectWrites(write -> Objects.equals(write.date, date)), refusals);
+  }
+
+  private List<Write> selectWrites(Predicate<Write> filter) {
+    return writes.stream().filter(filter).toList();
+  }
+}

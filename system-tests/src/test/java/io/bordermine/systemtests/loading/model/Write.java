@@ -1,0 +1,83 @@
+package io.bordermine.systemtests.loading.model;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one command has stored in one partition. */
+final class Write {
+  enum Kind {
+    RECEIPTS,
+    SNAPSHOT,
+    BATCHES
+  }
+
+  final @Nullable LocalDate date;
+  final Command.Key key;
+  final List<Version> versions = new ArrayList<>();
+
+  /** The ids of the receipts that the command brought, but did not store. */
+  final Set<List<String>> skippedIds = new HashSet<>();
+
+  /** Tells for each voided id whether its void has matched a receipt. */
+  final Map<List<String>, Boolean> tombstones = new HashMap<>();
+
+  /** Null for a write of an earlier release, until it is adopted. */
+  @Nullable Kind kind;
+
+  List<String> idFields = List.of();
+  @Nullable Object claim;
+  @Nullable DayRule dayRule;
+
+  /** The last date for which this write blocks files, while its own date is unconfirmed. */
+  @Nullable LocalDate lastBlockedDate;
+
+  /** Whether it states {@code additional} beside another kind or other id fields. */
+  boolean isAddition;
+
+  boolean isOverwrite;
+  boolean isOverwritten;
+  boolean isExpired;
+
+  Write(@Nullable LocalDate date, Command.Key key, @Nullable Kind kind) {
+    this.date = date;
+    this.key = key;
+    this.kind = kind;
+  }
+
+  /** One stored basket. {@code correction} is the write that has taken it out of the window. */
+  static final class Version {
+    final Basket basket;
+    @Nullable Write correction;
+
+    Version(Basket basket) {
+      this.basket = basket;
+    }
+  }
+
+  void addBasket(Basket basket) {
+    versions.add(new Version(basket));
+  }
+
+  List<Version> listLiveVersions() {
+    return versions.stream().filter(version -> version.correction == null).toList();
+  }
+
+  boolean hasContent() {
+    return !versions.isEmpty() || !tombstones.isEmpty() || claim != null || isOverwrite;
+  }
+
+  boolean hasBasketsWithoutIds() {
+    return claim != null || versions.stream().anyMatch(version -> version.basket.id().isEmpty());
+  }
+
+  boolean hasBrought(List<String> id) {
+    return skippedIds.contains(id)
+        || versions.stream().anyMatch(version -> version.basket.id().equals(id));
+  }
+}
