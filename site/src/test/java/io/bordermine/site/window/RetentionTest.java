@@ -11,12 +11,15 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.LogStore;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.PartitionExpiry;
 import io.bordermine.site.partitions.RetentionPlan;
 import io.bordermine.site.partitions.WriteResult;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -285,6 +288,32 @@ class RetentionTest {
       long payloadCount =
           IntStream.rangeClosed(1, 300).filter(node.getLog().getIndex()::hasPayload).count();
       assertTrue(payloadCount < 300, payloadCount + " payloads remain");
+    }
+  }
+
+  /** A reconciliation truncates uncommitted records, and a listing ignores them. */
+  @Test
+  void truncationUndoesEachTransition() throws IOException {
+    insertReceipt(0, "1", "milk");
+    expireEarly();
+    window.reinsertAll();
+    expireEarly();
+    site.waitFor(site.primary.getService().purgeRetained(DayRange.ALL));
+    site.primary.machine.crash();
+    try (var store =
+        new LogStore(site.primary.disk.mount(), SimulatedSite.SITE, SimulatedSite.SMALL_LOG)) {
+      store.recoverIndex();
+      LogIndex index = store.getIndex();
+      assertEquals(5, index.getTail().sequence());
+      for (int sequence = 4; sequence > 0; sequence--) {
+        assertEquals(sequence % 2, index.findLiveInsertsAt(0, Integer.MAX_VALUE, sequence).length);
+      }
+      for (int sequence = 4; sequence > 0; sequence--) {
+        index.truncateChain(sequence);
+        assertEquals(sequence % 2, index.findLiveInserts(0, Integer.MAX_VALUE).length);
+        assertEquals(1 - sequence % 2, index.listRetainedDates().size());
+        assertEquals(sequence % 2 == 1, index.getLiveBytes() > 0);
+      }
     }
   }
 
