@@ -2,6 +2,7 @@ package io.bordermine.formats;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import java.text.Normalizer;
 import java.util.List;
 
 /**
@@ -35,10 +36,14 @@ public record RowCondition(String column, boolean negated, List<String> values, 
         perRow);
   }
 
-  /** Ignores case, because programs print the same Boolean as true, True and TRUE. */
+  /** Ignores case, character width and a final period: programs print true, True and TRUE. */
   public boolean acceptsCell(String cell) {
+    boolean isPlain = !cell.endsWith(".") && Normalizer.isNormalized(cell, Normalizer.Form.NFKC);
     for (String value : values) {
-      if (value.equalsIgnoreCase(cell)) {
+      if (value.equalsIgnoreCase(cell)
+          || (!isPlain
+              && !value.isEmpty()
+              && CellValues.foldSpelling(value).equals(CellValues.foldSpelling(cell)))) {
         return !negated;
       }
     }

@@ -451,6 +451,11 @@ final class InputOptionsTest {
   }
 
   @Test
+  void filterAcceptsTableWithoutRows() throws IOException {
+    assertEquals("", readBaskets("--where Status=paid", writeFile("a.csv", "Bill,Status,SKU~")));
+  }
+
+  @Test
   void int96TimestampWithoutZoneIsLocal() {
     String options = "--time-column timestamp --time-zone America/New_York";
     assertEquals(

@@ -76,6 +76,7 @@ public final class BasketReader {
   private boolean hasPlainCells;
   private boolean hasBaskets;
   private boolean hasBasketRows;
+  private boolean hasFilteredRows;
   private boolean checksAttachedQuantities;
   private volatile @Nullable InputFile openFile;
 
@@ -265,7 +266,7 @@ public final class BasketReader {
         }
       }
       output.flush();
-      if (!hasBaskets && grouper.getItemNames().isEmpty() && !settings.rowFilter().isEmpty()) {
+      if (!hasBaskets && grouper.getItemNames().isEmpty() && hasFilteredRows) {
         throw new InputException("no row with an item meets the conditions of --where");
       }
     } catch (ItemException e) {
@@ -422,8 +423,11 @@ public final class BasketReader {
         for (int basket = 0; basket < chunk.baskets().getBasketCount(); basket++) {
           table.addRow(List.of(BatchDecoder.decodeItems(chunk.baskets(), basket)));
         }
+        hasFilteredRows |= table.hasFilteredRows();
       } else if (table.acceptsPartition()) {
         consumer.accept(chunk);
+      } else {
+        hasFilteredRows = true;
       }
     }
   }
@@ -471,6 +475,7 @@ public final class BasketReader {
 
   private String finishTable(TableReader table) {
     hasPlainCells |= table.hasPlainCells();
+    hasFilteredRows |= table.hasFilteredRows();
     hasBasketRows |= table.hasBasketRows();
     // Beside a quantity column, a number in the only item of a row is a part of its name.
     checksAttachedQuantities |= table.hasBasketRows() || table.getLayout().quantityColumn() < 0;

@@ -60,6 +60,9 @@ final class TableReader implements RowSink {
   /** Whether text cells are printed lists, which the first one decides. */
   private @Nullable Boolean printedLists;
 
+  /** Whether attached quantities have a multiplication sign, which the first one decides. */
+  private @Nullable Boolean hasFactors;
+
   /**
    * Creates a reader.
    *
@@ -198,6 +201,10 @@ final class TableReader implements RowSink {
    */
   boolean hasPlainCells() {
     return hasPlainCells;
+  }
+
+  boolean hasFilteredRows() {
+    return filteredRowCount > 0;
   }
 
   /** Returns whether a row has had several items, or a list of them. */
@@ -359,12 +366,25 @@ final class TableReader implements RowSink {
     }
   }
 
+  /** Among items such as {@code 2 x tea}, the number in {@code 7 up} is a part of the name. */
+  private void checkQuantityNotation(String item, AttachedQuantity parts) {
+    if (hasFactors != null && hasFactors != parts.isFactor()) {
+      throw new InputException(
+          "the item %s has another notation for its number than earlier items, so one may be a part of a name; write every item with its quantity in one notation"
+              .formatted(CellValues.quoteValue(item)));
+    }
+    hasFactors = parts.isFactor();
+  }
+
   private void addItem(String text) {
     String item = CellValues.readItem(text, settings.itemFormatting());
     long itemQuantity = quantity;
     if (quantityPosition != null) {
       AttachedQuantity parts = AttachedQuantity.parseItem(item, quantityPosition);
-      item = parts == null ? item : parts.name();
+      if (parts != null) {
+        checkQuantityNotation(item, parts);
+        item = parts.name();
+      }
       long attached =
           grouper.getQuantityParser().parseQuantity(parts == null ? "1" : parts.quantity());
       // The row's quantity tells whether the whole row is a return.

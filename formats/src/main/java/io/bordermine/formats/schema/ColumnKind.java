@@ -17,18 +17,18 @@ public enum ColumnKind {
   /** Its negative numbers are no returns. */
   DISCOUNT(
       "\\w*discount\\w*|disc|coupon\\w*|promo\\w*|rebate|saving\\w*|margin|profit|tax\\w*|vat|tip|shipping|rounding"),
-  QUANTITY("\\w*(quantit|qty)\\w*|units|pieces|pcs|^count$|items sold"),
+  QUANTITY("\\w*(quantit|qty)\\w*|units|pieces|pcs|count|items sold"),
   /** In a table without quantities, only its sign shows a return. */
   AMOUNT(
-      "\\w*(price|amount|total|revenue)|sales ?value|^(value|sales|net|gross|(net|gross) sales)$"),
+      "\\w*(price|amount|cost|total|revenue)|sales ?value|^(value|sales|net|gross|(net|gross) sales)$"),
   DATE(
       "\\w*(date|datetime|timestamp)(key|id)?|dt|ds|ts|day|^d$|\\w+ at|(event|sales?|order|txn|transaction) ?time"),
-  TIME_OF_DAY("time|hour"),
+
   /** Describes the item, the customer, the payment or the row. */
   DESCRIPTION(
       "(item|product|article|sku|lineitem|customer|client|member|household|user|payment)\\w*|\\w*(category|description)|barcode|ean|upc|gtin|plu|stockcode"
-          + "|desc|department|dept|aisle|brand|manufacturer|maker|supplier|vendor|size|colou?r|weight|unit|uom|cost|currency|loyalty|email|phone|age|gender"
-          + "|country|tender|notes?|comments?|remarks?|week\\w*|month|quarter|year|season"
+          + "|desc|department|dept|aisle|brand|manufacturer|maker|supplier|vendor|size|colou?r|weight|unit|uom|currency|loyalty|email|phone|age|gender"
+          + "|country|tender|notes?|comments?|remarks?|week\\w*|time|hour|month|quarter|year|season"
           + "|^(|id|name|title|(line|row) ?(id|no|nr|num|number)?|index|index level \\d+|unnamed \\d+|col(umn)? ?\\d+)$"),
   UNKNOWN("(?!)");
 

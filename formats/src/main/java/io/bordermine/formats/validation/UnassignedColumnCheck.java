@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * read or all are refused; see journal/decisions/schema-decides-reading.md.
  */
 public final class UnassignedColumnCheck {
+  private static final Pattern TIME_NAME =
+      Pattern.compile(
+          "(transaction|trans|txn|receipt|order|invoice|bill|ticket|sales?|purchase)?(time|hour)(ofday)?");
   private static final Pattern DATE_PARTS = Pattern.compile("(?i)year,month,day");
 
   private final TableLayout layout;
@@ -74,8 +77,8 @@ public final class UnassignedColumnCheck {
   /** Returns the name of a column without a role that may have the time of day. */
   public Optional<String> findTimeColumn() {
     return columns.stream()
-        .filter(index -> getKind(index) == ColumnKind.TIME_OF_DAY)
         .map(layout.header()::get)
+        .filter(name -> TIME_NAME.matcher(ColumnRole.normalizeName(name)).matches())
         .findFirst();
   }
 
