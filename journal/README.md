@@ -48,6 +48,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Delivering and retaining results](decisions/result-delivery.md)
 - [Rules on approximate results](decisions/rule-intervals.md)
 - [Filters, rules and top-k on a mined result](decisions/rules-and-filters.md)
+- [The schema decides whether a table is read](decisions/schema-decides-reading.md)
 - [One resolution of scope, cut and listing](decisions/scope-resolution.md)
 - [Subtracting scopes](decisions/scope-subtraction.md)
 - [Scopes, comparisons and saved results in the API](decisions/scopes-and-comparisons.md)

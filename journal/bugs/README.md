@@ -84,7 +84,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W15 | [An unpaired surrogate counted as a question mark](readers/w15-unpaired-surrogates.md) | Fixed | `UnpairedSurrogateTest` |
 | W16 | [A search missed a word that ends in a sigma](results/w16-search-sigma.md) | Fixed | `ItemsetFilterTest.searchIgnoresEveryDifferenceOfCase` |
 | W17 | [The metadata of substitutes had a wrong row count](results/w17-substitutes-row-count.md) | Fixed | `ResultLabelsTest.substitutesOfAnAbsentItemAreDescribedWithoutRows` |
-| W18 | [A title was read as a basket](readers/w18-titles.md) | Partly fixed | `BasketReaderTest`; expected to fail: `AmbiguousInputTest` |
+| W18 | [A title was read as a basket](readers/w18-titles.md) | A stated limit | `BasketReaderTest`, `AmbiguousInputTest` |
 | W19 | [Merged receipts, an accented item, UTF-16 and tiny compressed files](readers/w19-keys-spellings-encodings.md) | Fixed | `InputOptionsTest` |
 | W20 | [Two concurrent loads counted twice](loading/w20-concurrent-loads.md) | Fixed | `SnapshotLoadingTest.loadThatAnEqualOneOvertakesCountsOnce` |
 | W21 | [Intervals were printed as exact](queries/w21-exact-intervals.md) | Fixed | `ResultLabelsTest.rulesOfAnExactResultWaitForASlowSite` |
@@ -132,7 +132,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W67 | [A directory's small source counted twice under another name](loading/w67-small-source-of-directory.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
 | W68 | [`--replace-dates` repeated a file that was loaded undated](loading/w68-replacement-of-undated-file.md) | Gone | `SnapshotLoadingTest.undatedFileIsRefusedWithAWindowOrBesideDates` |
 | W73 | [The clients replaced a correctly spelled item](loading/w73-stored-spelling-replaced.md) | Fixed | `ItemSpellingsTest.replacesOnlyASpellingThatIsProvedAbsent` |
-| W74 | [Unix times and serials in unused columns were ignored](readers/w74-other-date-spellings.md) | Fixed | `InputOptionsTest.readsReceiptsLikePython` |
+| W74 | [Unix times and serials in unused columns were ignored](readers/w74-other-date-spellings.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
 | W75 | [Receipts at 24:00 counted twice after the upgrade](loading/w75-hour-24-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W87 | [Plain ids counted again beside ids with marks](loading/w87-plain-ids-beside-marked-ids.md) | Fixed | `ReceiptLoadingTest.idThatATillStoredWithDirectionMarksCountsOnce` |
 | W97 | [Concurrent loads of two spellings of an id counted twice](loading/w97-concurrent-id-spellings.md) | Fixed | `ReceiptLoadingTest.concurrentLoadOfTheSameReceiptsCountsOnce` |
@@ -151,7 +151,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W85 | [`--replace-dates` repeated an edited file of another date](loading/w85-replacement-by-edited-file.md) | A limit | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
 | W91 | [A dated load counted twice beside a concurrent undated one](loading/w91-overtaken-dated-load.md) | Gone | `SpreadTest.spreadLoadThatACopyOvertakesSendsNoBasket` |
 | W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
-| W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_padded_date_among_times_is_refused`, and 3 baskets in `test_few_or_mixed_padded_dates_are_refused` |
+| W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](clocks/w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
 | W104 | [An old disk and bundle gave answers without an added site](membership/w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](coordinators/w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
@@ -163,16 +163,20 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W136 | [An export counted again with a till column, padded ids or another time zone](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.exportWithAnAddedTillColumnIsRefused`, `paddedIdsCountOnce`, `DayRulesTest.exportWithAnotherTimeZoneIsRefused` |
 | W137 | [A sale counted after its void](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.voidBeforeItsSaleKeepsTheSaleOut` |
 | W138 | [A removed receipt returned with its file](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.receiptThatATillHasRemovedDoesNotReturnWithItsFile`, `voidWithAWrongDateIsReported` |
-| W110 | [A Parquet duration named `timestamp` became the date column](readers/w110-duration-as-date-column.md) | Fixed | `test_parquet_duration_is_refused_as_the_date_column` |
-| W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](readers/w111-time-zone-padded-dates.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `test_time_zone_refuses_padded_dates`; expected to fail: `test_padded_dates_at_another_offset_are_refused` |
-| W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Fixed | `InputOptionsTest.dateOptionsApplyToUnusedDates`, `dateOptionsApplyToUnusedNumbers` |
-| W126 | [A basket column silently lost its role as the date or site](readers/w126-date-in-basket-column.md) | Fixed | `UnassignedKeyTest.basketColumnDoesNotHideDateOrSite`, `test_basket_column_does_not_hide_date_or_site` |
-| W127 | [A `date=` or `store=` directory was ignored unless the given path had it](readers/w127-partition-relative-path.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite` |
+| W110 | [A Parquet duration named `timestamp` became the date column](readers/w110-duration-as-date-column.md) | Fixed | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
+| W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](readers/w111-time-zone-padded-dates.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
+| W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| W126 | [A basket column silently lost its role as the date or site](readers/w126-date-in-basket-column.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
+| W127 | [A `date=` or `store=` directory was ignored unless the given path had it](readers/w127-partition-relative-path.md) | Gone: no clock gives a date | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | W128 | [Python ignored dates and sites in a frame's index](readers/w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
-| W129 | [`ingest` ignored an unused column of pandas periods](readers/w129-parquet-period.md) | Fixed | `test_period_states_a_date` |
-| W134 | [Dates and sites in a basket column or index are not always recognized](readers/w134-unrecognized-keys.md) | Open | Expected to fail: `test_date_or_site_under_an_unknown_name_is_refused` |
-| W135 | [The advice of three refusals counted receipts twice](readers/w135-advice-counted-twice.md) | Fixed | `test_period_is_not_both_date_and_basket_column`, `test_time_zone_does_not_move_periods_of_seconds`, `test_unnamed_level_of_dates_is_refused` |
-| W130 | [A `float32` return did not cancel its sales](readers/w130-float32-quantities.md) | Fixed | `test_float32_return_cancels_its_sales` |
+| W129 | [`ingest` ignored an unused column of pandas periods](readers/w129-parquet-period.md) | Gone | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
+| W134 | [Dates and sites in a basket column or index are not always recognized](readers/w134-unrecognized-keys.md) | Gone: no clock gives a date | `InputOptionsTest.readsOrRefusesTable` |
+| W135 | [The advice of three refusals counted receipts twice](readers/w135-advice-counted-twice.md) | Gone | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
+| L66 | [Sales with negative quantities were skipped](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable` |
+| W139-W141 | [A status in the first row, attached quantities and placeholder ids](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable` |
+| W142, W146 | [Zoneless INT96 timestamps, and a short Parquet read](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.int96TimestampWithoutZoneIsLocal`, `BasketReaderTest.rejectsParquetFileWithFewerRowsThanItsFooterStates` |
+| O127, O130 | [Wrong advice, long Zstandard windows and oversized HTTP headers](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable`, `BasketReaderTest.readsZstandardFrameWithTheLargestWindow`, `HttpServerTest.oversizedOrMalformedRequestGetsJsonError` |
+| W130 | [A `float32` return did not cancel its sales](readers/w130-float32-quantities.md) | Fixed | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | S1 | [Idle connections without a token ended a site](security/s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](security/s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
 | S3 | [The audit log omitted fields](security/s3-audit-fields.md) | Fixed | `AuditLogTest.paddingHidesNoOtherField` |
@@ -260,7 +264,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O9 | [`unlistedUpperBound` rose in a top-k stream](queries/o9-top-k-bound.md) | Fixed | `ConvergedAnswerTest.unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced` |
 | O10 | [A follower called a live result expired](results/o10-follower-expired.md) | Fixed | `ResultLifetimeTest.followerWithoutALeaderDoesNotReportAResultAsExpired` |
 | O11 | [Two restarted coordinators wait for the third](coordinators/o11-two-restarted-coordinators.md) | Open | `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird`; expected to fail: `CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` |
-| O12 | [Short clean files are refused](readers/o12-clean-files-refused.md) | Open | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`; expected to fail: `AmbiguousInputTest` |
+| O12 | [Short clean files are refused](readers/o12-clean-files-refused.md) | A stated limit | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`, `AmbiguousInputTest` |
 | O13 | [A `%u` escape, quoted numbers, and a catalog cached under a reused version](readers/o13-lenient-input.md) | Fixed | `ClusterInitTest.namesInvalidSetting` |
 | O13 | [A long batch id got 400](loading/o13-long-batch-id.md) | Fixed | `SiteRoutesTest` |
 | O13, O20 | [A new view, a comparison without baskets, and Excel text](results/o13-o20-views-comparisons-excel.md) | Fixed | `ResultLabelsTest.savingAgainChangesOnlyTheView` |
@@ -281,7 +285,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O25 | [A nightly dated file was refused after the upgrade](loading/o25-nightly-file-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | O26 | [A site that was down delayed the others in loads without ids](loading/o26-down-site-delays-loads.md) | Documented | `SpreadTest.spreadLoadNeedsEverySite` |
 | O27 | [`expire --source` was refused because of its own batches](loading/o27-expire-own-replacement.md) | Fixed | `ExpireCommandTest.correctionExpiresTogetherWithItsOriginal` |
-| O28 | [Clean input that 0.3.0 read was refused](readers/o28-clean-input-newly-refused.md) | Partly fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles`; expected to fail: `AmbiguousInputTest` |
+| O28 | [Clean input that 0.3.0 read was refused](readers/o28-clean-input-newly-refused.md) | Gone: the header decides | `InputOptionsTest.headerDecidesWhetherOtherColumnIsRefused` |
 | O29 | [A repeated `replace-node` removed the spare of a busy site](membership/o29-repeated-replacement.md) | Fixed | `NodeMoveTest.repeatedReplacementUnderLoadKeepsTheFormerCopy` |
 | O30 | [The second lost spare of a site could not be removed](membership/o30-second-lost-spare.md) | Fixed | `NodeMoveTest.spareThatIsAddedAgainCanBeRemovedAgain` |
 | O31 | [A site that an earlier release had retired could not return](membership/o31-reused-ports.md) | Fixed | `NodeMoveTest.retiredSiteReturnsWithOtherPorts` |
@@ -313,13 +317,13 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O67 | [A slow `restore-site` ran twice](membership/o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
 | O69 | [The results of a cut-off leader got 410](results/o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | O73 | [A watch kept a tier of obsolete itemsets in memory](queries/o73-watch-keeps-obsolete-itemsets.md) | Open | expected to fail: `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
-| O75 | [Nightly files of 0.3.0 were refused without an upgrade step](readers/o75-refusals-without-upgrade-step.md) | Fixed | `InputOptionsTest.onlyAPossibleDateOfSaleContradictsTheStatedDate` |
+| O75 | [Nightly files of 0.3.0 were refused without an upgrade step](readers/o75-refusals-without-upgrade-step.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O76 | [Python refused rows that `ingest` loads](readers/o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](results/o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
-| O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Fixed | `test_parquet_duration_is_no_date` |
+| O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
 | O92 | [A leader with a full disk ended watches with a permanent error](coordinators/o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
-| O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Fixed | `InputOptionsTest.unusedDateEqualsTheStatedDateInAnySpelling` |
+| O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O95 | [At a level, an existing category was refused as unknown](results/o95-category-at-a-level.md) | Partly fixed | `ItemCatalogTest`, `ResultLabelsTest`; expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` |
 | O96 | [A retired site that keeps running acknowledges writes](membership/o96-retired-site-accepts-writes.md) | No bug; now documented | None |
 | O99 | [A paused copy of another site delayed each plan of `ingest`](queries/o99-paused-site-delays-each-plan.md) | Gone | `SeveralSitesTest.siteThatIsDownDoesNotStopTheOthers` |
@@ -331,10 +335,10 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O108 | [Eight standing orders refused a dated backfill](loading/o108-standing-orders-refused-backfill.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | O120 | [A packed site that an earlier release had retired could not return](membership/o120-retired-packed-site.md) | Open | Expected to fail: `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
 | O121 | [A click on a tab was lost after a typed threshold](console/o121-lost-tab-click.md) | Fixed | `input.test.js` |
-| O123 | [Real sales at 00:00 or at UTC midnight were refused](readers/o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option`, `InputOptionsTest.unusedMidnightBesideOtherTimesEqualsStatedDate` |
+| O123 | [Real sales at 00:00 or at UTC midnight were refused](readers/o123-sales-at-midnight-refused.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](coordinators/o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
-| O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Open | Expected to fail: `InputOptionsTest.unusedDateInAnotherSpellingEqualsStatedDate` |
-| O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter` |
+| O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](membership/o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](queries/o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |

@@ -54,3 +54,15 @@ ids = {
     "sku": ["egg"],
 }
 pq.write_table(pa.table(ids), "ids.parquet")
+typed = pd.DataFrame(
+    {
+        "bill": [1, 1, 1, 1],
+        "sku": ["egg", "egg", "egg", "ham"],
+        "qty": pd.Series([30.1, 20.2, -50.3, 1], dtype="float32"),
+        "days": pd.PeriodIndex(["2025-06-01"] * 4, freq="D"),
+        "seconds": pd.PeriodIndex(["2025-06-01 02:00:00"] * 4, freq="s"),
+        "timestamp": pd.to_timedelta(["12h"] * 4),
+    }
+)
+typed.to_parquet("pandas-types.parquet")
+pq.write_table(pa.table({name: pa.array([], pa.string()) for name in lines}), "empty.parquet")

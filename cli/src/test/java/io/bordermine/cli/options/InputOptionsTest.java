@@ -451,8 +451,21 @@ final class InputOptionsTest {
   }
 
   @Test
-  void filterAcceptsTableWithoutRows() throws IOException {
+  void tableWithoutRowsHasNoBaskets() throws IOException {
+    assertEquals("", readBaskets(null, FIXTURES.resolve("empty.parquet")));
     assertEquals("", readBaskets("--where Status=paid", writeFile("a.csv", "Bill,Status,SKU~")));
+  }
+
+  /** The file also has float32 quantities of which a return cancels two sales. */
+  @Test
+  void readsPandasPeriodsAndRefusesDurationsAsDates() {
+    Path file = FIXTURES.resolve("pandas-types.parquet");
+    String named = "--basket-column bill --item-column sku";
+    assertRefused(named, "'timestamp' has durations", file);
+    assertEquals("2025-06-01 ham", readBaskets(named + " --date-column days", file));
+    String timed = named + " --time-column seconds --time-zone Asia/Tokyo";
+    assertEquals("2025-06-01 ham", readBaskets(timed, file));
+    assertEquals("2025-05-31 ham", readBaskets(timed + " --day-start 04:00", file));
   }
 
   @Test

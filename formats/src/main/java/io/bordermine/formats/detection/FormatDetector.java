@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Determines how to read a text file from its name, its first lines and the user's settings. */
 public final class FormatDetector {
+  private static final char UNUSED_SEPARATOR = '\u001E';
+
   private final InputSettings settings;
   private final TextSample sample;
   private final String extension;
@@ -174,7 +176,14 @@ public final class FormatDetector {
           if (headerRows == null) {
             checkTitles(rows.subList(0, index), row);
           }
-          return new FileLayout(InputFormat.RECEIPT_CSV, separator, skippedLines, row.cells());
+          // Below a header of one column, the item separator divides no columns.
+          boolean isListColumn =
+              row.cells().size() == 1 && Objects.equals(settings.itemSeparator(), separator);
+          return new FileLayout(
+              InputFormat.RECEIPT_CSV,
+              isListColumn ? UNUSED_SEPARATOR : separator,
+              skippedLines,
+              row.cells());
         }
       }
     }

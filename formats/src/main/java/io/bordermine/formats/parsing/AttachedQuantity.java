@@ -1,5 +1,6 @@
 package io.bordermine.formats.parsing;
 
+import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputSettings.QuantityPosition;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +16,17 @@ public record AttachedQuantity(String name, String quantity, boolean isFactor) {
           "(?<name>.*?\\S)(?:(?<factor> ?[×*] ?| [xX] ?)| ?[:=] ?| ?[(\\[][xX×]?)"
               + NUMBER
               + "[)\\]]?");
+
+  /** Returns false for most codes and words, without the cost of {@link #parseItem}. */
+  public static boolean mayHaveQuantity(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == 'x' || character == 'X' || !Character.isLetterOrDigit(character)) {
+        return CellValues.hasDigit(text);
+      }
+    }
+    return false;
+  }
 
   /** Returns null if {@code text} has no quantity at {@code position}. */
   public static @Nullable AttachedQuantity parseItem(String text, QuantityPosition position) {

@@ -110,6 +110,11 @@ public final class ParquetTable implements Closeable {
     if (dateColumn >= 0 && dateColumn < header.size()) {
       checkDateColumn(getNodes().get(dateColumn), settings);
     }
+    // The library cannot read the empty row group that pyarrow writes for a table without rows.
+    if (reader.getFileMetaData().numRows() == 0
+        && reader.getFileMetaData().rowGroups().stream().allMatch(group -> group.numRows() == 0)) {
+      return;
+    }
     loadBrotliIfNeeded();
     List<Column> columns =
         IntStream.concat(

@@ -20,11 +20,9 @@ public final class AttachedQuantityCheck {
    *     Otherwise a factor may be the size of a pack, unless it is 1.
    */
   public static void checkItems(List<String> items, boolean rowsAreBaskets) {
-    Set<String> names = new HashSet<>(rowsAreBaskets ? items : List.of());
-    for (String item : items) {
-      if (CellValues.isNumber(item) || !CellValues.hasDigit(item)) {
-        continue;
-      }
+    List<String> candidates = items.stream().filter(AttachedQuantity::mayHaveQuantity).toList();
+    Set<String> names = new HashSet<>(rowsAreBaskets && !candidates.isEmpty() ? items : List.of());
+    for (String item : candidates) {
       for (QuantityPosition position : List.of(QuantityPosition.BEFORE, QuantityPosition.AFTER)) {
         AttachedQuantity parts = AttachedQuantity.parseItem(item, position);
         if (parts != null
