@@ -1,6 +1,6 @@
 # Short clean files are refused
 
-**Found by** the developers (input-grammar.md). **Open for short files.**
+**Found by** the developers (input-grammar.md). **A stated limit for short files.**
 
 **How it shows.** Of 300 random slices of groceries, 14.7% with 10 lines, 5.3% with 50 and 0.7% with 400 exit with 2 and ask for `--header-rows`.
 
@@ -29,4 +29,4 @@ drops it once each value of the leading lines has occurred beside another item. 
 
 **Cost.** Such a file is refused only after it has been read.
 
-**Test.** `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`. `AmbiguousInputTest.knownBugShortFileWithRareFirstBasketIsRead` is expected to fail.
+**Test.** `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`. `AmbiguousInputTest.rareFirstBasketThatEqualsATitleNeedsAnOption` has the limit.

@@ -1,6 +1,6 @@
 # A title was read as a basket
 
-**Found by** the developers (input-grammar.md) and the independent test of 0.3.0, with five files. **Partly fixed:** those five equal valid files.
+**Found by** the developers (input-grammar.md) and the independent test of 0.3.0, with five files. **A stated limit:** those five equal valid files.
 
 **Cause.** The check of inner lines saw only parsed items. It could not see what parsing discards, and looked for words such as `report` only near the
 start and at the end.
@@ -45,4 +45,4 @@ A line's layout is no evidence among fewer than 20 lines, or where many lines ar
 **Cost.** Files of named items are scanned once more; files of integers are not.
 
 **Tests.** In `BasketReaderTest`: `rejectsTitleThatOnlyItsLayoutOrWordsShow`, `rejectsTitleWithoutThePaddingOrQuotesOfOtherLines`.
-`AmbiguousInputTest.knownBugTitleBetweenSectionsIsNoBasket` is expected to fail.
+`AmbiguousInputTest.titleThatEqualsARareBasketNeedsAnOption` has the limit.

@@ -1,5 +1,6 @@
 package io.bordermine.formats;
 
+import static io.bordermine.formats.TestFiles.ITEMS;
 import static io.bordermine.formats.TestFiles.createSettings;
 import static io.bordermine.formats.TestFiles.readBaskets;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -23,20 +24,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Seeded random inputs. A failure message has the seed. */
 final class ReaderFuzzTest {
   private static final int ITERATION_COUNT = Integer.getInteger("bordermine.fuzzIterations", 1500);
-  private static final List<String> ITEMS =
-      List.of(
-          "tea",
-          "4011",
-          "04011",
-          "green tea",
-          "é",
-          "🍵",
-          "nan",
-          "a,b",
-          "5\" nail",
-          "x\ny",
-          "#",
-          "\\");
 
   @TempDir Path directory;
 

@@ -27,6 +27,22 @@ import org.junit.jupiter.api.function.Executable;
 
 /** Reads files into a form that is easy to compare. */
 public final class TestFiles {
+  /** The items from index 7 on need quotes in CSV. */
+  public static final List<String> ITEMS =
+      List.of(
+          "tea",
+          "4011",
+          "04011",
+          "green tea",
+          "é",
+          "🍵",
+          "nan",
+          "a,b",
+          "5\" nail",
+          "x\ny",
+          "#",
+          "\\");
+
   private TestFiles() {}
 
   static InputSettings createSettings(@Nullable InputFormat format, @Nullable Integer headerRows) {

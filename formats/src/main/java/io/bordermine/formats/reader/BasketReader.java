@@ -4,7 +4,6 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.BasketChunk;
-import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.EmptyReceipt;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.formats.IdField;
@@ -18,14 +17,11 @@ import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.detection.FormatDetector;
 import io.bordermine.formats.detection.FormatDetector.FileLayout;
 import io.bordermine.formats.parsing.BasketCsvParser;
-import io.bordermine.formats.parsing.BatchDecoder;
 import io.bordermine.formats.parsing.ChunkBuilder;
 import io.bordermine.formats.parsing.CsvRows;
 import io.bordermine.formats.parsing.JsonLinesParser;
 import io.bordermine.formats.parsing.ParquetTable;
-import io.bordermine.formats.schema.IdColumn;
 import io.bordermine.formats.schema.TableFiles;
-import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.AttachedQuantityCheck;
 import io.bordermine.formats.validation.DuplicateReceiptCheck;
 import io.bordermine.formats.validation.ItemCheck;
@@ -34,34 +30,23 @@ import io.bordermine.formats.validation.LineLayouts;
 import io.bordermine.formats.validation.MixedFormatCheck;
 import io.bordermine.formats.validation.TitleCandidate;
 import io.bordermine.formats.validation.TitleLineCheck;
-import io.bordermine.formats.validation.UnassignedColumnCheck;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the baskets of one table in any {@link InputFormat}, which may have several files. */
 public final class BasketReader {
-  private static final int MAX_PLAUSIBLE_SINGLE_ROW_COUNT = 5;
-
-  /** The only column of a file that has one basket a line. */
-  private static final String LINE_COLUMN = "items of a line";
-
-  private static final Function<String, IdField.Type> TEXT_TYPES = _ -> IdField.Type.TEXT;
-
   private final List<Path> paths;
   private final InputSettings settings;
   private final ScanContext context;
@@ -71,13 +56,8 @@ public final class BasketReader {
   private final boolean oneTable;
   private final Set<String> warnings = new HashSet<>();
   private LoadRules rules;
-  private List<IdField> idFields = List.of();
-  private @Nullable List<Boolean> keyShape;
-  private boolean hasPlainCells;
+  private @Nullable TableFactory tableFactory;
   private boolean hasBaskets;
-  private boolean hasBasketRows;
-  private boolean hasFilteredRows;
-  private boolean checksAttachedQuantities;
   private volatile @Nullable InputFile openFile;
 
   /** How the paths of one command relate. A directory is one table, unless it is the only path. */
@@ -165,7 +145,7 @@ public final class BasketReader {
    * Returns the fields of the basket ids, sorted by name. Valid once a consumer has been called.
    */
   public List<IdField> getIdFields() {
-    return idFields;
+    return tableFactory == null ? List.of() : tableFactory.getIdFields();
   }
 
   /** Returns the files and directories that the user named. */
@@ -211,10 +191,13 @@ public final class BasketReader {
         };
     try (var grouper =
         new ReceiptGrouper(settings, rules, datesUsed, ReceiptGrouper.DEFAULT_BUFFER_BYTES)) {
+      var tables =
+          new TableFactory(settings, rules, datesUsed, oneTable, grouper, this::addWarning);
+      tableFactory = tables;
       for (Path path : listFiles(paths)) {
-        InputFile.readFile(path, settings, file -> readFile(file, datesUsed, grouper, output));
+        InputFile.readFile(path, settings, file -> readFile(file, tables, output));
       }
-      emitReceipts(grouper, datesUsed, new ChunkBuilder(output, emptyReceiptConsumer));
+      emitReceipts(grouper, tables, datesUsed, new ChunkBuilder(output, emptyReceiptConsumer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -239,34 +222,18 @@ public final class BasketReader {
     }
   }
 
-  private void checkAttachedQuantities(List<String> items, boolean rowsAreBaskets) {
-    if (settings.quantities().position() == null && settings.matrix() == null) {
-      AttachedQuantityCheck.checkItems(items, rowsAreBaskets);
-    }
-  }
-
-  private void emitReceipts(ReceiptGrouper grouper, boolean datesUsed, ChunkBuilder output)
+  private void emitReceipts(
+      ReceiptGrouper grouper, TableFactory tables, boolean datesUsed, ChunkBuilder output)
       throws IOException {
     if (duplicateCheck != null) {
       duplicateCheck.startTable(datesUsed);
     }
     try {
-      if (checksAttachedQuantities) {
-        checkAttachedQuantities(grouper.getItemNames(), hasBasketRows);
-      }
-      new ItemCheck(settings, null).checkItems(grouper.getItemNames());
+      tables.checkGroupedItems();
       grouper.emitBaskets(output, duplicateCheck);
-      grouper.checkSalesSign();
-      if (hasPlainCells) {
-        ItemCheck.checkNotJoined(
-            grouper.getItemNames(), grouper::hasItem, grouper.getSingleRowCount());
-        if (grouper.getSingleRowCount() > MAX_PLAUSIBLE_SINGLE_ROW_COUNT) {
-          addWarning(
-              "every basket has one row; if the basket column numbers the rows, pass --basket-column");
-        }
-      }
+      tables.checkGroupedBaskets();
       output.flush();
-      if (!hasBaskets && grouper.getItemNames().isEmpty() && hasFilteredRows) {
+      if (!hasBaskets && grouper.getItemNames().isEmpty() && tables.hasFilteredRows()) {
         throw new InputException("no row with an item meets the conditions of --where");
       }
     } catch (ItemException e) {
@@ -283,19 +250,17 @@ public final class BasketReader {
     }
   }
 
-  private void readFile(
-      InputFile file, boolean datesUsed, ReceiptGrouper grouper, Consumer<BasketChunk> consumer)
+  private void readFile(InputFile file, TableFactory tables, Consumer<BasketChunk> consumer)
       throws IOException {
     openFile = file;
-
     FileLayout layout = detectLayout(file);
     TitleCandidate title = layout.titleCandidate();
     if (title == null) {
-      readContent(file, layout, datesUsed, grouper, consumer);
+      readContent(file, layout, tables, consumer);
       return;
     }
     try {
-      readContent(file, layout, datesUsed, grouper, consumer);
+      readContent(file, layout, tables, consumer);
     } catch (InputException e) {
       // A title also causes other errors, whose advice would mislead.
       title.checkRefuted();
@@ -305,20 +270,16 @@ public final class BasketReader {
   }
 
   private void readContent(
-      InputFile file,
-      FileLayout layout,
-      boolean datesUsed,
-      ReceiptGrouper grouper,
-      Consumer<BasketChunk> consumer)
+      InputFile file, FileLayout layout, TableFactory tables, Consumer<BasketChunk> consumer)
       throws IOException {
     ItemCheck itemCheck = new ItemCheck(settings, layout.grammar());
     ItemGrammar grammar = layout.grammar();
-    boolean checksLabels = grammar != null && grammar.kind() != ItemGrammar.ItemKind.INTEGER;
+    boolean checksTitles = grammar != null && grammar.kind() != ItemGrammar.ItemKind.INTEGER;
     var titleCheck = new TitleLineCheck(layout.format(), settings.headerRows() == null);
     var lineLayouts = new LineLayouts(file.getStream(), layout.separator());
     boolean hasColumns = hasColumns(file, layout);
     Consumer<BasketChunk> target =
-        hasColumns ? consumer : new BasketLines(file, grammar, datesUsed, grouper, consumer);
+        hasColumns ? consumer : new BasketLines(file, grammar, tables, consumer);
     ChunkBuilder output =
         new ChunkBuilder(chunk -> {
           if (layout.titleCandidate() != null) {
@@ -326,9 +287,10 @@ public final class BasketReader {
           }
           itemCheck.checkBatch(chunk.baskets());
           if (hasColumns) {
-            checkAttachedQuantities(List.of(chunk.baskets().itemNames()), true);
+            AttachedQuantityCheck.checkItems(
+                Arrays.asList(chunk.baskets().itemNames()), true, settings);
           }
-          if (checksLabels) {
+          if (checksTitles) {
             titleCheck.addBatch(chunk.baskets());
           }
           target.accept(chunk);
@@ -341,13 +303,7 @@ public final class BasketReader {
     output.setItemSeparator(settings.itemSeparator());
     int reportIndex = report.size();
     String details =
-        parseContent(
-            file,
-            checksLabels ? lineLayouts : file.getStream(),
-            layout,
-            output,
-            (header, types) ->
-                createTable(file.getPath(), header, types, settings, datesUsed, grouper, output));
+        parseContent(file, checksTitles ? lineLayouts : file.getStream(), layout, output, tables);
     output.flush();
     if (!hasColumns
         && !settings.rowFilter().isEmpty()
@@ -381,27 +337,24 @@ public final class BasketReader {
     };
   }
 
-  /** Adds the columns of its partition directories to a file that has one basket a line. */
+  /** Receives the chunks of a file that has one basket a line. */
   private final class BasketLines implements Consumer<BasketChunk> {
     private final InputFile file;
     private final @Nullable ItemGrammar grammar;
-    private final boolean datesUsed;
-    private final ReceiptGrouper grouper;
+    private final TableFactory tables;
     private final Consumer<BasketChunk> consumer;
 
     /** Created by the first chunk, because an empty file fits any table. */
-    private @Nullable TableReader table;
+    private @Nullable Consumer<BasketChunk> table;
 
     BasketLines(
         InputFile file,
         @Nullable ItemGrammar grammar,
-        boolean datesUsed,
-        ReceiptGrouper grouper,
+        TableFactory tables,
         Consumer<BasketChunk> consumer) {
       this.file = file;
       this.grammar = grammar;
-      this.datesUsed = datesUsed;
-      this.grouper = grouper;
+      this.tables = tables;
       this.consumer = consumer;
     }
 
@@ -409,77 +362,10 @@ public final class BasketReader {
     public void accept(BasketChunk chunk) {
       if (table == null) {
         formatCheck.addBasketFile(file, grammar);
-        table =
-            createTable(
-                file.getPath(),
-                List.of(LINE_COLUMN),
-                TEXT_TYPES,
-                settings.selectListColumn(LINE_COLUMN),
-                datesUsed,
-                grouper,
-                new ChunkBuilder(consumer));
+        table = tables.createLineTable(file.getPath(), consumer);
       }
-      if (datesUsed && table.isGrouped()) {
-        for (int basket = 0; basket < chunk.baskets().getBasketCount(); basket++) {
-          table.addRow(List.of(BatchDecoder.decodeItems(chunk.baskets(), basket)));
-        }
-        hasFilteredRows |= table.hasFilteredRows();
-      } else if (table.acceptsPartition()) {
-        consumer.accept(chunk);
-      } else {
-        hasFilteredRows = true;
-      }
+      table.accept(chunk);
     }
-  }
-
-  private TableReader createTable(
-      Path file,
-      List<String> fileHeader,
-      Function<String, IdField.Type> typesByColumn,
-      InputSettings tableSettings,
-      boolean datesUsed,
-      ReceiptGrouper grouper,
-      ChunkBuilder output) {
-    Map<String, String> partition = TableReader.readPartition(file, fileHeader, tableSettings);
-    List<String> header = Stream.concat(fileHeader.stream(), partition.keySet().stream()).toList();
-    TableLayout layout = TableLayout.resolveColumns(header, tableSettings);
-    boolean needsDate = (datesUsed || layout.basketColumns().length > 0) && !rules.hasSingleDate();
-    var columnCheck = new UnassignedColumnCheck(layout, settings, needsDate, fileHeader.size());
-    columnCheck.checkHeader(this::addWarning);
-    if (settings.isStated(ColumnRole.DATE)
-        && (settings.dates().zone() != null || settings.dates().dayStart() != null)) {
-      addWarning(
-          "--time-zone and --day-start apply to --time-column, and never change the dates of --date-column");
-    }
-    List<IdColumn> idColumns =
-        IdColumn.resolveFields(
-            layout, tableSettings, index -> typesByColumn.apply(header.get(index)));
-    var table =
-        new TableReader(layout, partition, idColumns, tableSettings, columnCheck, grouper, output);
-    List<Boolean> shape =
-        List.of(layout.siteColumn() < 0, layout.dateColumn() < 0, layout.quantityColumn() < 0);
-    // Only a consumer of ids needs equal names; the values are joined in the order of the names.
-    if (keyShape != null
-        && !(keyShape.equals(shape)
-            && (!datesUsed && idColumns.size() == 1
-                ? idFields.size() == 1
-                : idFields.equals(table.getIdFields())))) {
-      throw new InputException(
-          "the basket, site, date and quantity columns differ from those of the table's earlier files");
-    }
-    keyShape = shape;
-    idFields = table.getIdFields();
-    grouper.selectPart(TablePart.createPart(file, layout, oneTable));
-    return table;
-  }
-
-  private String finishTable(TableReader table) {
-    hasPlainCells |= table.hasPlainCells();
-    hasFilteredRows |= table.hasFilteredRows();
-    hasBasketRows |= table.hasBasketRows();
-    // Beside a quantity column, a number in the only item of a row is a part of its name.
-    checksAttachedQuantities |= table.hasBasketRows() || table.getLayout().quantityColumn() < 0;
-    return table.finishRows();
   }
 
   /** Returns the description of a table, or an empty string. */
@@ -488,7 +374,7 @@ public final class BasketReader {
       InputStream input,
       FileLayout layout,
       ChunkBuilder output,
-      BiFunction<List<String>, Function<String, IdField.Type>, TableReader> tableFactory)
+      TableFactory tables)
       throws IOException {
     file.skipLines(layout.skippedLines());
     long firstLineNumber = layout.skippedLines() + 1;
@@ -508,11 +394,11 @@ public final class BasketReader {
         yield "";
       }
       case RECEIPT_CSV -> {
-        TableReader table = tableFactory.apply(layout.header(), TEXT_TYPES);
+        TableReader table = tables.createTextTable(file.getPath(), layout.header(), output);
         CsvTable rows = new CsvTable(table, layout.separator(), settings);
         CsvRows.readRows(input, layout.separator(), firstLineNumber, rows::addRow);
         String skippedRows = rows.finishRows(file.endsWithLineBreak());
-        yield finishTable(table) + skippedRows;
+        yield tables.finishTable(table) + skippedRows;
       }
       case JSONL -> {
         List<String> header = JsonLinesParser.readFieldNames(file.getHead());
@@ -520,15 +406,15 @@ public final class BasketReader {
           JsonLinesParser.parseArrays(input, output);
           yield "";
         }
-        TableReader table = tableFactory.apply(header, TEXT_TYPES);
+        TableReader table = tables.createTextTable(file.getPath(), header, output);
         JsonLinesParser.parseObjects(input, header, table);
-        yield finishTable(table);
+        yield tables.finishTable(table);
       }
       case PARQUET -> {
         try (ParquetTable parquet = new ParquetTable(file)) {
-          TableReader table = tableFactory.apply(parquet.getHeader(), parquet::getIdType);
+          TableReader table = tables.createParquetTable(file.getPath(), parquet, output);
           parquet.readRows(table, settings);
-          yield finishTable(table);
+          yield tables.finishTable(table);
         }
       }
     };

@@ -2,7 +2,6 @@ package io.bordermine.formats.reader;
 
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
-import io.bordermine.formats.IdField;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.QuantityPosition;
@@ -36,7 +35,7 @@ final class TableReader implements RowSink {
   private final ChunkBuilder output;
   private final ReceiptGrouper grouper;
   private final UnassignedColumnCheck columnCheck;
-  private final List<IdColumn> idColumns;
+
   private final KeyReader keys;
   private final RowFilter rowFilter;
   private final FillDown fillDown;
@@ -78,7 +77,7 @@ final class TableReader implements RowSink {
       ReceiptGrouper grouper,
       ChunkBuilder output) {
     this.layout = layout;
-    this.idColumns = idColumns;
+
     this.settings = settings;
     this.columnCheck = columnCheck;
     this.grouper = grouper;
@@ -133,10 +132,6 @@ final class TableReader implements RowSink {
     columns.put(option, String.join("-", names.stream().map(partition::get).toList()));
     names.forEach(columns::remove);
     return columns;
-  }
-
-  List<IdField> getIdFields() {
-    return idColumns.stream().map(IdColumn::field).toList();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.bordermine.formats.validation;
 
 import io.bordermine.formats.CellValues;
+import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.QuantityPosition;
 import io.bordermine.formats.ItemException;
 import io.bordermine.formats.parsing.AttachedQuantity;
@@ -19,7 +20,11 @@ public final class AttachedQuantityCheck {
    * @param rowsAreBaskets whether a row has several items, and thus no cell for their quantities.
    *     Otherwise a factor may be the size of a pack, unless it is 1.
    */
-  public static void checkItems(List<String> items, boolean rowsAreBaskets) {
+  public static void checkItems(
+      List<String> items, boolean rowsAreBaskets, InputSettings settings) {
+    if (settings.quantities().position() != null || settings.matrix() != null) {
+      return;
+    }
     List<String> candidates = items.stream().filter(AttachedQuantity::mayHaveQuantity).toList();
     Set<String> names = new HashSet<>(rowsAreBaskets && !candidates.isEmpty() ? items : List.of());
     for (String item : candidates) {

@@ -1,5 +1,6 @@
 package io.bordermine.formats.reader;
 
+import static io.bordermine.formats.TestFiles.ITEMS;
 import static io.bordermine.formats.TestFiles.decodeBaskets;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -18,21 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReceiptGrouperTest {
-  private static final List<String> ITEMS =
-      List.of(
-          "tea",
-          "4011",
-          "04011",
-          "green tea",
-          "é",
-          "🍵",
-          "nan",
-          "a,b",
-          "5\" nail",
-          "x\ny",
-          "#",
-          "\\");
-
   @ParameterizedTest
   @ValueSource(ints = {2_000, 50_000, 1 << 30})
   void groupingIsIndependentOfBufferSize(int bufferBytes) throws IOException {
