@@ -80,11 +80,6 @@ public record BasketHashes(
     return hashes;
   }
 
-  static long hashName(byte[] name) {
-    return hashRange(
-        ByteBuffer.wrap(Arrays.copyOf(name, name.length + Long.BYTES)), 0, name.length);
-  }
-
   private static long[] hashNames(PackedNames names) {
     int[] offsets = names.getOffsets();
     var padded =
@@ -97,7 +92,7 @@ public record BasketHashes(
   }
 
   /** {@code padded} has at least seven bytes after {@code end}. */
-  private static long hashRange(ByteBuffer padded, int start, int end) {
+  static long hashRange(ByteBuffer padded, int start, int end) {
     long hash = HASH_SEED;
     for (int offset = start; offset < end; offset += Long.BYTES) {
       int excessBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - end);

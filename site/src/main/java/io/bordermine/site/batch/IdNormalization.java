@@ -1,41 +1,122 @@
 package io.bordermine.site.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.core.TextNormalization;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.time.DateTimeException;
-import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 
 /**
- * The form in which the values of receipt ids are compared. The log stores ids as they were sent,
- * so a change here needs no migration.
+ * Gives receipt ids the form in which they are compared. The log stores ids as they were sent, so a
+ * change here needs no migration. Not thread-safe.
  */
 final class IdNormalization {
   private static final int DATE_LENGTH = "2026-03-02".length();
-  private static final int MINUTE_LENGTH = "2026-03-02T10:41".length();
+  private static final int MINUTE_LENGTH = "10:41".length();
 
-  private IdNormalization() {}
+  private final int[] order;
 
-  /** Returns true only if {@link #normalizeValue} keeps the UTF-8 from start to end unchanged. */
-  static boolean isNormalized(byte[] bytes, int start, int end) {
-    for (int offset = start; offset < end; offset++) {
-      byte character = bytes[offset];
-      // A byte outside ASCII is negative.
-      if (character <= ' ' || character == '.' || character == ':') {
-        return false;
-      }
-    }
-    return end - start <= 1 || (bytes[start] != '0' && bytes[start] != '-');
+  /** The offset of each value of the current id, and then one beyond its end. */
+  private final IntArrayList valueStarts = new IntArrayList();
+
+  private byte[] output = new byte[0];
+  private ByteBuffer outputView = ByteBuffer.wrap(output);
+  private int size;
+
+  IdNormalization(IdFields fields) {
+    order = fields.computeOrder();
   }
 
-  /** Removes invisible characters and padding, and unifies the spellings of an ISO date-time. */
-  static String normalizeValue(String value) {
+  /**
+   * Normalizes the UTF-8 from {@code start} to {@code end}, and returns whether that changed it.
+   */
+  boolean normalizeId(byte[] bytes, int start, int end) {
+    valueStarts.clear();
+    valueStarts.add(start);
+    boolean plain = true;
+    for (int offset = start; offset < end; offset++) {
+      byte character = bytes[offset];
+      if (character == ReceiptKeys.SEPARATOR) {
+        valueStarts.add(offset + 1);
+      } else {
+        // A byte outside ASCII is negative.
+        plain &= character > ' ' && character != '.' && character != ':';
+      }
+    }
+    valueStarts.add(end + 1);
+    if (plain && getValueCount() == 1 && bytes[start] != '0' && bytes[start] != '-') {
+      return false;
+    }
+    size = 0;
+    for (int rank = 0; rank < getValueCount(); rank++) {
+      int value = order.length == getValueCount() ? order[rank] : rank;
+      appendValue(bytes, valueStarts.getInt(value), valueStarts.getInt(value + 1) - 1, plain);
+    }
+    size--;
+    return !Arrays.equals(output, 0, size, bytes, start, end);
+  }
+
+  int getValueCount() {
+    return valueStarts.size() - 1;
+  }
+
+  /** Returns the size of the last id that was changed. */
+  int getSize() {
+    return size;
+  }
+
+  /** Returns the hash of the last id that was changed. */
+  long computeHash() {
+    return BasketHashes.hashRange(outputView, 0, size);
+  }
+
+  /** In a {@code plain} value only leading zeros can be padding, which needs no string. */
+  private void appendValue(byte[] bytes, int start, int end, boolean plain) {
+    if (!plain || (start < end && bytes[start] == '-')) {
+      byte[] value = normalizeValue(new String(bytes, start, end - start, UTF_8)).getBytes(UTF_8);
+      appendBytes(value, 0, value.length);
+      return;
+    }
+    int first = start;
+    while (first < end - 1 && bytes[first] == '0') {
+      first++;
+    }
+    for (int offset = first; offset < end && first > start; offset++) {
+      first = bytes[offset] < '0' || bytes[offset] > '9' ? start : first;
+    }
+    appendBytes(bytes, first, end);
+  }
+
+  /** Also appends a separator. */
+  private void appendBytes(byte[] bytes, int start, int end) {
+    int capacity = size + end - start + 1 + Long.BYTES;
+    if (capacity > output.length) {
+      output = Arrays.copyOf(output, 2 * capacity);
+      outputView = ByteBuffer.wrap(output);
+    }
+    System.arraycopy(bytes, start, output, size, end - start);
+    size += end - start;
+    output[size++] = ReceiptKeys.SEPARATOR;
+  }
+
+  /**
+   * Removes invisible characters and padding, and unifies the spellings of an ISO time or
+   * date-time.
+   */
+  private static String normalizeValue(String value) {
     String visible =
         TextNormalization.hasFormatting(value)
             ? TextNormalization.removeFormatting(value)
             : TextNormalization.normalizeText(value);
     String text = visible.replace("\uFEFF", "").replace('\u0085', ' ').strip();
-    return isDateTime(text) ? normalizeDateTime(text) : normalizeInteger(text);
+    if (startsWithDate(text) && hasTimeAt(text, DATE_LENGTH + 1)) {
+      String date = text.substring(0, DATE_LENGTH) + 'T';
+      return normalizeTime(date + text.substring(date.length()), date.length());
+    }
+    return hasTimeAt(text, 0) ? normalizeTime(text, 0) : normalizeInteger(text);
   }
 
   /** A fraction other than zero stays as it is, because 3.10 may be receipt 10 of till 3. */
@@ -52,26 +133,38 @@ final class IdNormalization {
     return start == 0 ? digits : "-" + digits;
   }
 
-  private static boolean isDateTime(String text) {
-    return text.length() >= MINUTE_LENGTH
+  private static boolean startsWithDate(String text) {
+    return text.length() > DATE_LENGTH
         && skipRange(text, 0, '0', '9') == 4
         && text.charAt(4) == '-'
         && text.charAt(7) == '-'
-        && (text.charAt(DATE_LENGTH) == 'T' || text.charAt(DATE_LENGTH) == ' ')
-        && text.charAt(DATE_LENGTH + 3) == ':';
+        && (text.charAt(DATE_LENGTH) == 'T' || text.charAt(DATE_LENGTH) == ' ');
   }
 
-  private static String normalizeDateTime(String text) {
-    String iso = text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1);
-    int end = iso.startsWith(":", MINUTE_LENGTH) ? MINUTE_LENGTH + 3 : MINUTE_LENGTH;
-    if (end >= iso.length()) {
-      return end == MINUTE_LENGTH ? iso + ":00" : iso;
+  private static boolean hasTimeAt(String text, int start) {
+    return skipRange(text, start, '0', '9') == start + 2
+        && text.startsWith(":", start + 2)
+        && skipRange(text, start + 3, '0', '9') == start + MINUTE_LENGTH;
+  }
+
+  /** Gives the time at {@code start} its seconds and no trailing zeros, and converts it to UTC. */
+  private static String normalizeTime(String text, int start) {
+    int minuteEnd = start + MINUTE_LENGTH;
+    int secondEnd = minuteEnd + ":00".length();
+    if (text.length() <= secondEnd && !text.endsWith("Z")) {
+      return text.length() == minuteEnd ? text + ":00" : text;
+    }
+    if (text.startsWith(":", minuteEnd)
+        && text.startsWith(".", secondEnd)
+        && skipRange(text, secondEnd + 1, '0', '9') == text.length()) {
+      int end = text.length();
+      while (text.charAt(end - 1) == '0') {
+        end--;
+      }
+      return text.substring(0, end == secondEnd + 1 ? secondEnd : end);
     }
     try {
-      // Only a fraction or an offset is worth the time that parsing takes.
-      return iso.charAt(end) == '.' && skipRange(iso, end + 1, '0', '9') == iso.length()
-          ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(LocalDateTime.parse(iso))
-          : OffsetDateTime.parse(iso).toInstant().toString();
+      return start == 0 ? text : OffsetDateTime.parse(text).toInstant().toString();
     } catch (DateTimeException e) {
       return text;
     }

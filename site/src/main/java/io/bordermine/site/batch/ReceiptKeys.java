@@ -1,7 +1,5 @@
 package io.bordermine.site.batch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.bordermine.counting.PackedNames;
 
 /**
@@ -30,7 +28,7 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
   static ReceiptKeys of(PackedNames ids, long[] idHashes, IdFields fields) {
     byte[] bytes = ids.getBytes();
     int[] offsets = ids.getOffsets();
-    int[] order = fields.computeOrder();
+    var normalization = new IdNormalization(fields);
     long[] keys = idHashes;
     byte[] paddings = new byte[0];
     int commonCount = 0;
@@ -40,39 +38,17 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
       if (start == end) {
         continue;
       }
-      boolean normalized = true;
-      int valueCount = 0;
-      for (int offset = start, valueStart = start; offset <= end; offset++) {
-        if (offset == end || bytes[offset] == SEPARATOR) {
-          normalized &= IdNormalization.isNormalized(bytes, valueStart, offset);
-          valueStart = offset + 1;
-          valueCount++;
-        }
-      }
-      commonCount = combineCounts(commonCount, valueCount);
-      if (!normalized || valueCount == order.length) {
+      if (normalization.normalizeId(bytes, start, end)) {
         if (paddings.length == 0) {
           keys = idHashes.clone();
           paddings = new byte[keys.length];
         }
-        byte[] id = normalizeId(new String(bytes, start, end - start, UTF_8), order);
-        keys[index] = BasketHashes.hashName(id);
-        paddings[index] = (byte) (end - start - id.length);
+        keys[index] = normalization.computeHash();
+        paddings[index] = (byte) (end - start - normalization.getSize());
       }
+      commonCount = combineCounts(commonCount, normalization.getValueCount());
     }
     return new ReceiptKeys(keys, paddings, commonCount);
-  }
-
-  private static byte[] normalizeId(String id, int[] order) {
-    String separator = String.valueOf(SEPARATOR);
-    String[] values = id.split(separator, -1);
-    String[] normalized = new String[values.length];
-    for (int rank = 0; rank < values.length; rank++) {
-      normalized[rank] =
-          IdNormalization.normalizeValue(
-              values[order.length == values.length ? order[rank] : rank]);
-    }
-    return String.join(separator, normalized).getBytes(UTF_8);
   }
 
   /** Returns the {@link #valueCount} of the ids of two lists together. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.counting.PackedNames;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,9 @@ class ReceiptKeysTest {
         "1001|1001.00",
         "0|000",
         "-7|-07",
+        "10:41|10:41:00.000",
+        "10:41:00.5|10:41:00.500000",
+        "2026-03-02T09:41Z|2026-03-02T09:41:00.0Z",
         "A-1|\uFEFFA-1\u00A0",
         "A-1|\u202DA-\u200B1\u202C",
         "A-1|A-1\u2028",
@@ -50,6 +54,18 @@ class ReceiptKeysTest {
     long key = computeKey("receipt,till", "1\u001F3");
     assertEquals(key, computeKey("Till,Re ceipt", "03\u001F1"));
     assertNotEquals(key, computeKey("till,receipt", "1\u001F3"));
+  }
+
+  @Test
+  void plainAndOtherIdsAreNormalizedAlike() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 10_000; round++) {
+      var id = new StringBuilder();
+      random
+          .ints(random.nextInt(1, 20), 0, 8)
+          .forEach(index -> id.append("00017a-\u001F".charAt(index)));
+      assertEquals(computeKey("b,a", id + " "), computeKey("b,a", id.toString()), id::toString);
+    }
   }
 
   @Test

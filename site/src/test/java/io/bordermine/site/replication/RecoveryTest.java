@@ -573,7 +573,8 @@ class RecoveryTest {
               .mapToLong(file -> file.getValue().length)
               .sum();
       assertEquals(fileBytes, node.getLog().getDiskBytes());
-      long frameHeaderBytes = 116L * headers.size();
+      // An insert of a till has 7 bytes of tagged fields.
+      long frameHeaderBytes = 116L * headers.size() + 7L * batchCount;
       assertTrue(fileBytes - frameHeaderBytes < insertedBytes / 8, "disk usage is " + fileBytes);
 
       node.restartWith(SimulatedDisk::wipe);
