@@ -27,6 +27,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Detecting the layout of a file](decisions/input-detection.md)
 - [A strict grammar in place of guessing](decisions/input-grammar.md)
 - [The leader's work follows the change](decisions/leader-work.md)
+- [Loading by partition](decisions/loading-by-partition.md)
 - [A model test of loading](decisions/loading-model-test.md)
 - [A log whose size follows the window](decisions/log-age.md)
 - [Lowering a threshold](decisions/lowering.md)

@@ -66,7 +66,7 @@ final class InsertPlan {
       return addRecord(outcome);
     }
     Partition partition =
-        options.idFields().isStated()
+        options.idFields().isStated() || options.additional()
             ? log.getPartition(epochDay)
             : log.getApproximatePartition(epochDay);
     if (partition.overwritten && !options.additional() && request.hasBasketWithoutId()) {

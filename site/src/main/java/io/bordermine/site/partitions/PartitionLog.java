@@ -102,7 +102,10 @@ final class PartitionLog {
     return partition.isApproximate() ? readPartition(epochDay) : partition;
   }
 
-  /** Suffices for a till's write without {@code idFields}; see {@link Partition#removeBatch}. */
+  /**
+   * Suffices for a till's write without {@code idFields} or {@code additional}; see {@link
+   * Partition#removeBatch}.
+   */
   Partition getApproximatePartition(int epochDay) {
     Partition partition = partitions.get(epochDay);
     return partition == null ? readPartition(epochDay) : partition;

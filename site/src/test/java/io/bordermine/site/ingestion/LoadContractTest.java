@@ -208,6 +208,18 @@ class LoadContractTest {
   }
 
   @Test
+  void expiryOfABatchEndsItsEffectOnTills() {
+    site.writeBatch("day?" + OVERWRITE_MONDAY + MONDAY + "&idFields=id", "1=tea");
+    site.writeBatch(TILL, "2=jam");
+    site.assertRefused("was overwritten", TILL, "tea");
+    site.site.expireBatch("day");
+    assertEquals("inserted 1", site.writeBatch("plain?" + TILL, "tea"));
+    site.assertRefused("without ids in batch plain", TILL, "3=rye");
+    site.site.expireBatch("plain");
+    assertEquals("inserted 1", site.writeBatch(TILL, "3=rye"));
+  }
+
+  @Test
   void commitTakesNoPartOfAnotherLoad() {
     site.writeBatch("a.1?" + CREATE + "&stage=true", "tea");
     site.assertRefused("a.1 is not staged", "a?" + OVERWRITE_MONDAY + MONDAY + "&parts=1");
