@@ -16,7 +16,7 @@ import { readQuestion } from "./question.js";
 import { hasTotalOrder, readSelection, waitForExactRules } from "./result-rows.js";
 import { clearResult, renderResult, selectView } from "./result-view.js";
 import { convertToFields, describeSavedResult } from "./saved-view.js";
-import { getScopeDefinitions } from "./scope.js";
+import { getSavedScope, getScopeDefinitions } from "./scope.js";
 import { applySavedDefaults, getValue } from "./state.js";
 
 /** @import { Answer } from "./answers.js" */
@@ -36,6 +36,8 @@ let settledContentKey = "";
 let settledAnswer;
 /** The answer whose rows the table has. @type {Answer | undefined} */
 let displayedAnswer;
+/** Whether the user has left the page that the session started with. */
+let hasTurnedPage = false;
 const progressLine = new ProgressLine("answer-progress");
 
 export function getSession() {
@@ -44,7 +46,7 @@ export function getSession() {
 
 /** Returns the scope of the displayed answer, if it is known. */
 export function getScope() {
-  return session?.question.scope ?? (session?.answer && (session.answer.scope ?? {}));
+  return session?.question.scope ?? (session?.answer && getSavedScope(session.answer));
 }
 
 /** Records the inputs of `part`, and returns whether they changed. @param {string} part @param {() => unknown} readInputs */
@@ -70,12 +72,24 @@ function getContentKey(answer) {
   return JSON.stringify([answer.status, getCutKey(answer), getAbsence(answer)]);
 }
 
-/** Returns to page 1. The time tells one such notice from the next. @param {string} event */
-function reportNewRows(event) {
+/** The time tells one such notice from the next. @param {string} event */
+function reportEvent(event) {
   const time = new Date().toLocaleTimeString("en-GB");
-  const suffix = getPageNumber() > 1 ? ", so the table starts again at page 1" : "";
-  showNotice("result-warning", { message: `At ${time} ${event}${suffix}.` });
+  showNotice("result-warning", { message: `At ${time} ${event}.` });
+}
+
+/** Returns to page 1. @param {string} event */
+function reportNewRows(event) {
+  reportEvent(getPageNumber() > 1 ? `${event}, so the table starts again at page 1` : event);
   replacePageNumber(1);
+}
+
+/** Each answer before the settled one has its own rows and order. @param {Answer} answer */
+function reportRefinement(answer) {
+  if (!displayedAnswer || isSettled(displayedAnswer) || getPageNumber() === 1) return;
+  if (answer.resultId === displayedAnswer.resultId) return;
+  // The page of a link refers to the settled answer.
+  (hasTurnedPage ? reportNewRows : reportEvent)("the answer was replaced by a more precise one");
 }
 
 /** @param {Answer} answer @param {Answer} previous */
@@ -126,6 +140,7 @@ function handleFailure(error) {
 function startSession() {
   session?.close();
   session = displayedAnswer = undefined;
+  hasTurnedPage = false;
   resetAnswerSummary("running");
   progressLine.hideProgress();
   for (const id of ["threshold-hint", "export-error", "share-error"]) showNotice(id);
@@ -158,6 +173,7 @@ async function refreshResult(signal) {
   if (!session?.answer || session.failed) return clearResult();
   try {
     const pageNumber = await session.useLatestAnswer(async (answer) => {
+      reportRefinement(answer);
       const { pageNumber, lacksSubsets } = await renderResult(answer, signal);
       displayedAnswer = answer;
       renderSummary(lacksSubsets);
@@ -186,7 +202,9 @@ function refreshViews() {
   const selectionChanged = updateInputs("selection", () =>
     readSelection(selectView(answer), answer),
   );
-  const rowsChanged = updateInputs("page", getPageNumber) || selectionChanged;
+  const pageChanged = updateInputs("page", getPageNumber);
+  const rowsChanged = pageChanged || selectionChanged;
+  if (pageChanged && displayedAnswer) hasTurnedPage = true;
   if (rowsChanged) getElement("result-table").scrollTop = 0;
   if (answerChanged || rowsChanged) runResultTask(refreshResult);
   const scope = getScope();

@@ -82,6 +82,16 @@ function describeUncertainty(answer, waitsForSites) {
   return sentences.join(" ");
 }
 
+/** @param {Answer} answer */
+function describeMixedValues({ mixedValues = {} }) {
+  const names = Object.entries(mixedValues).map(
+    ([value, category]) => `${value} (${category || "no category"})`,
+  );
+  return names.length > 0
+    ? `Each of these values counts as the category of most of its items: ${formatNames(names)}.`
+    : "";
+}
+
 /** @param {Answer} answer @param {number} elapsedMs since `answer` arrived @returns {Record<string, string>} */
 function listFacts(answer, elapsedMs) {
   const { base, cutAgeMs, savedAt, item, itemBasketCount } = answer;
@@ -123,6 +133,7 @@ export function renderAnswerSummary(answer, waitsForSites, lacksSubsets) {
   getElement("answer-warning").textContent = [
     lacksSubsets && SUBSETS_WARNING,
     describeUncertainty(answer, waitsForSites),
+    describeMixedValues(answer),
   ]
     .filter(Boolean)
     .join(" ");

@@ -1,7 +1,7 @@
 /** The HTTP client. docs/query-api.md and docs/scopes.md describe the replies. */
 import { ApiError, hasErrorCode } from "./errors.js";
 import { getLeader, locateLeader } from "./leader.js";
-import { getToken, promptForToken } from "./sign-in.js";
+import { getToken, promptForToken, recordAcceptedToken } from "./sign-in.js";
 
 /**
  * @typedef {object} RequestOptions
@@ -58,6 +58,7 @@ export async function sendRequest(path, options, readResponse) {
         signal: AbortSignal.any([signal, leader.signal]),
       });
       if (!response.ok) throw await ApiError.fromResponse(response);
+      if (token && !options.token) recordAcceptedToken();
       const value = await readResponse(response);
       signal.throwIfAborted();
       return value;

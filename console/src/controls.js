@@ -21,6 +21,7 @@ import {
   BASELINE_FIELDS,
   deriveBaseline,
   isBaselineDerived,
+  removeDefaultBaseline,
   selectDefaultBaseline,
   selectPreviousPeriod,
 } from "./scope.js";
@@ -74,7 +75,7 @@ const DEPENDENT_CHANGES = {
   compare() {
     writeFields({ sort: "", order: "" });
     if (getValue("compare")) selectDefaultBaseline();
-    else if (!isBaselineDerived()) writeFields({ baseline: "edited" });
+    else removeDefaultBaseline();
   },
   ...Object.fromEntries(BASELINE_FIELDS.map((name) => [name, () => writeFields({ baseline: "" })])),
 };

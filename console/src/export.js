@@ -4,7 +4,7 @@ import { sendRequest } from "./api.js";
 import { directory, refreshDirectory } from "./directory.js";
 import { createElement, getElement } from "./dom.js";
 import { createTaskRunner } from "./notice.js";
-import { getResultPath } from "./result-rows.js";
+import { getResultPath, getRowParameters } from "./result-rows.js";
 import { getValue } from "./state.js";
 
 /** @import { CommittedView } from "./controls.js" */
@@ -21,12 +21,14 @@ function createFileName(viewName, answer, status, format) {
  * Waits for the settled answer, because an earlier one lacks rows. A plain link could not send the token.
  * @param {CommittedView} committed @param {string} format @param {AbortSignal} signal
  */
-async function exportResult({ session, selection: { view, parameters } }, format, signal) {
+async function exportResult({ session, selection }, format, signal) {
+  const { view } = selection;
   // Parquet has a section for metadata; other formats get an extra line.
   const metadata = format === "parquet" || Boolean(getValue("metadata"));
   await refreshDirectory(signal);
-  const body = { ...parameters, format, metadata, names: directory.catalog.itemCount > 0 };
+  const names = directory.catalog.itemCount > 0;
   await session.useSettledAnswer(async (answer) => {
+    const body = { ...getRowParameters(answer, selection), format, metadata, names };
     const options = { signal, body, ownerUrl: answer.ownerUrl };
     const { blob, status } = await sendRequest(
       getResultPath(answer, view),

@@ -5,6 +5,8 @@ import { P_VALUE } from "./format.js";
 /** @typedef {{lower: number, upper: number}} Interval */
 /** @typedef {{basketCount: number, basketCountBounds?: {lowerBound: number, upperBound: number}}} BasketFields */
 
+export const RANGE_SEPARATOR = " – ";
+
 /**
  * Reads the column `name`, or else its two bound columns. An undefined measure is NaN.
  * @param {Record<string, unknown>} row @param {string} name @returns {Interval}
@@ -39,7 +41,7 @@ export function readBasketInterval({ basketCount, basketCountBounds }) {
 export function formatInterval({ lower, upper }, style) {
   if (Number.isNaN(lower) || Number.isNaN(upper)) return "undefined";
   if (lower === upper) return style.nearest(lower);
-  return [...new Set([style.floor(lower), style.ceil(upper)])].join(" – ");
+  return [...new Set([style.floor(lower), style.ceil(upper)])].join(RANGE_SEPARATOR);
 }
 
 /** @param {Interval} interval of non-negative values @param {number} maxValue */

@@ -61,19 +61,28 @@ export function getResultPath(answer, view) {
  * `rank` defines the order of ties; the others keep that of the tier that answered.
  * @param {Answer} answer @param {View<any>} view
  */
-export function hasTotalOrder(answer, view) {
-  const isExactQuery = answer.status === "exact" && !answer.savedAt;
-  return isExactQuery && view.name === "itemsets" && readSorting(view).sort === "count";
+export function hasTotalOrder(answer, view, sort = readSorting(view).sort) {
+  return answer.status === "exact" && view.name === "itemsets" && sort === "count";
+}
+
+/** Returns the parameters of a download with the table's rows, in its order. @param {Answer} answer @param {Selection} selection */
+export function getRowParameters(answer, { view, parameters }) {
+  return hasTotalOrder(answer, view, parameters.sort)
+    ? { ...parameters, sort: "rank" }
+    : parameters;
 }
 
 /**
  * @param {Answer} answer @param {Selection} selection @param {number} offset @param {AbortSignal} signal
  * @returns {Promise<Page>}
  */
-export function fetchPage(answer, { view, parameters }, offset, signal, limit = PAGE_SIZE) {
-  const sort = hasTotalOrder(answer, view) ? "rank" : parameters.sort;
-  const body = { ...parameters, sort, names: true, offset, limit };
-  return fetchRows(getResultPath(answer, view), { signal, body, ownerUrl: answer.ownerUrl });
+export function fetchPage(answer, selection, offset, signal, limit = PAGE_SIZE) {
+  const body = { ...getRowParameters(answer, selection), names: true, offset, limit };
+  return fetchRows(getResultPath(answer, selection.view), {
+    signal,
+    body,
+    ownerUrl: answer.ownerUrl,
+  });
 }
 
 /** Even an exact answer has such rules, if a site has not counted their subsets. @param {any[]} rows */

@@ -4,13 +4,16 @@ import { createElement } from "./dom.js";
 import { InputError } from "./errors.js";
 import { formatCount, formatNames, formatQuantity } from "./format.js";
 import { LABELS } from "./labels.js";
-import { getField, getList, getValue, writeFields } from "./state.js";
+import { getDefaults, getField, getList, getValue, writeFields } from "./state.js";
 
 /** @typedef {{sites?: string[], siteGroup?: string, fromDate?: string, toDate?: string, level?: string}} Scope */
 
 export const BASELINE_FIELDS = ["base.sites", "base.siteGroup", "base.fromDate", "base.toDate"];
 const DAY_MS = 86_400_000;
 const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone: "UTC" });
+
+/** The scope's dates before and after a comparison closed them. @type {Record<"original" | "closed", Record<string, string>> | undefined} */
+let closedPeriod;
 
 /** @param {string} prefix @param {"fromDate" | "toDate"} name */
 function readDate(prefix, name) {
@@ -45,6 +48,14 @@ export function getScopeDefinitions({ siteGroup, level } = {}) {
     directory.siteGroups.find(({ name }) => name === siteGroup),
     level && directory.catalog.catalogVersion,
   ];
+}
+
+/** Names the sites of a saved result, unless its group still has them. @param {{scope?: Scope, cut: object}} answer @returns {Scope} */
+export function getSavedScope({ scope = {}, cut }) {
+  const sites = Object.keys(cut).sort();
+  const group = directory.siteGroups.find(({ name }) => name === scope.siteGroup);
+  const isCurrent = JSON.stringify(group && [...group.sites].sort()) === JSON.stringify(sites);
+  return !scope.siteGroup || isCurrent ? scope : { ...scope, siteGroup: undefined, sites };
 }
 
 /** @param {Scope} scope */
@@ -96,12 +107,27 @@ export function isBaselineDerived() {
   return getValue("baseline") === "auto";
 }
 
+function readPeriod() {
+  return { fromDate: getValue("fromDate"), toDate: getValue("toDate") };
+}
+
 /** Keeps a baseline that the user has edited. */
 export function selectDefaultBaseline() {
   const isSet = (/** @type {string[]} */ ...names) => names.some(getValue);
   if (!isBaselineDerived() && isSet("baseline", ...BASELINE_FIELDS)) return;
   writeFields({ baseline: "auto" });
+  const original = readPeriod();
   if (isSet("fromDate") || !isSet("sites", "siteGroup")) selectPreviousPeriod();
+  closedPeriod = { original, closed: readPeriod() };
+}
+
+/** Undoes `selectDefaultBaseline`, except for what the user has edited since. */
+export function removeDefaultBaseline() {
+  if (!isBaselineDerived()) writeFields({ baseline: "edited" });
+  else writeFields(getDefaults(["baseline", ...BASELINE_FIELDS]));
+  if (JSON.stringify(closedPeriod?.closed) === JSON.stringify(readPeriod()))
+    writeFields(closedPeriod?.original ?? {});
+  closedPeriod = undefined;
 }
 
 /**

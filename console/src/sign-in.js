@@ -1,10 +1,13 @@
 /** The token, which is kept for this tab only and never enters a URL. */
 import { getDialog, getElement, getInput } from "./dom.js";
 import { getLeader } from "./leader.js";
+import { readUrlParameters } from "./state.js";
 
 const dialog = getDialog("sign-in");
 /** @type {PromiseWithResolvers<void> | undefined} */
 let pendingPrompt;
+let hasPrivateData = false;
+const signOutReason = new URLSearchParams(location.search).get("signOut");
 
 /** Returns whether `token` can be the value of a header. @param {string} token */
 export function isWellFormedToken(token) {
@@ -17,26 +20,38 @@ export function getToken() {
   return isWellFormedToken(token) ? token : "";
 }
 
+export function recordAcceptedToken() {
+  hasPrivateData = true;
+}
+
 /** Discards the current token, and resolves when another has been entered. */
 export function promptForToken() {
   if (!pendingPrompt) {
     pendingPrompt = Promise.withResolvers();
-    dialog.showModal();
-    getElement("sign-in-error").textContent = getToken()
-      ? "The token was refused. Enter an analyst or administrator token."
-      : "";
-    sessionStorage.removeItem("token");
+    // The next token may not be allowed to see the page's data, which only a new page is sure to lack.
+    if (hasPrivateData) openNewPage(`${readUrlParameters()}`, "refused");
+    else showPrompt();
   }
   return pendingPrompt.promise;
 }
 
-/** The page's coordinator may have stopped, and this tab may have a token at the leader's origin too. */
-function signOut() {
+function showPrompt() {
+  dialog.showModal();
+  getElement("sign-in-error").textContent =
+    getToken() || signOutReason === "refused"
+      ? "The token was refused. Enter an analyst or administrator token."
+      : "";
   sessionStorage.removeItem("token");
-  const parameters = new URLSearchParams(location.search);
-  parameters.set("signOut", "true");
-  if (getLeader().url === location.origin) location.reload();
-  else location.replace(`${getLeader().url}/?${parameters}${location.hash}`);
+}
+
+/**
+ * The page's coordinator may have stopped, and this tab may have a token at the leader's origin too.
+ * @param {string} fragment the state of the new page @param {string} reason
+ */
+function openNewPage(fragment, reason) {
+  sessionStorage.clear();
+  document.body.hidden = true;
+  location.replace(`${getLeader().url}/?signOut=${reason}${fragment && "#"}${fragment}`);
 }
 
 /** Another page of this origin, such as /health/ready, cannot notice that the tab leaves. @param {{url: string | null} | null | undefined} entry */
@@ -76,7 +91,10 @@ function limitTokenToVisit() {
 
 export function initializeSignIn() {
   limitTokenToVisit();
-  if (new URLSearchParams(location.search).has("signOut")) sessionStorage.removeItem("token");
+  if (signOutReason !== null) {
+    sessionStorage.clear();
+    history.replaceState(null, "", `/${location.hash}`);
+  }
   dialog.addEventListener("submit", (event) => {
     const token = getInput("token").value.trim();
     getInput("token").value = "";
@@ -92,5 +110,5 @@ export function initializeSignIn() {
   });
   dialog.addEventListener("close", () => pendingPrompt && dialog.showModal());
   getElement("sign-out").hidden = !getToken();
-  getElement("sign-out").addEventListener("click", signOut);
+  getElement("sign-out").addEventListener("click", () => openNewPage("", "true"));
 }

@@ -1,5 +1,6 @@
 /** Tables with sortable columns and selectable rows. */
 import { createButton, createElement } from "./dom.js";
+import { RANGE_SEPARATOR } from "./interval.js";
 
 /** @typedef {{sort: string, order: string}} Sorting */
 /**
@@ -29,6 +30,15 @@ function createHeader(
   const order = (sorted ? sorting.order === "asc" : !ascending) ? "desc" : "asc";
   cell.replaceChildren(createButton({}, title, () => onSort({ sort, order })));
   return cell;
+}
+
+/** A range wraps between its bounds, because a clipped one would read as a single value. @param {import("./dom.js").Content} content @param {boolean} [numeric] */
+function createCell(content, numeric) {
+  if (!numeric) return createElement("td", {}, content);
+  if (typeof content !== "string" || !content.includes(RANGE_SEPARATOR))
+    return createElement("td", { class: "number" }, content);
+  const bounds = content.split(RANGE_SEPARATOR).map((bound) => bound.replaceAll(" ", "\u00a0"));
+  return createElement("td", { class: "number range" }, bounds.join("\u00a0– "));
 }
 
 /**
@@ -69,9 +79,7 @@ function enableSelection(elements, onSelect) {
 export function renderTable(container, columns, rows, options = {}) {
   const { onSelect } = options;
   const rowElements = rows.map((row) => {
-    const cells = columns.map(({ numeric, render }) =>
-      createElement("td", numeric ? { class: "number" } : {}, render(row)),
-    );
+    const cells = columns.map(({ numeric, render }) => createCell(render(row), numeric));
     return createElement("tr", {}, ...cells);
   });
   if (onSelect) enableSelection(rowElements, (index) => onSelect(rows[index]));

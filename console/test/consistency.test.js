@@ -12,6 +12,7 @@ import {
   openConsole,
   openExactAnswer,
   page,
+  saveView,
   selectOption,
   waitForText,
 } from "./browser.js";
@@ -19,6 +20,7 @@ import {
   callLeader,
   CATALOG,
   createTemporaryGroup,
+  extendCatalog,
   insertBaskets,
   insertTemporaryBaskets,
 } from "./cluster.js";
@@ -229,4 +231,88 @@ test("shows page 1 of a filter that a click on Next applies", async () => {
   await getField("Min items").pressSequentially("2");
   await clickButton("Next");
   await waitForText("#page-summary", /^1–50 of 249/);
+});
+
+/** Answers the next query with an approximate answer, and returns the held requests for the exact one. */
+async function mockUnsettledAnswer() {
+  const exact = await callLeader("POST", "/v1/queries", { minCount: 5, exactOnly: true });
+  const body = `${JSON.stringify({ ...exact, status: "approximate", converged: false })}\n`;
+  const exactAnswer = await holdRequests("**/v1/queries");
+  await page.route("**/v1/queries", (route) => route.fulfill({ body }), { times: 1 });
+  return exactAnswer;
+}
+
+test("returns to page 1 when the exact answer replaces one that the user has paged", async () => {
+  const exactAnswer = await mockUnsettledAnswer();
+  await openConsole("threshold=5%");
+  await waitForText("#page-summary", /^1–50 /);
+  await clickButton("Next");
+  await waitForText("#page-summary", /^51–100 /);
+
+  exactAnswer.release();
+
+  await waitForText("#result-warning", /replaced.*starts again at page 1/);
+  await waitForText("#page-summary", /^1–50 /);
+});
+
+test("keeps the page of a link when the exact answer arrives, and says so", async () => {
+  const exactAnswer = await mockUnsettledAnswer();
+  await openConsole("threshold=5%&page=2");
+  await waitForText("#page-summary", /^51–100 /);
+
+  exactAnswer.release();
+
+  await waitForText("#result-warning", /replaced by a more precise one\.$/);
+  await waitForText("#page-summary", /^51–100 /);
+});
+
+test("exports and saves ties in the order of the table", async (context) => {
+  await insertTemporaryBaskets(context, "north", "2024-03-04", [
+    [7, ["x1", "x2"]],
+    [7, ["x3", "x4"]],
+    [7, ["x5", "x6"]],
+    [9, ["x3"]],
+    [8, ["x4"]],
+  ]);
+  await openExactAnswer("threshold=5%&minLength=2&search=x&exclude=4011&allowLag=none");
+  const { lines } = await downloadFile("CSV");
+  assert.match(lines.join(" "), /x1.*x3.*x5/);
+
+  await saveView(context, "ties");
+  await page.goto(`${new URL(page.url()).origin}/?saved=ties`);
+  await waitForText("#saved-description", "ties");
+  await waitForText("#result-table tbody", /^x1 ?x2 .* x3 ?x4 .* x5 ?x6 /);
+});
+
+test("removes the dates that Compare has added when it is switched off", async () => {
+  await openExactAnswer("threshold=10%");
+  await getField("Compare").check();
+  assert.match(page.url(), /fromDate/);
+  await getField("Compare").uncheck();
+  await waitForText("#answer-facts", "Scope All sites, all dates");
+  assert.doesNotMatch(page.url(), /Date|baseline/);
+});
+
+test("counts at the sites of a saved result after its group has changed or gone", async (context) => {
+  await createTemporaryGroup(context, "coast", ["south"]);
+  await openExactAnswer("threshold=20%&siteGroup=coast");
+  await saveView(context, "coastal");
+  const url = `${new URL(page.url()).origin}/?saved=coastal&itemset=jam`;
+
+  await callLeader("PUT", "/v1/site-groups/coast", { sites: ["north"] });
+  await page.goto(url);
+  await waitForText("#itemset-table tbody", /^south 45 /);
+
+  await callLeader("DELETE", "/v1/site-groups/coast");
+  await page.reload();
+  await waitForText("#itemset-table tbody", /^south 45 /);
+  await callLeader("PUT", "/v1/site-groups/coast", { sites: ["north"] });
+});
+
+test("names the values of a level that a category contains in part", async (context) => {
+  const levels = { department: "Grocery" };
+  await extendCatalog(context, [{ code: "cola", category: "Drinks", levels }]);
+  await openExactAnswer("threshold=10%&level=department&includeCategory=Drinks");
+  await waitForText("#result-table tbody", "Grocery");
+  await waitForText("#answer-warning", /category of most of its items: Grocery \(Drinks\)/);
 });

@@ -71,3 +71,32 @@ for (const colorScheme of /** @type {const} */ (["light", "dark"])) {
     assert.ok(Math.min(...contrasts) >= 4.5, `the contrasts are ${contrasts}`);
   });
 }
+
+test("shows both bounds of every range in a comparison", async () => {
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await page.route("**/v1/results/*", async (route) => {
+    const response = await route.fetch();
+    const { items, names } = JSON.parse((await response.text()).split("\n")[0]);
+    const bounds = {
+      baseCount: [1200, 98_765],
+      count: [1200, 98_765],
+      baseSupport: [0.00125, 0.985],
+      support: [0.00125, 0.985],
+      ratio: [0.0125, 985.5],
+      change: [-0.98, 0.985],
+      pValue: [1e-12, 0.985],
+    };
+    const columns = Object.entries(bounds).flatMap(([name, [lower, upper]]) => [
+      [`${name}LowerBound`, lower],
+      [`${name}UpperBound`, upper],
+    ]);
+    await route.fulfill({ response, json: { items, names, ...Object.fromEntries(columns) } });
+  });
+  await openConsole("threshold=20%&compare=true&fromDate=2024-03-11&base.toDate=2024-03-10");
+  await waitForText("#result-table", "-98 pts – +98.5 pts");
+
+  const { scrollWidth, clientWidth } = await page
+    .locator("#result-table")
+    .evaluate(({ scrollWidth, clientWidth }) => ({ scrollWidth, clientWidth }));
+  assert.equal(scrollWidth, clientWidth);
+});

@@ -45,7 +45,7 @@ test("ignores an unknown name in a hidden field", async () => {
 test("offers only the categories that the counted level has", async (context) => {
   await extendCatalog(context, [{ code: "fig", category: "Dried fruit" }]);
   await openExactAnswer("threshold=10%&level=department");
-  await getField("Exclude categories").fill("r");
+  await getField("Exclude categories").fill("fr");
   await waitForText("[role=listbox]", /^Fruit( \d+ baskets)?$/);
   await page.getByRole("option", { name: "Fruit" }).click();
   await waitForText("#result-table tbody", /^Grocery 1 75 75%$/);

@@ -1,7 +1,7 @@
 /** The token of a tab that visits several coordinators. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, enterText, openExactAnswer, page, waitForText } from "./browser.js";
+import { clickButton, enterText, openExactAnswer, page, saveView, waitForText } from "./browser.js";
 import { findLeader, QUERY_URLS, readToken } from "./cluster.js";
 
 /** @type {Record<string, (url: string) => Promise<unknown>>} */
@@ -48,3 +48,35 @@ for (const [description, path] of [
     assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), null);
   });
 }
+
+test("removes an administrator's counts when that token is revoked", async () => {
+  await openExactAnswer("threshold=10%&itemset=jam", "administrator");
+  await waitForText("#itemset-table", "north");
+  const authorization = `Bearer ${readToken("administrator")}`;
+  const json = { error: { code: "UNAUTHENTICATED", message: "the token is revoked" } };
+  await page.route("**/v1/**", (route) =>
+    route.request().headers().authorization === authorization
+      ? route.fulfill({ status: 401, json })
+      : route.fallback(),
+  );
+
+  await waitForText("#sign-in-error", "The token was refused");
+
+  assert.equal(await page.locator("#result-table tr, #itemset-table tr").count(), 0);
+  await enterText("Analyst token", readToken("analyst"));
+  await waitForText("#itemset-table", "north");
+});
+
+test("leaves no question in the address or the tab's storage after signing out", async (context) => {
+  await openExactAnswer("threshold=10%&search=banan");
+  await saveView(context, "fruit");
+  await clickButton("Saved results");
+  await clickButton("fruit");
+  await waitForText("#saved-description", "fruit");
+
+  await clickButton("Sign out");
+
+  await waitForText("#sign-in", "This cluster requires a token");
+  assert.equal(new URL(page.url()).search, "");
+  assert.doesNotMatch(await page.evaluate(() => JSON.stringify(sessionStorage)), /banan/);
+});
