@@ -683,6 +683,7 @@ components:
         cutAgeMs: {type: [integer, "null"]}
         scope: {$ref: "#/components/schemas/Scope"}
         catalogVersion: {type: integer, format: int64, description: Only with a level}
+        mixedValues: {type: object, additionalProperties: {type: string}, description: "The level's values that a filtered category contains in part, each with the category that it counts as"}
         membership:
           type: object
           properties:

@@ -334,6 +334,8 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O85 | [A small `topK` was refused for memory that it did not need](queries/o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
 | O87 | [Three faults around refusals of overlaps](loading/o87-overlap-lookup-limits.md) | Partly fixed | `PartialOverlapTest.lookupFitsTheBodyLimitOfASmallHeap`; expected to fail: `PartialOverlapTest.refusalByALateSiteInsertsNothing` |
 | O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Fixed | `test_undated_insert_of_an_earlier_release_can_be_repeated` |
+| W143 | [One stray product removed a level's value from its category](results/w143-mixed-values.md) | Fixed | `ItemCatalogTest.valueHasTheCategoryOfMostOfItsItems` |
+| W144, W145, S29, O129 | [The console replaced, clipped or kept what it showed](console/w144-replaced-pages.md) | Fixed | `consistency.test.js`, `layout.test.js`, `sign-out.test.js` |
 | T1 | [Seeds that failed](tests/t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](tests/t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](tests/t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |

@@ -79,6 +79,8 @@ class Answer:
     basket_count_bounds: Interval | None = None
     #: Whether the rows of a comparison or of substitutes have bounds in place of counts.
     has_intervals: bool = False
+    #: The values of a level that a filtered category contains in part, and their categories.
+    mixed_values: dict[str, str] = field(default_factory=dict)
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
         """Download the itemsets, by default by descending count.
@@ -187,6 +189,7 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         basket_count_bounds=parse_basket_count_bounds(line),
         has_intervals=line.get("hasIntervals", False),
         stage_millis=line.get("stageMillis", {}),
+        mixed_values=line.get("mixedValues", {}),
     )
 
 
@@ -227,7 +230,7 @@ def _convert_column(column: Any) -> Any:
     encoded = lists.values.dictionary_encode()
     items = encoded.dictionary.to_numpy(zero_copy_only=False)[encoded.indices.to_numpy()].tolist()
     offsets = lists.offsets.to_numpy().tolist()
-    # The cycle collector would rescan the new sets many times; see journal/decisions/python-client.md.
+    # The cycle collector would rescan the new sets; see journal/decisions/python-client.md.
     was_enabled = gc.isenabled()
     gc.disable()
     try:

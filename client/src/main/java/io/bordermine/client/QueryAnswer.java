@@ -11,6 +11,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param basketCountBounds contain the true basket count, which differs from {@code basketCount}
  *     only in an approximate answer of a date range
+ * @param mixedValues the values of a level that a filtered category contains in part, each with the
+ *     category that it counts as
  */
 public record QueryAnswer(
     String status,
@@ -26,11 +28,13 @@ public record QueryAnswer(
     boolean converged,
     long catalogVersion,
     Map<String, Double> stageMillis,
-    CountInterval basketCountBounds) {
+    CountInterval basketCountBounds,
+    Map<String, String> mixedValues) {
   public QueryAnswer {
     basketCountBounds =
         Objects.requireNonNullElse(basketCountBounds, CountInterval.ofCount(basketCount));
     stageMillis = Objects.requireNonNullElse(stageMillis, Map.of());
+    mixedValues = Objects.requireNonNullElse(mixedValues, Map.of());
   }
 
   /** Creates a line without {@code stageMillis}, which only the last line of a stream has. */
@@ -61,7 +65,8 @@ public record QueryAnswer(
         converged,
         catalogVersion,
         Map.of(),
-        CountInterval.ofCount(basketCount));
+        CountInterval.ofCount(basketCount),
+        Map.of());
   }
 
   public static QueryAnswer parseJson(JsonNode line) {

@@ -1,5 +1,6 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.MixedValues;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
@@ -229,6 +230,7 @@ final class ResultExport {
             + (reportedExact && answer.path("hasIntervals").asBoolean(false)
                 ? "; small counts are masked, so the rows have intervals"
                 : ""));
+    MixedValues.printNote(parsed.mixedValues());
     if (answer.has("view")) {
       System.err.println("saved view: " + answer.path("view"));
       SavedViews.applyView(

@@ -6,6 +6,7 @@ import io.bordermine.cli.options.CatalogCoverage;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.options.ItemArguments;
+import io.bordermine.cli.options.MixedValues;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.RuleOptions;
 import io.bordermine.cli.options.ScopeOptions;
@@ -133,6 +134,7 @@ public final class MineCommand implements Runnable {
       catalog.checkItems("--substitutes", List.of(target));
       filter = filter.selectSubstitutes(target);
     }
+    MixedValues.printNote(catalog.findMixedValues(filter));
     // Which itemsets are maximal depends on the threshold, so --top-k cannot choose it.
     boolean thresholdRequired = topK == null || filter.kind() == ItemsetKind.MAXIMAL;
     Threshold threshold =

@@ -104,6 +104,7 @@ record ComparisonEndpoint(ApiServices services, String coordinatorId) {
                 && !baseTable.hasIntervals();
         Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
         fields.putAll(describeAnswer(answer, request.scope(), exact));
+        fields.putAll(request.scope().describeMixedValues(request.filter()));
         fields.put("base", describeAnswer(base, request.baseScope(), exact));
         ResultView allRows = request.scope().createView(ItemsetFilter.NONE, ResultView.NO_TOP_K);
         services

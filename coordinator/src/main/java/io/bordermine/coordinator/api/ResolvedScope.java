@@ -42,6 +42,12 @@ record ResolvedScope(
     return fields;
   }
 
+  /** Returns the field that names the values which a category of {@code filter} has in part. */
+  Map<String, Object> describeMixedValues(ItemsetFilter filter) {
+    Map<String, String> values = catalog.findMixedValues(filter);
+    return values.isEmpty() ? Map.of() : Map.of("mixedValues", values);
+  }
+
   Membership selectMembers(Membership membership) {
     Set<String> sites = engineScope.sites();
     return sites.isEmpty()

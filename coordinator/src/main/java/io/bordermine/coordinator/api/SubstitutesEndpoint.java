@@ -92,6 +92,7 @@ record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
         Map<String, Object> fields = ReplyFields.createLine(exact ? "exact" : "approximate");
         fields.put("item", request.item());
         fields.putAll(describeAnswer(answer, request.scope(), exact));
+        fields.putAll(request.scope().describeMixedValues(request.view().filter()));
         services
             .results()
             .addResult(

@@ -215,6 +215,7 @@ record WatchEndpoint(ApiServices services) {
 
       line.put("resumeToken", resumeToken);
       line.putAll(ReplyFields.describeAnswer(answer, scope));
+      line.putAll(scope.describeMixedValues(request.filter()));
       if (lastExact) {
         line.remove("converged");
       } else {

@@ -46,6 +46,7 @@ final class ResultLabelsTest {
   private static final String BRAND_CATALOG =
       """
       {'items': [{'code': 'tea', 'category': 'Food', 'levels': {'brand': 'i000000'}},
+        {'code': 'jam', 'category': 'Food', 'levels': {'brand': 'i000000'}},
         {'code': 'gin', 'category': 'Alcohol', 'levels': {'brand': 'i000000'}}]}
       """;
 

@@ -6,7 +6,9 @@ import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -33,7 +37,7 @@ public final class ItemCatalog {
   private final WeakCache<String[], String[]> namesByCodes;
   private final boolean levelValues;
   private final Set<String> categories;
-
+  private final Map<String, Set<String>> categoriesByMixedValue;
   private final SortedSet<String> levelNames;
   private final CatalogMatches fixedMatches;
   private final Map<String, Level> levelsByName = new ConcurrentHashMap<>();
@@ -74,7 +78,7 @@ public final class ItemCatalog {
   /**
    * One level.
    *
-   * @param values has each value as an item, with the category that all of its items share
+   * @param values has each value as an item, with the category of most of its items
    */
   public record Level(ItemMapping mapping, ItemCatalog values) {}
 
@@ -89,6 +93,7 @@ public final class ItemCatalog {
     namesByCodes =
         new WeakCache<>(codes -> Arrays.stream(codes).map(this::getName).toArray(String[]::new));
     categories = new HashSet<>();
+    categoriesByMixedValue = new HashMap<>();
     levelNames = new TreeSet<>();
     fixedMatches = CatalogMatches.NONE;
     for (Item item : items) {
@@ -110,6 +115,7 @@ public final class ItemCatalog {
     itemsByCode = source.itemsByCode;
     namesByCodes = source.namesByCodes;
     categories = source.categories;
+    categoriesByMixedValue = source.categoriesByMixedValue;
     levelNames = source.levelNames;
     this.fixedMatches = fixedMatches;
   }
@@ -183,20 +189,53 @@ public final class ItemCatalog {
 
   private Level createLevel(String name) {
     Map<String, String> valuesByCode = new HashMap<>();
-    Map<String, Item> values = new LinkedHashMap<>();
+    Map<String, Map<String, Integer>> itemCounts = new LinkedHashMap<>();
     for (Item item : itemsByCode.values()) {
       String value = item.getValue(name);
       if (!value.isEmpty()) {
         valuesByCode.put(item.code(), value);
-        values.merge(
-            value,
-            new Item(value, value, item.category()),
-            (first, second) -> first.equals(second) ? first : new Item(value, value, null));
+        itemCounts
+            .computeIfAbsent(value, _ -> new HashMap<>())
+            .merge(item.getValue(CATEGORY_LEVEL), 1, Integer::sum);
       }
     }
-    return new Level(
-        new ItemMapping(valuesByCode),
-        createLevelValues(List.copyOf(values.values()), getCategories()));
+    List<Item> items = new ArrayList<>();
+    itemCounts.forEach(
+        (value, counts) -> items.add(new Item(value, value, findMostCommonCategory(counts))));
+    ItemCatalog values = createLevelValues(items, getCategories());
+    itemCounts.forEach((value, counts) -> {
+      if (counts.size() > 1) {
+        values.categoriesByMixedValue.put(value, Set.copyOf(counts.keySet()));
+      }
+    });
+    return new Level(new ItemMapping(valuesByCode), values);
+  }
+
+  /** A tie goes to the first name, and to a name before no category. */
+  private static @Nullable String findMostCommonCategory(Map<String, Integer> itemCounts) {
+    String category =
+        Collections.min(
+            itemCounts.keySet(),
+            Comparator.comparing((String name) -> itemCounts.get(name), Comparator.reverseOrder())
+                .thenComparing(String::isEmpty)
+                .thenComparing(Comparator.naturalOrder()));
+    return category.isEmpty() ? null : category;
+  }
+
+  /**
+   * Returns the values of a level that have items both inside and outside a category of {@code
+   * filter}, each with the category that it counts as.
+   */
+  public SortedMap<String, String> findMixedValues(ItemsetFilter filter) {
+    Set<String> filtered = new HashSet<>(filter.includeCategories());
+    filtered.addAll(filter.excludeCategories());
+    SortedMap<String, String> mixedValues = new TreeMap<>();
+    categoriesByMixedValue.forEach((value, itemCategories) -> {
+      if (itemCategories.stream().anyMatch(filtered::contains)) {
+        mixedValues.put(value, getCategory(value));
+      }
+    });
+    return mixedValues;
   }
 
   /** Returns the catalog of a level. Its {@code categories} exist even if no value is in them. */

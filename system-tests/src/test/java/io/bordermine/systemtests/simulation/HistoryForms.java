@@ -64,7 +64,8 @@ final class HistoryForms {
             answer.converged(),
             getCatalogVersion(query.scope()),
             Map.of(),
-            answer.getBasketCountBounds(query.scope()));
+            answer.getBasketCountBounds(query.scope()),
+            Map.of());
     return new ReceivedAnswer(receivedNanos, line, () -> table);
   }
 

@@ -157,7 +157,8 @@ final class Analyst implements AutoCloseable {
           line.converged(),
           line.catalogVersion(),
           line.stageMillis(),
-          line.basketCountBounds());
+          line.basketCountBounds(),
+          line.mixedValues());
     }
 
     List<Chunk> downloadResult(QueryAnswer line) {
