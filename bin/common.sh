@@ -72,10 +72,14 @@ is_build_current() {
     -name node_modules -prune -o -newer "$stamp" -print -quit 2>/dev/null) ]]
 }
 
-# Makes target/current a build of the current sources. Each build has its own directory, because
-# overwriting the jars of a running process would crash it.
+# Makes target/current a build of the current sources, unless it is one.
 update_build() {
-  is_build_current && return
+  is_build_current || create_build --projects cli --also-make -Dmaven.test.skip package
+}
+
+# Runs Maven with the arguments, which must package cli, and makes the result target/current. Each
+# build has its own directory, because overwriting the jars of a running process would crash it.
+create_build() {
   mkdir -p "$root/target/builds"
   (
     if command -v flock >/dev/null; then flock 9; fi
@@ -85,8 +89,7 @@ update_build() {
     chmod 755 "$build"
     touch "$build/stamp"
     rm -rf "$root/cli/target/lib"
-    if ! run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package \
-      >"$build/maven.log" 2>&1; then
+    if ! run_maven --quiet --threads 1C "$@" >"$build/maven.log" 2>&1; then
       cat "$build/maven.log" >&2
       rm -rf "$build"
       exit 1
