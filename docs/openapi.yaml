@@ -425,6 +425,26 @@ paths:
           description: The new membership
           content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    get:
+      tags: [coordinator]
+      summary: Read the settings that the coordinators store
+      responses:
+        "200":
+          description: The settings
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [coordinator]
+      summary: Change the given settings (administrator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+      responses:
+        "200":
+          description: The settings after the change
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/membership/confirm-cut:
     post:
       tags: [coordinator]
@@ -1027,6 +1047,13 @@ components:
       properties:
         node: {type: string}
         replacement: {$ref: "#/components/schemas/Node"}
+    Settings:
+      type: object
+      additionalProperties: false
+      properties:
+        windowDays: {type: integer, minimum: 0, maximum: 36500, description: 0 if only clients expire batches}
+        timeZone: {type: string}
+        minDisclosedCount: {type: integer, minimum: 1, maximum: 1000000}
     Membership:
       type: object
       properties:

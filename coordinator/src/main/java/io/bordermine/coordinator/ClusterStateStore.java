@@ -56,8 +56,8 @@ public interface ClusterStateStore {
    */
   void reportEvidence(List<CopyStatus> copies);
 
-  /** Reports the mark in a heartbeat that has just changed. */
-  void reportChangeEcho(ChangeMark echo);
+  /** Reports the heartbeats of the connected copies of {@code site}, after one has changed. */
+  void reportSiteCopies(String site, List<CopyStatus> copies);
 
   /**
    * Adds the last change to {@code assignment}, and those of {@code echoes} that it may replace.
@@ -88,7 +88,9 @@ public interface ClusterStateStore {
    * The state at the start of a term or after a membership change.
    *
    * @param uncertainSites the members that a lost disk may have published above {@code published}.
-   *     Nothing may be published until each of them has reported its position.
+   *     No answer names one of them until it has reported its position.
+   * @param unheardSites the uncertain sites that may hold the only mark of a lost change, so that
+   *     every answer waits for them
    * @param diskProven whether sites have shown, after the start of the term, that no entry was lost
    * @param formerDisksFenced whether no disk on a former host can be taken for the current one.
    *     Until then all members are uncertain, and none may be confirmed.
@@ -98,6 +100,7 @@ public interface ClusterStateStore {
       Membership membership,
       Cut published,
       Set<String> uncertainSites,
+      Set<String> unheardSites,
       boolean diskProven,
       boolean formerDisksFenced) {
     public boolean possiblyStale() {

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Named documents that are as durable as the membership. Methods are thread-safe and do not block.
  * Reads return this coordinator's state, which is current after {@link #confirmLeadership}. Changes
- * fail with {@code UNAVAILABLE} on a follower or a failing disk, and with {@code LIMIT_EXCEEDED}
- * above a limit; one that fails otherwise may still take effect.
+ * fail with {@code UNAVAILABLE} on a follower, on a failing disk or while no site takes writes, and
+ * with {@code LIMIT_EXCEEDED} above a limit; one that fails otherwise may still take effect.
  */
 public interface DocumentStore {
   String CATALOG_NAME = "catalog";
@@ -25,6 +25,12 @@ public interface DocumentStore {
    * include every change that was confirmed before it. Concurrent calls share a log entry.
    */
   CompletableFuture<Void> confirmLeadership();
+
+  /**
+   * Completes once a site has stored every logged change. A request that finds its change already
+   * made must wait for this, because its first attempt may be unconfirmed.
+   */
+  CompletableFuture<Void> confirmChanges();
 
   Optional<Document> findDocument(String name);
 

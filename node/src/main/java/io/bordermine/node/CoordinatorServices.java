@@ -1,29 +1,29 @@
 package io.bordermine.node;
 
-import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.engine.MiningEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.site.SiteSettings;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The running components of a coordinator. */
 public record CoordinatorServices(
     CoordinatorStore store,
     MiningEngine engine,
     MembershipService membership,
-    DisclosureAgreement disclosure) {
+    SettingsService settings) {
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     store.setFoundingSites(context.cluster().foundingSites());
@@ -32,32 +32,38 @@ public record CoordinatorServices(
       store.setMachineId(context.platform().getMachineId());
     }
     NodeRuntime runtime = context.platform().createRuntime("engine");
+    var sharedSettings =
+        new SettingsService(store, context.cluster().settings().toSharedSettings());
+    sharedSettings.start();
+    boolean hasTokens = context.cluster().caFile() != null;
     EngineSettings settings =
-        context.tuning().engine().withMinDisclosedCount(context.getMinDisclosedCount());
+        context
+            .tuning()
+            .engine()
+            .withMinDisclosedCount(
+                () -> hasTokens ? sharedSettings.getSettings().getMinDisclosedCount() : 1);
     var log = new ReplyLog(runtime, settings.tuning().logSegmentBytes(), context.metrics());
     var replicator =
         new LogReplicator(
             runtime, log, context.processId(), listPeers(context), store::getLeaderId);
-    var engine =
-        new MiningEngine(
-            runtime,
-            settings,
-            SiteSettings.encodeWindow(
-                Objects.requireNonNullElse(context.cluster().settings().windowDays(), 0),
-                context.cluster().settings().getZoneId()),
-            store,
-            replicator,
-            context.metrics());
+    var engine = new MiningEngine(runtime, settings, store, replicator, context.metrics());
     engine.start();
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
     var membership = new MembershipService(store, engine);
     membership.start();
-    return new CoordinatorServices(store, engine, membership, settings.disclosure());
+    return new CoordinatorServices(store, engine, membership, sharedSettings);
   }
 
   /** Returns an empty string once the coordinator has caught up. */
   public String getNotReadyReason() {
     return store.findProblem().or(engine::findProblem).orElse("");
+  }
+
+  /** Returns what the leader's status reports about its stored state. */
+  public List<String> listWarnings() {
+    return Stream.of(store.findLossWarning(), engine.describeUncertainty(), settings.findWarning())
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private static List<NodeEndpoint> listPeers(NodeContext context) {

@@ -4,7 +4,6 @@ import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
-import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Address;
 import io.bordermine.site.SiteSettings;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 
 /** The running site nodes of one process. */
@@ -54,20 +52,9 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
         cluster.createEndpoint(processId),
         assignment,
         site.spares().stream().map(cluster::createEndpoint).toList(),
-        Objects.requireNonNullElse(cluster.settings().windowDays(), 0),
-        cluster.settings().getZoneId(),
+        cluster.settings().toSharedSettings(),
         log,
-        null,
-        sharesCoordinatorHost(cluster, site));
-  }
-
-  private static boolean sharesCoordinatorHost(
-      ClusterConfiguration cluster, SiteConfiguration site) {
-    List<NodeEndpoint> nodes = cluster.createSiteNodes(site).listNodes();
-    return cluster.processes().stream()
-        .filter(process -> process.role() == Role.COORDINATOR)
-        .anyMatch(process ->
-            nodes.stream().anyMatch(node -> node.getHost().equalsIgnoreCase(process.getHost())));
+        null);
   }
 
   private static SiteNode createNode(
@@ -78,12 +65,7 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
         createSettings(context.cluster(), context.processId(), site, context.tuning().log())
             .withSharedMemory(context.platform().openSiteMemory(site).orElse(null)),
         new BorderService.Settings(
-            site.id(),
-            context.processId(),
-            selectParents(context, site),
-            borderBytes,
-            shared,
-            context.getMinDisclosedCount()),
+            site.id(), context.processId(), selectParents(context, site), borderBytes, shared),
         context.metrics());
   }
 

@@ -4,7 +4,6 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.protocol.wire.WindowSettings;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +86,6 @@ public interface CommittedLog {
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
 
-  /** Supplies the leading coordinator's window settings. Call it on the site's event loop. */
-  default void observeCoordinatorWindow(WindowSettings window) {}
 
   /**
    * Adopts the coordinators' assignment unless its epoch is lower. Call it on the site's event
@@ -114,7 +111,14 @@ public interface CommittedLog {
    * @param loggedSequence the end of this copy's log, committed or not
    * @param problem why the copy cannot serve or cannot accept writes; empty when it is healthy
    */
-  record State(@Nullable SitePosition committed, long loggedSequence, long epoch, String problem) {}
+  record State(@Nullable SitePosition committed, long loggedSequence, long epoch, String problem) {
+    /** Returns why {@code committed} is null. A spare that has caught up has no problem. */
+    public String describeUnavailability() {
+      return problem.isEmpty()
+          ? "this node is a spare or has not reconciled; use the site's primary or replica"
+          : problem;
+    }
+  }
 
   /**
    * An insert or an expiry.

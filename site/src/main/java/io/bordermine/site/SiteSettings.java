@@ -1,12 +1,10 @@
 package io.bordermine.site;
 
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.LogSettings;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -19,22 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param node this process; it is a spare unless the assignment names it
  * @param initialAssignment the site and its two nodes at epoch 0
  * @param initialSpares all other nodes of the site
- * @param windowDays the length of the automatic window; 0 if only clients expire batches
- * @param timeZone defines the days of the automatic window and of undated batches
+ * @param initialSettings apply until the coordinators have sent theirs
  * @param sharedMemory files of this copy that outlive the process but not a reboot, if any can
- * @param sharesCoordinatorHost whether a node of the site is on a coordinator's host
  */
 public record SiteSettings(
     NodeEndpoint node,
     SiteAssignment initialAssignment,
     List<NodeEndpoint> initialSpares,
-    int windowDays,
-    ZoneId timeZone,
+    SharedSettings initialSettings,
     LogSettings log,
-    @Nullable Disk sharedMemory,
-    boolean sharesCoordinatorHost) {
-
-  /** Creates the settings of a copy without shared memory. */
+    @Nullable Disk sharedMemory) {
+  /** Creates the settings of a copy without shared memory, whose window counts as confirmed. */
   public SiteSettings(
       NodeEndpoint node,
       SiteAssignment initialAssignment,
@@ -42,7 +35,17 @@ public record SiteSettings(
       int windowDays,
       ZoneId timeZone,
       LogSettings log) {
-    this(node, initialAssignment, initialSpares, windowDays, timeZone, log, null, false);
+    this(
+        node,
+        initialAssignment,
+        initialSpares,
+        SharedSettings.newBuilder()
+            .setVersion(1)
+            .setWindowDays(windowDays)
+            .setTimeZone(timeZone.getId())
+            .build(),
+        log,
+        null);
   }
 
   /** Creates the settings of a site in UTC that has no spare. */
@@ -51,28 +54,7 @@ public record SiteSettings(
   }
 
   public SiteSettings withSharedMemory(@Nullable Disk memory) {
-    return new SiteSettings(
-        node,
-        initialAssignment,
-        initialSpares,
-        windowDays,
-        timeZone,
-        log,
-        memory,
-        sharesCoordinatorHost);
-  }
-
-  /** Returns the form in which processes compare their windows. UTC has one spelling in it. */
-  public static WindowSettings encodeWindow(int windowDays, ZoneId timeZone) {
-    ZoneId zone = timeZone.normalized();
-    return WindowSettings.newBuilder()
-        .setWindowDays(windowDays)
-        .setTimeZone(zone.equals(ZoneOffset.UTC) ? "UTC" : zone.getId())
-        .build();
-  }
-
-  public WindowSettings encodeWindow() {
-    return encodeWindow(windowDays, timeZone);
+    return new SiteSettings(node, initialAssignment, initialSpares, initialSettings, log, memory);
   }
 
   /** Returns the site's nodes in this process's configuration, with this one. */
@@ -88,11 +70,6 @@ public record SiteSettings(
     return assignment.hasPrimary()
         && !assignment.getPrimary().getId().equals(node.getId())
         && !assignment.getReplica().getId().equals(node.getId());
-  }
-
-  /** Returns the date of a wall-clock reading in the site's time zone. */
-  public LocalDate toDate(long timeMillis) {
-    return LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), timeZone);
   }
 
   /** Returns whether {@code endpoint} is this process. A node that moves keeps its id. */

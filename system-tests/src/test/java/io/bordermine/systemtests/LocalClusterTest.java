@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +50,37 @@ final class LocalClusterTest {
         assertEquals(Optional.empty(), cluster.openCluster().findProcess(process.id()));
       }
     }
+  }
+
+  @Test
+  void settingsCommandAndStartOptionsChangeTheStoredSettings() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--window-days=90")) {
+      assertSettings(cluster, "90,\"timeZone\":\"UTC\",\"minDisclosedCount\":5}");
+      assertSettings(
+          cluster,
+          "0,\"timeZone\":\"Europe/Berlin\",\"minDisclosedCount\":5}",
+          "--window-days=0",
+          "--time-zone=Europe/Berlin");
+      runBordermine("cluster", "settings", "--cluster", directory, "--window-days=-1")
+          .assertFailure(2, "windowDays");
+      runBordermine("cluster", "settings", "--cluster", directory, "--time-zone=Mars")
+          .assertFailure(2, "timeZone");
+      runBordermine("cluster", "start", "--data-dir", directory, "--window-days=30")
+          .assertSuccess();
+      assertSettings(cluster, "30,\"timeZone\":\"Europe/Berlin\",\"minDisclosedCount\":5}");
+    }
+  }
+
+  private static void assertSettings(
+      ClusterFixture cluster, String expectedSuffix, String... options) throws Exception {
+    Object[] arguments =
+        Stream.concat(
+                Stream.of("cluster", "settings", "--cluster=" + cluster.getClusterFile()),
+                Stream.of(options))
+            .toArray();
+
+    assertEquals(
+        "{\"windowDays\":" + expectedSuffix, runBordermine(arguments).assertSuccess().strip());
   }
 
   @Test

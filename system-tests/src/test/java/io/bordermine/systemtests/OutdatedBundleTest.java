@@ -1,6 +1,5 @@
 package io.bordermine.systemtests;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -31,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A coordinator starts with another {@code cluster.json} than the running sites have read. */
+/** No old {@code cluster.json} or disk of a coordinator lowers {@code minDisclosedCount}. */
 @Timeout(240)
 final class OutdatedBundleTest {
   private static final String THREE_COORDINATORS = "three-coordinators";
@@ -76,11 +75,7 @@ final class OutdatedBundleTest {
   void requestFromBeforeTheFirstReportGetsTheHigherValue() throws Exception {
     restartOutdatedCoordinatorWithoutSites();
     var denial = CompletableFuture.runAsync(() -> assertDenied(() -> runQuery(analyst, 2)));
-    // Longer than the coordinator waits for the first reports.
-    Thread.sleep(Duration.ofSeconds(8));
-    for (String copy : COPIES) {
-      cluster.resumeProcess(copy);
-    }
+    resumeSitesAfterTheWaitForSettings();
     denial.join();
   }
 
@@ -104,10 +99,8 @@ final class OutdatedBundleTest {
     cluster.pauseProcess(formerLeader);
     assertNotEquals(formerLeader, getStatus().path("coordinator").asString());
     cluster.resumeProcess(formerLeader);
-    writeMinDisclosedCount(8);
-    restartProcess(COPIES.getLast());
-    ClusterFixture.waitUntil("the report", this::hasWarning);
-    // A follower reads the reports once a second.
+    changeMinDisclosedCount(8);
+    // The former leader catches up.
     Thread.sleep(Duration.ofSeconds(5));
     assertDenied(() -> analyst.readResult(resultId));
   }
@@ -116,25 +109,63 @@ final class OutdatedBundleTest {
   void savedResultStaysDeniedWhileNoSiteReports() throws Exception {
     String resultId = saveSmallCounts();
     restartOutdatedCoordinatorWithoutSites();
-    expectFailure("S27", () -> assertDenied(() -> analyst.readResult(resultId)));
+    var denial = CompletableFuture.runAsync(() -> assertDenied(() -> analyst.readResult(resultId)));
+    resumeSitesAfterTheWaitForSettings();
+    denial.join();
   }
 
   @Test
-  void rollingRestartRaisesWithItsFirstProcessAndLowersWithItsLast() throws Exception {
-    writeMinDisclosedCount(8);
-    for (String processId : List.of(COPIES.getFirst(), COPIES.getLast(), COORDINATOR)) {
-      restartProcess(processId);
-      ClusterFixture.waitUntil("the report", () -> hasWarning() != processId.equals(COORDINATOR));
-      assertLowestThreshold(8);
+  void oldDiskShowsNoSavedResultByItsFormerValue() throws Exception {
+    changeMinDisclosedCount(2);
+    String resultId = saveSmallCounts();
+    analyst.readResult(resultId);
+    cluster.killProcess(COORDINATOR);
+    Path disk = cluster.getDataDirectory(COORDINATOR);
+    Path oldDisk = disk.resolveSibling("old-disk");
+    Files.move(disk, oldDisk);
+    cluster.startProcesses(COORDINATOR);
+    changeMinDisclosedCount(5);
+    for (String copy : COPIES) {
+      cluster.pauseProcess(copy);
     }
-    writeMinDisclosedCount(2);
-    for (String processId : List.of(COORDINATOR, COPIES.getFirst(), COPIES.getLast())) {
-      assertLowestThreshold(8);
-      restartProcess(processId);
+    cluster.killProcess(COORDINATOR);
+    Files.move(disk, disk.resolveSibling("new-disk"));
+    Files.move(oldDisk, disk);
+    cluster.launchProcess(COORDINATOR);
+    assertFalse(hasWarning());
+    var denial = CompletableFuture.runAsync(() -> assertDenied(() -> analyst.readResult(resultId)));
+    resumeSitesAfterTheWaitForSettings();
+    denial.join();
+  }
+
+  @Test
+  void onlyAnAdministratorsCommandChangesTheValue() throws Exception {
+    assertDenied(() -> analyst.callCoordinator(createChange(2)));
+    for (int count : new int[] {8, 2}) {
+      changeMinDisclosedCount(count);
+      assertLowestThreshold(count);
     }
-    ClusterFixture.waitUntil("the last report", () -> !hasWarning());
+    restartProcess(COORDINATOR);
     assertLowestThreshold(2);
     assertFalse(hasWarning());
+  }
+
+  private void resumeSitesAfterTheWaitForSettings() throws Exception {
+    Thread.sleep(Duration.ofSeconds(8));
+    for (String copy : COPIES) {
+      cluster.resumeProcess(copy);
+    }
+  }
+
+  private void changeMinDisclosedCount(int count) {
+    assertEquals(
+        count,
+        administrator.callCoordinator(createChange(count)).path("minDisclosedCount").asInt());
+  }
+
+  private static ApiRequest createChange(int count) {
+    return new ApiRequest(
+        "POST", "/v1/settings", RequestBody.ofJson(Map.of("minDisclosedCount", count)));
   }
 
   private void restartOutdatedCoordinatorWithoutSites() throws Exception {
@@ -144,7 +175,7 @@ final class OutdatedBundleTest {
     writeMinDisclosedCount(2);
     cluster.killProcess(COORDINATOR);
     cluster.launchProcess(COORDINATOR);
-    assertFalse(hasWarning());
+    assertTrue(hasWarning());
   }
 
   private void writeMinDisclosedCount(int count) throws Exception {

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       StopCommand.class,
       InitCommand.class,
+      SettingsCommand.class,
       MembershipCommands.Show.class,
       MembershipCommands.AddSite.class,
       MembershipCommands.RetireSite.class,

@@ -87,6 +87,10 @@ final class InitCommand implements Callable<Integer> {
     System.err.printf(
         "Configured %d processes for %d sites. Copy each bundle in %s to its host.%n",
         cluster.processes().size(), cluster.sites().size(), deploymentDirectory.resolve("hosts"));
+    if (hosts.coordinators().size() == 1) {
+      System.err.println(
+          "A chain should run three coordinators. A single one loses the catalog, site groups and saved results with its disk, and waits for every site after a reboot.");
+    }
     return 0;
   }
 
@@ -115,6 +119,10 @@ final class InitCommand implements Callable<Integer> {
     ClusterSettings settings =
         settingsOptions.applyTo(
             previous.map(ClusterConfiguration::settings).orElse(ClusterSettings.DEFAULT));
+    if (previous.isPresent()
+        && !previous.get().settings().toSharedSettings().equals(settings.toSharedSettings())) {
+      System.err.println(SettingsCommand.CHANGE_HINT);
+    }
     return previous
         .map(cluster -> cluster.withTopology(layout.listProcesses(), sites).withSettings(settings))
         .orElseGet(() ->

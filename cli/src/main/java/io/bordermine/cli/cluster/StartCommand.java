@@ -1,5 +1,8 @@
 package io.bordermine.cli.cluster;
 
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.client.ClusterFile;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.node.configuration.StrictJson;
@@ -9,12 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /** The command {@code cluster start}. */
 @Command(
@@ -44,7 +49,8 @@ final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path file = directory.resolve(ClusterConfiguration.FILE_NAME);
-    if (!Files.exists(file)) {
+    boolean existed = Files.exists(file);
+    if (!existed) {
       ClusterConfiguration created =
           layout
               .createConfiguration(directory.toAbsolutePath().normalize())
@@ -61,6 +67,9 @@ final class StartCommand implements Callable<Integer> {
     var cluster = new LocalCluster(directory);
     List<String> processIds = cluster.listLocalProcessIds();
     cluster.startProcesses(processIds, Duration.ofSeconds(timeoutSeconds));
+    if (existed) {
+      updateStoredSettings(cluster);
+    }
     printMessage(
         "Ready processes: %d. Queries: %s. Cluster file: %s"
             .formatted(
@@ -78,10 +87,39 @@ final class StartCommand implements Callable<Integer> {
       try (var _ = ConfigurationLock.acquireLock(directory)) {
         ClusterConfiguration updated = readUpdatedConfiguration(file);
         StrictJson.writeFile(file, updated);
-        if (!updated.settings().equals(stored.settings())) {
+        if (!updated
+            .settings()
+            .equals(settingsOptions.getStoredOptions().applyTo(stored.settings()))) {
           printMessage(
               "Saved " + updated.settings() + ". A running process needs a restart to apply them.");
         }
+      }
+    }
+  }
+
+  /** The coordinators of an existing cluster ignore these settings in {@code cluster.json}. */
+  private void updateStoredSettings(LocalCluster cluster) {
+    Map<String, Object> fields = settingsOptions.getStoredOptions().toFields();
+    if (fields.isEmpty()) {
+      return;
+    }
+    if (cluster.getConfiguration().caFile() != null) {
+      printMessage(SettingsCommand.CHANGE_HINT);
+      return;
+    }
+    try (var client =
+        new BordermineClient(
+            ClientSettings.fromClusterFile(ClusterFile.read(cluster.getClusterFile())))) {
+      JsonNode stored = client.callCoordinator(SettingsCommand.createRequest(Map.of()));
+      fields
+          .entrySet()
+          .removeIf(
+              field -> stored.path(field.getKey()).asString().equals(field.getValue().toString()));
+      if (!fields.isEmpty()) {
+        printMessage(
+            "Stored the settings "
+                + client.callCoordinator(SettingsCommand.createRequest(fields))
+                + ".");
       }
     }
   }

@@ -82,6 +82,8 @@ record BackupEndpoints(
         try (FileChannel attachment = spoolAttachment(archive)) {
           restored = restoreDocument(document, Channels.newInputStream(attachment), replace);
         }
+      } else if (equal) {
+        store.confirmChanges().get();
       }
       context.bodyInputStream().transferTo(OutputStream.nullOutputStream());
       context.json(Map.of("name", document.name(), "restored", restored));

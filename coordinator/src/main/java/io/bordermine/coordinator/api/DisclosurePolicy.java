@@ -2,13 +2,13 @@ package io.bordermine.coordinator.api;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.bordermine.coordinator.Answer;
-import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
@@ -41,7 +41,7 @@ final class DisclosurePolicy {
 
   private final QueryEngine engine;
   private final int configuredCount;
-  private final @Nullable DisclosureAgreement agreement;
+  private final @Nullable SettingsService settings;
   private volatile Map<String, SiteWindow> lastWindows = Map.of();
   private volatile @Nullable ChainSize lastChainSize;
 
@@ -59,10 +59,9 @@ final class DisclosurePolicy {
 
   private record ChainSize(long basketCount, long timeNanos) {}
 
-  DisclosurePolicy(
-      QueryEngine engine, int minDisclosedCount, @Nullable DisclosureAgreement agreement) {
+  DisclosurePolicy(QueryEngine engine, int minDisclosedCount, @Nullable SettingsService settings) {
     this.engine = engine;
-    this.agreement = agreement;
+    this.settings = settings;
     configuredCount = minDisclosedCount;
   }
 
@@ -80,10 +79,10 @@ final class DisclosurePolicy {
   private Disclosure getRestrictedDisclosure(Context context) {
     Disclosure disclosure = context.attribute(DISCLOSURE_ATTRIBUTE);
     if (disclosure == null) {
-      // Other requests get a site's report before its counts; see Permit.listUncheckedSites.
-      if (agreement != null && hasRestrictedToken(context) && readsSavedResults(context)) {
+      // Other requests get no counts before all sites are heard; see Permit.listUncheckedSites.
+      if (settings != null && hasRestrictedToken(context) && readsSavedResults(context)) {
         ClientConnection connection = ClientConnection.of(context);
-        connection.awaitEngine(agreement.awaitFirstReports(), connection::checkConnected);
+        connection.awaitEngine(settings.confirmSettings(), connection::checkConnected);
       }
       disclosure = new Disclosure(getMinDisclosedCount());
       context.attribute(DISCLOSURE_ATTRIBUTE, disclosure);
@@ -97,7 +96,7 @@ final class DisclosurePolicy {
   }
 
   private int getMinDisclosedCount() {
-    return agreement == null ? configuredCount : agreement.getMinDisclosedCount();
+    return settings == null ? configuredCount : settings.getSettings().getMinDisclosedCount();
   }
 
   /** Returns the mask for what any token may read later, such as a stored result. */
@@ -216,7 +215,7 @@ final class DisclosurePolicy {
      * lacked their dates. It first repeats the check if a site has returned.
      */
     private List<String> listUncheckedSites(Cut counted, List<String> unreachableSites) {
-      // The sites that have counted may not have reported yet when the request began.
+      // An administrator, or a site's mark, may have raised the value since the request began.
       int currentCount = getMinDisclosedCount();
       if (restrictedToken && currentCount > disclosure.minDisclosedCount()) {
         throw new BordermineException(

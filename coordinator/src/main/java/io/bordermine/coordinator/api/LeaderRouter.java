@@ -22,19 +22,21 @@ import java.util.function.Supplier;
  * @param urlsById the base URL of each coordinator, without a trailing slash
  * @param leaderId returns the leading coordinator, if one is known, without blocking
  * @param isSilent tests whether a peer has failed its last poll, without blocking
+ * @param problem returns why this coordinator has not caught up, without blocking
  */
 public record LeaderRouter(
     String localId,
     Map<String, URI> urlsById,
     Supplier<Optional<String>> leaderId,
-    Predicate<String> isSilent) {
+    Predicate<String> isSilent,
+    Supplier<Optional<String>> problem) {
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
   private static final int RESPONSE_TIMEOUT_MILLIS = 1000;
 
   /** Creates a router that knows of no silent peer. */
   public LeaderRouter(
       String localId, Map<String, URI> urlsById, Supplier<Optional<String>> leaderId) {
-    this(localId, urlsById, leaderId, _ -> false);
+    this(localId, urlsById, leaderId, _ -> false, Optional::empty);
   }
 
   /** Returns a handler that runs {@code handler} on the leader, and redirects there elsewhere. */
@@ -57,7 +59,10 @@ public record LeaderRouter(
             .map(urlsById::get)
             .orElseThrow(() ->
                 new BordermineException(
-                    ErrorCode.UNAVAILABLE, localId + " knows of no leading coordinator"));
+                    ErrorCode.UNAVAILABLE,
+                    localId
+                        + " knows of no leading coordinator"
+                        + problem.get().map(reason -> "; " + reason).orElse("")));
     Requests.redirectRequest(context, leaderUrl.toString());
     return true;
   }

@@ -1,10 +1,9 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.results.ResultStore;
-import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.server.Access;
 import io.bordermine.server.Routes;
 import io.javalin.http.Handler;
@@ -19,7 +18,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The analysts' endpoints on one coordinator. */
@@ -37,7 +35,7 @@ public final class QueryApi implements AutoCloseable {
   private final ResultStore results;
   private final ResultWorkspace workspace;
   private final ResourceLimit requestMemory;
-  private @Nullable DisclosureAgreement agreement;
+  private @Nullable SettingsService settings;
   private Supplier<List<String>> warningSource = List::of;
   private Function<String, Optional<String>> nodeProblemSource = _ -> Optional.empty();
   private final ScheduledExecutorService reclaimer =
@@ -114,13 +112,12 @@ public final class QueryApi implements AutoCloseable {
   }
 
   /** Replaces the limits' constant {@code minDisclosedCount}. Must precede the registration. */
-  public void setDisclosureAgreement(DisclosureAgreement newAgreement) {
-    agreement = newAgreement;
-    newAgreement.startReportTimeout();
+  public void setSettings(SettingsService newSettings) {
+    settings = newSettings;
   }
 
   public void registerRoutes(Routes routes) {
-    var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount(), agreement);
+    var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount(), settings);
     var scopes =
         new ScopeResolver(
             documents, new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));
@@ -130,15 +127,7 @@ public final class QueryApi implements AutoCloseable {
     var counts = new CountEndpoint(services);
     var comparisons = new ComparisonEndpoint(services, router.localId());
     var substitutes = new SubstitutesEndpoint(services, router.localId());
-    var status =
-        new StatusEndpoint(
-            engine,
-            router,
-            () ->
-                Stream.concat(
-                        warningSource.get().stream(), LossNotice.findWarning(documents).stream())
-                    .toList(),
-            nodeProblemSource);
+    var status = new StatusEndpoint(engine, router, warningSource, nodeProblemSource);
     var console = new ConsoleEndpoints(router);
 
     routes.post(

@@ -155,6 +155,7 @@ final class SavedResultEndpoints {
         if (sameRows
             && String.valueOf(view).equals(String.valueOf(stored.view()))
             && !needsScopeCheck(description, stored.sourceResultId())) {
+          ClientConnection.of(context).awaitResult(store.confirmChanges());
           writeDescription(context, existing.get());
           return;
         }

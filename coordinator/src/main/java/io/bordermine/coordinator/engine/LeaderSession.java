@@ -35,7 +35,6 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +57,6 @@ final class LeaderSession implements ChildRegistry.Listener {
   private static final long PASS_INTERVAL_NANOS_PER_SITE = 3_000;
 
   private final EngineContext context;
-  private final WindowSettings windowSettings;
   private final ChildRegistry children;
   private final ClusterStateStore store;
   private final SiteDirectory directory;
@@ -79,18 +77,17 @@ final class LeaderSession implements ChildRegistry.Listener {
   private boolean passScheduled;
   private boolean tickScheduled;
   private boolean closed;
-  private volatile List<String> uncertainSites = List.of();
+  private volatile Optional<String> uncertainty = Optional.empty();
 
   LeaderSession(
       NodeRuntime runtime,
       EngineSettings settings,
-      WindowSettings windowSettings,
       EngineMetrics metrics,
       ChildRegistry children,
       EpochVerifier epochs,
       ClusterStateStore store,
       LogReplicator replicator) {
-    this.windowSettings = windowSettings;
+
     this.children = children;
     this.store = store;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
@@ -136,7 +133,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     Set<Site> previousSites = new LinkedHashSet<>(directory.getSites());
     directory.updateMembership(state);
     publisher.updateMembership(state, previousSites);
-    uncertainSites = SiteDirectory.listNames(publisher.getUncertainSites(), _ -> true);
+    uncertainty = publisher.describeUncertainty();
     if (!previousSites.equals(Set.copyOf(directory.getSites()))) {
       tiers.updateSites();
       monitor.reset();
@@ -167,9 +164,9 @@ final class LeaderSession implements ChildRegistry.Listener {
     watches.forEach(watch -> watch.fail(error));
   }
 
-  /** Returns the sites that must report before anything is published. Any thread may call it. */
-  List<String> getUncertainSites() {
-    return uncertainSites;
+  /** Any thread may call it. */
+  Optional<String> describeUncertainty() {
+    return uncertainty;
   }
 
   /**
@@ -255,7 +252,7 @@ final class LeaderSession implements ChildRegistry.Listener {
       activeUntilNanos = context.nanoTime() + context.tuning().activePeriod().toNanos();
     }
     publisher.resolveUncertainSites();
-    uncertainSites = SiteDirectory.listNames(publisher.getUncertainSites(), _ -> true);
+    uncertainty = publisher.describeUncertainty();
     tiers.collectProgress();
     advanceExecutions();
     tiers.advance(
@@ -352,21 +349,22 @@ final class LeaderSession implements ChildRegistry.Listener {
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       children.broadcast(
           DownstreamMessage.newBuilder()
-              .setActivePlans(
-                  plans.toBuilder()
-                      .setWindowSettings(windowSettings)
-                      .setTimeMillis(context.loop().currentTimeMillis()))
+              .setActivePlans(plans.toBuilder().setTimeMillis(context.loop().currentTimeMillis()))
               .build());
     }
   }
 
   @Override
   public void onCopyChanged(SiteCopy copy) {
-    if (copy.status().hasLastChange()) {
-      store.reportChangeEcho(copy.status().getLastChange());
-    }
+    String siteName = copy.status().getSite();
+    store.reportSiteCopies(
+        siteName,
+        children.getCopies(siteName).stream()
+            .filter(SiteCopy::isConnected)
+            .map(SiteCopy::status)
+            .toList());
     directory
-        .findSite(copy.status().getSite())
+        .findSite(siteName)
         .ifPresent(site -> {
           prober.markChanged(site);
           directory.updateReachability(site);

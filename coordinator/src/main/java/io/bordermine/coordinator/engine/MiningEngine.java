@@ -24,9 +24,7 @@ import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -45,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class MiningEngine implements QueryEngine {
   private final NodeRuntime runtime;
   private final EngineSettings settings;
-  private final WindowSettings windowSettings;
+
   private final ClusterStateStore store;
   private final LogReplicator replicator;
   private final StandbyTiers standby;
@@ -58,13 +56,12 @@ public final class MiningEngine implements QueryEngine {
   public MiningEngine(
       NodeRuntime runtime,
       EngineSettings settings,
-      WindowSettings windowSettings,
       ClusterStateStore store,
       LogReplicator replicator,
       MeterRegistry registry) {
     this.runtime = runtime;
     this.settings = settings;
-    this.windowSettings = windowSettings;
+
     this.store = store;
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
@@ -103,14 +100,7 @@ public final class MiningEngine implements QueryEngine {
               children.exchangeCommitReports();
               session =
                   new LeaderSession(
-                      runtime,
-                      settings,
-                      windowSettings,
-                      metrics,
-                      children,
-                      epochs,
-                      store,
-                      replicator);
+                      runtime, settings, metrics, children, epochs, store, replicator);
               session.start(standby, state);
             } else {
               session.updateMembership(state);
@@ -133,34 +123,17 @@ public final class MiningEngine implements QueryEngine {
             .filter(copy -> copy.isConnected() && copy.heardNanos() >= oldestNanos)
             .map(SiteCopy::status)
             .toList());
-    if (session == null) {
-      // A follower serves its retained results, and gets requests before its session starts.
-      settings
-          .disclosure()
-          .replaceReports(children.streamCopies().map(SiteCopy::status).filter(this::isFromMember));
-    }
     runtime.loop().schedule(Duration.ofSeconds(1), this::reportCopies);
-  }
-
-  private boolean isFromMember(CopyStatus report) {
-    return store
-        .findAssignment(report.getSite())
-        .map(SiteAssignment::getMemberNodesList)
-        .filter(nodes ->
-            nodes.isEmpty()
-                || nodes.stream().anyMatch(node -> node.getId().equals(report.getNode())))
-        .isPresent();
   }
 
   /** Returns why this coordinator cannot answer or take over yet. Any thread may call it. */
   public Optional<String> findProblem() {
-    return Optional.ofNullable(session)
-        .map(LeaderSession::getUncertainSites)
-        .filter(sites -> !sites.isEmpty())
-        .map(sites ->
-            "waiting for every site to confirm the published cut, such as %s. %s"
-                .formatted(sites.getFirst(), ClusterStateStore.UNCERTAIN_SITE_REMEDY))
-        .or(replicator::findProblem);
+    return describeUncertainty().or(replicator::findProblem);
+  }
+
+  /** Returns what this leader waits for, and the remedy. Any thread may call it. */
+  public Optional<String> describeUncertainty() {
+    return Optional.ofNullable(session).flatMap(LeaderSession::describeUncertainty);
   }
 
   private static BordermineException createNotLeadingError() {

@@ -12,6 +12,7 @@ import io.bordermine.coordinator.state.documents.ValueFiles;
 import io.bordermine.coordinator.state.documents.ValueReplicator;
 import io.bordermine.coordinator.state.io.Attachments;
 import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.leadership.CopyReports;
 import io.bordermine.coordinator.state.leadership.LeaderTerm;
 import io.bordermine.coordinator.state.log.DiskWitness;
 import io.bordermine.coordinator.state.log.LocalStateLog;
@@ -27,9 +28,11 @@ import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.ChangeMarks;
 import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.EventLoop;
@@ -46,6 +49,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.ratis.server.leader.LeaderState;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +74,8 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private boolean membershipComplete;
   private boolean lossRecorded;
   private boolean loggingLostChanges;
-  private volatile List<ChangeMark> lastEchoes = List.of();
+  private final CopyReports copyReports = new CopyReports(List.of());
+  private @Nullable SharedSettings configuredSettings;
   private volatile Runnable changeListener = () -> {};
 
   private record Subscription(Executor executor, Listener listener) {}
@@ -183,23 +188,23 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                 .distinct()
                 .filter(site -> state.findSite(site).isPresent())
                 .count());
-    lastEchoes = copies.stream().map(CopyStatus::getLastChange).toList();
-    LeaderTerm current = leaderTerm;
-    if (copies.stream().anyMatch(CopyStatus::hasLastChange)) {
-      loop.execute(() -> recordChangeEchoes(lastEchoes));
-    } else if (current != null) {
-      current.setAnyNodeReachable(!copies.isEmpty());
-    }
+    loop.execute(() -> {
+      copyReports.replaceAllReports(copies);
+      recordChangeEchoes(copies);
+    });
   }
 
   @Override
-  public void reportChangeEcho(ChangeMark echo) {
-    loop.execute(() -> recordChangeEchoes(List.of(echo)));
+  public void reportSiteCopies(String site, List<CopyStatus> copies) {
+    loop.execute(() -> {
+      copyReports.replaceSiteReports(site, copies);
+      recordChangeEchoes(copies);
+    });
   }
 
   /** The entry with the notice also logs the lost changes. The next report repeats a failed one. */
-  private void recordChangeEchoes(List<ChangeMark> echoes) {
-    if (leaderTerm != null && leaderTerm.recordChangeEchoes(echoes) && !loggingLostChanges) {
+  private void recordChangeEchoes(List<CopyStatus> copies) {
+    if (leaderTerm != null && leaderTerm.recordChangeEchoes(copies) && !loggingLostChanges) {
       loggingLostChanges = true;
       Tasks.addCallbacks(
           documents.saveDocument(LossNotice.DOCUMENT_NAME, new byte[0]),
@@ -217,7 +222,11 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         : assignment.toBuilder()
             .setLastChange(changes.getLastChange())
             .addAllCheckedChanges(
-                echoes.stream().filter(changes::containsChange).distinct().toList())
+                echoes.stream()
+                    .filter(changes::containsChange)
+                    .map(ChangeMarks::getId)
+                    .distinct()
+                    .toList())
             .build();
   }
 
@@ -229,13 +238,14 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   @Override
   public void reportEvidence(List<CopyStatus> copies) {
     loop.execute(() -> {
+      copyReports.replaceAllReports(copies);
+      recordChangeEchoes(copies);
       if (leaderTerm != null) {
         if (echoesUnknownLeadership(copies, leaderTerm)) {
           recordLoss(leaderTerm);
         }
         leaderTerm.recordEvidence(copies, foundingSites);
       }
-      recordChangeEchoes(copies.stream().map(CopyStatus::getLastChange).toList());
     });
   }
 
@@ -365,6 +375,51 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         state -> edit.apply(new MembershipEditor(state, loop.currentTimeMillis())));
   }
 
+  /**
+   * Adds or retires {@code site}, and completes once another site has stored the change. A change
+   * of its nodes alone needs no other site.
+   */
+  CompletableFuture<Void> changeMembers(
+      String site, Function<MembershipEditor, StateChange.Builder> edit) {
+    return composeAsLeader(term -> {
+      ClusterState state = log.getState();
+      // A repeated request has no event, and its first attempt may be unconfirmed.
+      boolean needsWitness =
+          Stream.concat(
+                  state.getEvents().stream(),
+                  edit.apply(new MembershipEditor(state, 0)).getEventsList().stream())
+              .filter(event -> event.getSite().equals(site))
+              .reduce((_, later) -> later)
+              .filter(event -> List.of("add", "retire").contains(event.getType()))
+              .isPresent();
+      return needsWitness
+          ? term.getConfirmations().runChange(site, () -> changeMembership(edit))
+          : changeMembership(edit);
+    });
+  }
+
+  /** Runs {@code request} on the event loop, and fails on a follower. */
+  <T> CompletableFuture<T> composeAsLeader(Function<LeaderTerm, CompletableFuture<T>> request) {
+    return CompletableFuture.supplyAsync(() -> request.apply(requireTerm()), loop)
+        .thenCompose(Function.identity());
+  }
+
+  void initializeSettings(SharedSettings configured) {
+    loop.execute(() -> {
+      configuredSettings = configured;
+      if (leaderTerm != null) {
+        leaderTerm.initializeSettings(configured);
+      }
+    });
+  }
+
+  /** Returns the warning about lost changes, for the cluster's status. */
+  public Optional<String> findLossWarning() {
+    return log.getState().getChanges().outdated()
+        ? Optional.of("queries are refused: " + LossNotice.REFUSAL)
+        : LossNotice.findWarning(documents);
+  }
+
   private LeaderTerm requireTerm() {
     LeaderTerm current = leaderTerm;
     if (current == null || !isMembershipComplete()) {
@@ -428,6 +483,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
               random.nextLong() | 1,
               () -> machineId,
               proof,
+              copyReports,
               () -> announceLeadership(subscriptions));
       leaderTerm.setChangeListener(() -> changeListener.run());
       lossRecorded = false;
@@ -438,7 +494,10 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
       announceLeadership(subscriptions);
       initializeMembership();
       documents.deleteUnusedAttachments(leaderTerm);
-      recordChangeEchoes(lastEchoes);
+      recordChangeEchoes(copyReports.listReports());
+      if (configuredSettings != null) {
+        leaderTerm.initializeSettings(configuredSettings);
+      }
     }
 
     @Override

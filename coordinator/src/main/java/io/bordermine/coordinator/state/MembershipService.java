@@ -65,7 +65,9 @@ public final class MembershipService {
   }
 
   public CompletableFuture<Snapshot> addSite(SiteNodes nodes) {
-    return changeMembership(editor -> editor.addSite(nodes));
+    return store
+        .changeMembers(nodes.site(), editor -> editor.addSite(nodes))
+        .thenApply(_ -> createSnapshot());
   }
 
   /** Throws if {@link #addSite} would refuse {@code nodes} in the current state. */
@@ -74,7 +76,9 @@ public final class MembershipService {
   }
 
   public CompletableFuture<Snapshot> retireSite(String site) {
-    return changeMembership(editor -> editor.retireSite(site));
+    return store
+        .changeMembers(site, editor -> editor.retireSite(site))
+        .thenApply(_ -> createSnapshot());
   }
 
   /**
@@ -146,7 +150,9 @@ public final class MembershipService {
           observation.requireRestorable();
           return changeMembership(editor ->
               editor.restoreSite(observation.record(), observation.computeRestoreEpoch()));
-        });
+        })
+        // The restored site may be the only one that can store the mark.
+        .thenCompose(snapshot -> store.getDocuments().confirmChanges().thenApply(_ -> snapshot));
   }
 
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */
@@ -191,12 +197,12 @@ public final class MembershipService {
 
   private CompletableFuture<Snapshot> changeMembership(
       Function<MembershipEditor, StateChange.Builder> edit) {
-    return store
-        .changeMembership(edit)
-        .thenApply(_ -> {
-          ClusterState state = store.getState();
-          return new Snapshot(state.getMembership().version(), state.getSites(), state.getEvents());
-        });
+    return store.changeMembership(edit).thenApply(_ -> createSnapshot());
+  }
+
+  private Snapshot createSnapshot() {
+    ClusterState state = store.getState();
+    return new Snapshot(state.getMembership().version(), state.getSites(), state.getEvents());
   }
 
   private CompletableFuture<SiteObservation> observeSite(String site) {

@@ -29,7 +29,11 @@ final class ResultLifetimeTest {
     try (var leader = new ApiFixture(directory.resolve("leader"), limits)) {
       var router =
           new LeaderRouter(
-              "follower", Map.of("leader", leader.getUrl()), Optional::empty, _ -> true);
+              "follower",
+              Map.of("leader", leader.getUrl()),
+              Optional::empty,
+              _ -> true,
+              Optional::empty);
       try (var follower = new ApiFixture(directory.resolve("follower"), limits, router)) {
         assertEquals(
             503, follower.sendGet(leader.createResult(createAnswer(5, true))).statusCode());
@@ -41,7 +45,11 @@ final class ResultLifetimeTest {
   private int fetchStatusFromSuccessor(URI ownerUrl, String path) throws Exception {
     var router =
         new LeaderRouter(
-            "successor", Map.of("leader", ownerUrl), () -> Optional.of("successor"), _ -> true);
+            "successor",
+            Map.of("leader", ownerUrl),
+            () -> Optional.of("successor"),
+            _ -> true,
+            Optional::empty);
     try (var successor =
             new ApiFixture(
                 directory.resolve("successor"), QueryApi.Limits.createDefault(), router);

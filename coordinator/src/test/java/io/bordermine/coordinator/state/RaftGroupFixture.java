@@ -148,6 +148,7 @@ final class RaftGroupFixture implements AutoCloseable {
               createSettings(),
               StoreFixtures.createSites(siteCount),
               new FileDisk(memoryDirectory));
+      StoreFixtures.attachSites(store);
       run = Optional.of(new Run(executors, store, new StoreFixtures.RoleRecorder(store)));
     }
 

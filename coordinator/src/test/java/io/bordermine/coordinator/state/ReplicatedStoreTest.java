@@ -161,7 +161,9 @@ class ReplicatedStoreTest {
       assertEquals(Optional.empty(), group.findLeader());
       assertEquals(
           Optional.of(
-              "this coordinator has restarted and waits for coordinators [" + holder.id + "]"),
+              "this coordinator has restarted and waits for coordinators ["
+                  + holder.id
+                  + "]: run `bordermine cluster start` there, with an empty data directory if the machine is lost"),
           restored.getStore().findProblem());
 
       holder.isolated = false;

@@ -63,6 +63,7 @@ final class SingleStoreFixture {
     store.reportEvidence(StoreFixtures.createEchoes(sites.size(), echoedLeadershipId));
     simulation.runFor(Duration.ofSeconds(1));
     echoedLeadershipId = StoreFixtures.getLeadershipId(store);
+    StoreFixtures.attachSites(store);
   }
 
   LeaderState getState() {

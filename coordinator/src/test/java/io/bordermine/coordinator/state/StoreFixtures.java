@@ -103,6 +103,37 @@ final class StoreFixtures {
         .orElse(0L);
   }
 
+  /** Lets every member of {@code store} take writes, and store each mark at once. */
+  static void attachSites(CoordinatorStore store) {
+    Runnable report =
+        () ->
+            store
+                .getState()
+                .getMembership()
+                .getSites()
+                .forEach(site ->
+                    store.reportSiteCopies(
+                        site,
+                        List.of(
+                            CopyStatus.newBuilder()
+                                .setSite(site)
+                                .setPeerHasRecord(true)
+                                .setLastChange(store.getState().getChanges().getLastChange())
+                                .build())));
+    store.setChangeListener(report);
+    store.subscribe(
+        Runnable::run,
+        new ClusterStateStore.Listener() {
+          @Override
+          public void onLeading(ClusterStateStore.LeaderState state) {
+            report.run();
+          }
+
+          @Override
+          public void onFollowing() {}
+        });
+  }
+
   /** Returns a cut with the first {@code siteCount} sites at {@code sequence}. */
   static Cut createCut(int siteCount, long sequence) {
     SitePosition position =

@@ -1,22 +1,26 @@
 package io.bordermine.node.configuration;
 
+import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.SettingLimits;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
-import java.time.DateTimeException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import io.bordermine.protocol.wire.SharedSettings;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings that are equal on every host.
+ * The settings that are equal on every host. The coordinators store those of {@link
+ * #toSharedSettings}, and then ignore these.
  *
- * @param windowDays the length of the automatic window; without it only clients expire batches
- * @param timeZone the zone of the automatic window's days and of undated batches; UTC if absent
+ * @param windowDays the first length of the automatic window; without it only clients expire
+ *     batches
+ * @param timeZone the first zone of the automatic window's days and of undated batches; UTC if
+ *     absent
  * @param countAhead whether idle coordinators lower the floor
  * @param alpha overrides the sum of the quotas, as a fraction of the floor count
- * @param minDisclosedCount overrides the lowest count that an analyst token is shown
+ * @param minDisclosedCount the first value of the lowest count that an analyst token is shown
  * @param usualSupport overrides the threshold of most queries, such as {@code 0.05%}
  */
 public record ClusterSettings(
@@ -36,13 +40,14 @@ public record ClusterSettings(
     Validation.checkArgument(
         alpha == null || (alpha > 0 && alpha < 0.95),
         "alpha is " + alpha + ", expected above 0 and below 0.95");
-    parseTimeZone(timeZone);
+    normalizeTimeZone(timeZone);
     parseUsualSupport(usualSupport);
     if (minDisclosedCount != null) {
-      Validation.checkRange("minDisclosedCount", minDisclosedCount, 1, 1_000_000);
+      Validation.checkRange(
+          "minDisclosedCount", minDisclosedCount, 1, SettingLimits.MAX_MIN_DISCLOSED_COUNT);
     }
     if (windowDays != null) {
-      Validation.checkRange("windowDays", windowDays, 1, 36_500);
+      Validation.checkRange("windowDays", windowDays, 1, SettingLimits.MAX_WINDOW_DAYS);
     }
   }
 
@@ -55,8 +60,14 @@ public record ClusterSettings(
     this(windowDays, timeZone, countAhead, maxResultItemsets, alpha, null, null);
   }
 
-  public ZoneId getZoneId() {
-    return parseTimeZone(timeZone);
+  public SharedSettings toSharedSettings() {
+    return SharedSettings.newBuilder()
+        .setWindowDays(Objects.requireNonNullElse(windowDays, 0))
+        .setTimeZone(normalizeTimeZone(timeZone))
+        .setMinDisclosedCount(
+            Objects.requireNonNullElse(
+                minDisclosedCount, QueryApi.Limits.DEFAULT_MIN_DISCLOSED_COUNT))
+        .build();
   }
 
   public Threshold getUsualThreshold() {
@@ -72,14 +83,7 @@ public record ClusterSettings(
     }
   }
 
-  private static ZoneId parseTimeZone(@Nullable String name) {
-    try {
-      return name == null ? ZoneOffset.UTC : ZoneId.of(name);
-    } catch (DateTimeException e) {
-      throw Validation.createError(
-          "timeZone is "
-              + name
-              + ", expected a zone such as Europe/Berlin or an offset such as +01:00");
-    }
+  private static String normalizeTimeZone(@Nullable String name) {
+    return SettingLimits.normalizeTimeZone(Objects.requireNonNullElse(name, "UTC"));
   }
 }

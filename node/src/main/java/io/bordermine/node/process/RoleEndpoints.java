@@ -1,9 +1,9 @@
 package io.bordermine.node.process;
 
-import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.coordinator.api.SettingsApi;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
@@ -44,7 +44,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
             context.processId(),
             urlsById,
             services.store()::getLeaderId,
-            services.store()::isPeerSilent);
+            services.store()::isPeerSilent,
+            services.store()::findProblem);
     var queries =
         new QueryApi(
             services.engine(),
@@ -53,8 +54,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
             dataDirectory,
             QueryApi.Limits.createDefault(),
             context.metrics());
-    queries.setDisclosureAgreement(services.disclosure());
-    queries.setWarningSource(() -> listWarnings(context.cluster(), network, services.disclosure()));
+    queries.setSettings(services.settings());
+    queries.setWarningSource(() -> listWarnings(context.cluster(), network, services));
     queries.setNodeProblemSource(network.getClockHints()::findDescription);
     // Not at once, because a restarted coordinator first has to catch up.
     DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
@@ -68,14 +69,14 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
         routes -> {
           queries.registerRoutes(routes);
           membership.registerRoutes(routes);
+          new SettingsApi(services.settings(), router).registerRoutes(routes);
         },
         services::getNotReadyReason);
   }
 
   private static List<String> listWarnings(
-      ClusterConfiguration cluster, TcpNetwork network, DisclosureAgreement disclosure) {
-    List<String> warnings = new ArrayList<>();
-    disclosure.findWarning().ifPresent(warnings::add);
+      ClusterConfiguration cluster, TcpNetwork network, CoordinatorServices services) {
+    List<String> warnings = new ArrayList<>(services.listWarnings());
     network.getProtocolMismatches().findDescription().ifPresent(warnings::add);
     for (ProcessConfiguration process : cluster.processes()) {
       network

@@ -60,24 +60,13 @@ public final class BorderService {
    * @param memoryBudgetBytes the heap for this copy's counts of all plans. The counts of tracked
    *     itemsets and of candidates above the quota are kept even if they exceed it.
    * @param shared the same instance for all copies in the process
-   * @param minDisclosedCount only reported, since the leader applies the highest value
    */
   public record Settings(
       String site,
       String node,
       Uplink.Parents parents,
       long memoryBudgetBytes,
-      SharedResources shared,
-      int minDisclosedCount) {
-    public Settings(
-        String site,
-        String node,
-        Uplink.Parents parents,
-        long memoryBudgetBytes,
-        SharedResources shared) {
-      this(site, node, parents, memoryBudgetBytes, shared, 1);
-    }
-  }
+      SharedResources shared) {}
 
   public BorderService(
       NodeRuntime runtime, Settings settings, CommittedLog log, MeterRegistry meters) {
@@ -275,7 +264,7 @@ public final class BorderService {
   }
 
   private RefusalException createUnavailableRefusal() {
-    return new RefusalException(RefusalReason.UNAVAILABLE, log.getState().problem());
+    return new RefusalException(RefusalReason.UNAVAILABLE, log.getState().describeUnavailability());
   }
 
   private final class UplinkListener implements Uplink.Listener {
@@ -297,7 +286,6 @@ public final class BorderService {
         case ASSIGNMENT -> log.assign(message.getAssignment());
         case ACTIVE_PLANS -> {
           leaderLink = link;
-          log.observeCoordinatorWindow(message.getActivePlans().getWindowSettings());
           log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
           runner.registry.acceptActivePlans(message.getActivePlans());
           polls.retainPlans(message.getActivePlans());
@@ -317,7 +305,6 @@ public final class BorderService {
               .setEpoch(state.epoch())
               .setProblem(state.problem())
               .setItemsetCapacity(runner.budget.getItemsetCapacity())
-              .setMinDisclosedCount(settings.minDisclosedCount())
               .setStateStartMillis(runner.startMillis)
               .setLoggedSequence(state.loggedSequence());
       if (state.committed() != null) {

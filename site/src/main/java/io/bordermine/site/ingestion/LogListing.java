@@ -30,7 +30,8 @@ final class LogListing {
     CommittedLog.State state = site.getLog().getState();
     if (state.committed() == null) {
       throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " is not serving: " + state.problem());
+          ErrorCode.UNAVAILABLE,
+          "site " + site.getSite() + " is not serving: " + state.describeUnavailability());
     }
     index = site.getLog().getIndex();
     committedSequence = state.committed().sequence();

@@ -70,7 +70,8 @@ final class ReceiptFinder {
     CommittedLog.State state = site.getLog().getState();
     if (state.committed() == null) {
       throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "site " + site.getSite() + " is not serving: " + state.problem());
+          ErrorCode.UNAVAILABLE,
+          "site " + site.getSite() + " is not serving: " + state.describeUnavailability());
     }
     return state.committed().sequence();
   }

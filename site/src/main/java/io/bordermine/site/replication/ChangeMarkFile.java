@@ -1,19 +1,22 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.ChangeMarks;
 import io.bordermine.protocol.wire.ChangeMark;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.StateFile;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinators' last change that this node has heard of. A leader that lacks it has lost it;
- * see journal/bugs/coordinators/l14-lost-coordinator-disks.md. Confined to the event loop.
+ * The coordinators' last change that this node has heard of. A leader that lacks it has lost it.
+ * Confined to the event loop.
  */
 final class ChangeMarkFile {
   private final DiskQueue queue;
@@ -24,26 +27,30 @@ final class ChangeMarkFile {
 
   private volatile ChangeMark stored = ChangeMark.getDefaultInstance();
 
-  ChangeMarkFile(Copy copy) {
-    queue = copy.queue();
-    onChange = copy.state()::notifyListeners;
+  ChangeMarkFile(Disk disk, @Nullable Disk memory, DiskQueue queue, Runnable onChange) {
+    this.queue = queue;
+    this.onChange = onChange;
     files =
-        Stream.of(copy.runtime().disk(), copy.settings().sharedMemory())
+        Stream.of(disk, memory)
             .filter(Objects::nonNull)
-            .map(disk -> new StateFile(disk, "coordinator-change"))
+            .map(location -> new StateFile(location, "coordinator-change"))
             .toList();
   }
 
-  /** Runs in the disk queue, before the log's recovery, so a serving copy has its echo. */
+  /** Runs in the disk queue. */
   void recoverMark() {
-    stored =
-        files.stream()
-            .map(ChangeMarkFile::readMark)
-            .max(Comparator.comparingLong(ChangeMark::getNumber))
-            .orElseThrow();
+    List<ChangeMark> marks = files.stream().map(ChangeMarkFile::readMark).toList();
+    stored = Collections.max(marks, ChangeMarks.BY_NUMBER);
+    if (!stored.equals(marks.getFirst())) {
+      try {
+        files.getFirst().writeContent(stored.toByteArray());
+      } catch (IOException _) {
+        // The next start repeats the write. Until then, shared memory holds the mark.
+      }
+    }
   }
 
-  /** A corrupt or unreadable file is no evidence, and the leader sends its mark again. */
+  /** A corrupt or unreadable file is no evidence, and the other copy sends its mark again. */
   private static ChangeMark readMark(StateFile file) {
     try {
       byte[] content = file.readContent();
@@ -53,38 +60,43 @@ final class ChangeMarkFile {
     }
   }
 
-  void describeMark(CopyStatus.Builder status) {
-    if (stored.getNumber() > 0) {
-      status.setLastChange(stored);
-    }
+  /** Any thread may call it. */
+  ChangeMark getMark() {
+    return stored;
   }
 
-  /** After a failed write, the leader sees the former echo and repeats {@code message}. */
-  void storeMark(SiteAssignment message) {
-    if (replacesStoredMark(message)) {
+  void storeLeaderMark(SiteAssignment message) {
+    ChangeMark mark = message.getLastChange();
+    storeMark(
+        mark,
+        () ->
+            stored.getNumber() == 0
+                || stored.getLeadershipId() == mark.getLeadershipId()
+                || message.getCheckedChangesList().contains(ChangeMarks.getId(stored)));
+  }
+
+  /** A leader has checked each confirmed mark that the other copy has replaced. */
+  void mergePeerMark(ChangeMark mark) {
+    storeMark(mark, () -> true);
+  }
+
+  private void storeMark(ChangeMark mark, BooleanSupplier isStoredMarkChecked) {
+    BooleanSupplier replacesStoredMark =
+        () -> mark.getNumber() > stored.getNumber() && isStoredMarkChecked.getAsBoolean();
+    if (replacesStoredMark.getAsBoolean()) {
+      // The task runs after the callbacks of the earlier writes.
       queue.submitTask(
-          () -> writeMark(message),
-          mark -> {
-            stored = mark;
+          () -> replacesStoredMark.getAsBoolean() ? writeMark(mark) : stored,
+          written -> {
+            stored = written;
             onChange.run();
           },
           _ -> {});
     }
   }
 
-  private boolean replacesStoredMark(SiteAssignment message) {
-    return message.getLastChange().getNumber() > stored.getNumber()
-        && (stored.getNumber() == 0
-            || stored.getLeadershipId() == message.getLastChange().getLeadershipId()
-            || message.getCheckedChangesList().contains(stored));
-  }
-
-  /** Runs in the disk queue, after the callbacks of the earlier writes. */
-  private ChangeMark writeMark(SiteAssignment message) throws IOException {
-    if (!replacesStoredMark(message)) {
-      return stored;
-    }
-    byte[] content = message.getLastChange().toByteArray();
+  private ChangeMark writeMark(ChangeMark mark) throws IOException {
+    byte[] content = mark.toByteArray();
     files.getFirst().writeContent(content);
     for (StateFile memoryFile : files.subList(1, files.size())) {
       try {
@@ -93,6 +105,6 @@ final class ChangeMarkFile {
         // A recovery takes the higher number.
       }
     }
-    return message.getLastChange();
+    return mark;
   }
 }

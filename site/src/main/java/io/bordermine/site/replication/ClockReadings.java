@@ -1,17 +1,12 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
 
-/**
- * The last reading of each wall clock that a copy knows of, and the window settings that came with
- * it. Confined to the site's event loop.
- */
+/** The last reading of each wall clock that a copy knows of. Confined to the site's event loop. */
 public final class ClockReadings {
   /** Clocks that differ by more are not both right. */
   private static final long MAX_SKEW_MILLIS = Duration.ofMinutes(5).toMillis();
@@ -27,7 +22,6 @@ public final class ClockReadings {
 
   private final EventLoop loop;
   private final Map<Source, Long> offsetsMillis = new EnumMap<>(Source.class);
-  private final Map<Source, WindowSettings> windows = new EnumMap<>(Source.class);
 
   ClockReadings(EventLoop loop) {
     this.loop = loop;
@@ -38,17 +32,6 @@ public final class ClockReadings {
     if (source == Source.REPLICA && agreesWithReplica()) {
       recordTime(Source.AGREED, loop.currentTimeMillis());
     }
-  }
-
-  void recordWindow(Source source, WindowSettings window) {
-    if (!window.getTimeZone().isEmpty()) {
-      windows.put(source, window);
-    }
-  }
-
-  /** Returns the last known settings of {@code COORDINATOR} and {@code REPLICA}. */
-  public Map<Source, WindowSettings> getWindows() {
-    return Collections.unmodifiableMap(windows);
   }
 
   /** Returns whether this node's clock is within minutes of the replica's, if that is known. */

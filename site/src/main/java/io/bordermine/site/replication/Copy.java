@@ -16,7 +16,8 @@ record Copy(
     DiskQueue queue,
     CopyState state,
     ClockReadings clocks,
-    SpareRecords spareRecords) {
+    SpareRecords spareRecords,
+    CoordinatorRecordStore coordinatorRecord) {
   LogIndex getIndex() {
     return store.getIndex();
   }

@@ -154,7 +154,7 @@ final class PrimaryRole implements Cancellable {
       }
       peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
-      copy.clocks().recordWindow(ClockReadings.Source.REPLICA, reply.getWindowSettings());
+copy.coordinatorRecord().mergePeerRecord(reply.getCoordinatorRecord());
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);
@@ -254,6 +254,7 @@ final class PrimaryRole implements Cancellable {
       request
           .setExchange(exchange)
           .setEpoch(assignment.getEpoch())
+          .setCoordinatorRecord(copy.coordinatorRecord().getRecord())
           .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
           .setPrimaryNode(copy.settings().node().getId());
       byte[] message = request.build().toByteArray();

@@ -108,6 +108,7 @@ final class ReplicaRole implements Cancellable {
         } else if (session == this && request.getExchange().equals(expected.build())) {
           peerMonitor.recordContact();
           copy.state().setPeerDiskFailed(request.getDiskFailed());
+          copy.coordinatorRecord().mergePeerRecord(request.getCoordinatorRecord());
           handleRequest(request);
         }
       } catch (InvalidProtocolBufferException e) {
@@ -191,7 +192,7 @@ final class ReplicaRole implements Cancellable {
           .setExchange(exchange)
           .setProcessId(processIds.getOwnId())
           .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
-          .setWindowSettings(copy.settings().encodeWindow())
+          .setCoordinatorRecord(copy.coordinatorRecord().getRecord())
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }

@@ -4,12 +4,12 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
-import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.WindowSettings;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
@@ -38,15 +38,17 @@ public final class ReplicatedLog implements CommittedLog {
     LogStore store = new LogStore(runtime.disk(), settings.getSite(), settings.log());
     index = store.getIndex();
     CopyState state = new CopyState(settings.getSite(), index);
+    DiskQueue queue = new DiskQueue(runtime);
     copy =
         new Copy(
             runtime,
             settings,
             store,
-            new DiskQueue(runtime),
+            queue,
             state,
             new ClockReadings(runtime.loop()),
-            new SpareRecords(index));
+            new SpareRecords(index),
+            new CoordinatorRecordStore(runtime.disk(), settings, queue, state));
     writes = new WriteQueue(copy);
     roles = new RoleController(copy, writes);
     maintenance = new LogMaintenance(copy, writes);
@@ -118,6 +120,18 @@ public final class ReplicatedLog implements CommittedLog {
   /** Reports why the automatic window does not advance; an empty string clears the report. */
   public void setWindowProblem(String problem) {
     copy.state().setProblem(Source.WINDOW, problem);
+  }
+
+  /** Returns the coordinators' last known settings, or the configured ones. Thread-safe. */
+  public WindowSettings getWindow() {
+    return WindowSettings.decode(copy.coordinatorRecord().getSettings());
+  }
+
+  /**
+   * Returns whether {@link #getWindow} is from the coordinators. A configuration may be outdated.
+   */
+  public boolean isWindowConfirmed() {
+    return copy.coordinatorRecord().getSettings().getVersion() > 0;
   }
 
   public ClockReadings getClocks() {
@@ -230,7 +244,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   @Override
   public @Nullable ScheduledExpiry findNextExpiry() {
-    SiteSettings settings = copy.settings();
+    WindowSettings settings = getWindow();
     if (settings.windowDays() == 0) {
       return null;
     }
@@ -251,11 +265,6 @@ public final class ReplicatedLog implements CommittedLog {
   @Override
   public void observeCoordinatorTime(long timeMillis) {
     copy.clocks().recordTime(ClockReadings.Source.COORDINATOR, timeMillis);
-  }
-
-  @Override
-  public void observeCoordinatorWindow(WindowSettings window) {
-    copy.clocks().recordWindow(ClockReadings.Source.COORDINATOR, window);
   }
 
   @Override

@@ -29,8 +29,7 @@ final class RoleController {
   private final AssignmentFile file;
   private final NodeSurvey survey;
   private final ProcessIds processIds;
-  private final LeadershipRecord leadership;
-  private final ChangeMarkFile changeMark;
+
   private final Optional<CommitWitness> witness;
   private Cancellable surveyListener = () -> {};
   private volatile SiteAssignment stored = AssignmentFile.UNKNOWN;
@@ -65,26 +64,18 @@ final class RoleController {
     settings = copy.settings();
     processIds = new ProcessIds(copy.runtime().loop());
     file = new AssignmentFile(copy.runtime().disk());
-    leadership =
-        new LeadershipRecord(
-            copy.runtime().disk(),
-            settings.sharedMemory(),
-            copy.queue(),
-            copy.state()::notifyListeners);
-    changeMark = new ChangeMarkFile(copy);
     witness =
         Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
     survey = new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), settings.getSite());
   }
 
   void startRecovery() {
-    leadership.startRecovery();
     witness.ifPresent(present -> copy.state().addListener(present::recordCommit));
     surveyListener = survey.answerRequests(this::createReport);
     updateDisk(
         "recover the log",
         () -> {
-          changeMark.recoverMark();
+          copy.coordinatorRecord().recoverRecord();
           copy.store().recoverIndex();
           if (copy.store().hasNeverReconciled()) {
             // This disk has never accepted a write, so its records were copied or restored.
@@ -107,10 +98,7 @@ final class RoleController {
   /** Handles a coordinator's message, which may be a delayed one from a former leader. */
   void announceAssignment(SiteAssignment message) {
     coordinatorEpoch = message.getEpoch();
-    if (message.getRememberLeadership()) {
-      leadership.storeLeadership(message);
-    }
-    changeMark.storeMark(message);
+    copy.coordinatorRecord().applyLeaderMessage(message);
     if (inquiryId != message.getInquiryId()) {
       inquiryId = message.getInquiryId();
       copy.state().notifyListeners();
@@ -229,8 +217,7 @@ final class RoleController {
     status.setIncomplete(!copy.getIndex().containsRecord(Reconciler.getMinRecord(stored)));
     status.setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     status.setSpareCount(Math.max(0, memberNodes.size() - 2));
-    leadership.describeLeadership(status);
-    changeMark.describeMark(status);
+    copy.coordinatorRecord().describeRecord(status);
     processIds.describeProcesses(status);
     if (!status.hasCommitted()
         && phase != Phase.UPDATING_DISK

@@ -8,6 +8,7 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.WindowSettings;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.replication.WriteRequest;
 import java.time.Duration;
@@ -30,7 +31,7 @@ public final class AutomaticWindow {
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final ClockMonitor clock;
-  private final SettingsAgreement agreement;
+
   private Cancellable timer = () -> {};
   private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;
@@ -42,7 +43,6 @@ public final class AutomaticWindow {
     this.log = log;
     loop = runtime.loop();
     clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks());
-    agreement = new SettingsAgreement(settings, log.getClocks());
   }
 
   public void start() {
@@ -54,14 +54,14 @@ public final class AutomaticWindow {
     timer.cancel();
   }
 
-  /** Returns whether the clocks or unequal settings have stopped expiry. Any thread may call it. */
+  /** Returns whether the clocks have stopped expiry. Any thread may call it. */
   public boolean isSuspended() {
     return suspended;
   }
 
   /** Accepts the site's wall clock after a jump, and returns its reading. */
   public Instant confirmClock() {
-    if (settings.windowDays() == 0) {
+    if (log.getWindow().windowDays() == 0) {
       throw Validation.createError("site " + settings.getSite() + " has no automatic window");
     }
     requireLoadedClock();
@@ -75,8 +75,8 @@ public final class AutomaticWindow {
   public int resolveDate(@Nullable LocalDate date) {
     ClockMonitor.Estimate now = clock.estimateCurrentTime();
     if (date == null) {
-      LocalDate today = agreement.resolveDate(now.maxMillis());
-      LocalDate earliestDate = agreement.resolveDate(now.minMillis());
+      LocalDate today = log.getWindow().toDate(now.maxMillis());
+      LocalDate earliestDate = log.getWindow().toDate(now.minMillis());
       if (!earliestDate.equals(today)) {
         throw new BordermineException(
             ErrorCode.UNAVAILABLE,
@@ -88,8 +88,8 @@ public final class AutomaticWindow {
     }
     long firstDay = getFirstDay();
     // A client in a time zone further east is up to one day ahead.
-    long lastDay = agreement.computeLatestDay(now.maxMillis()) + 1;
-    if (settings.windowDays() > 0
+    long lastDay = log.getWindow().toDate(now.maxMillis()).toEpochDay() + 1;
+    if (log.getWindow().windowDays() > 0
         && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
       requireLoadedClock();
       throw new BordermineException(
@@ -97,7 +97,7 @@ public final class AutomaticWindow {
           "date %s is outside the %d-day window of site %s, which accepts %s to %s"
               .formatted(
                   date,
-                  settings.windowDays(),
+                  log.getWindow().windowDays(),
                   settings.getSite(),
                   LocalDate.ofEpochDay(firstDay),
                   LocalDate.ofEpochDay(lastDay)));
@@ -105,9 +105,10 @@ public final class AutomaticWindow {
     return Math.toIntExact(date.toEpochDay());
   }
 
-  /** Returns the first day that is inside the window by any of the clocks and settings. */
+  /** Returns the first day that is inside the window by any of the clocks. */
   private long getFirstDay() {
-    return agreement.computeFirstDay(clock.getEarliestMillis());
+    WindowSettings window = log.getWindow();
+    return window.toDate(clock.getEarliestMillis()).toEpochDay() - window.windowDays();
   }
 
   private void requireLoadedClock() {
@@ -119,7 +120,7 @@ public final class AutomaticWindow {
 
   private void loadClock() {
     SitePosition committed = log.getState().committed();
-    if (committed != null && !clockRequested && settings.windowDays() > 0) {
+    if (committed != null && !clockRequested && log.getWindow().windowDays() > 0) {
       clockRequested = true;
       long lastWriteMillis =
           committed.sequence() == 0
@@ -131,9 +132,9 @@ public final class AutomaticWindow {
 
   private void runPeriodicCheck() {
     timer = loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
-    if (settings.windowDays() == 0) {
+    if (log.getWindow().windowDays() == 0) {
       clock.followCoordinator();
-      reportProblem(agreement.findProblem());
+      reportProblem("");
     } else {
       loadClock();
       if (clockLoaded) {
@@ -152,11 +153,11 @@ public final class AutomaticWindow {
 
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
-    String problem = clock.findProblem();
-    reportProblem(problem.isEmpty() ? agreement.findProblem() : problem);
+    reportProblem(clock.findProblem());
     if (!log.isPrimary()
         || suspended
-        || !agreement.hasReplicaSettings()
+        || !log.isWindowConfirmed()
+        || log.getWindow().windowDays() == 0
         || !clock.hasCoordinatorTime()
         || !pendingExpiries.isDone()) {
       return;

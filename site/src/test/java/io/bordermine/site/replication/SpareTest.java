@@ -84,6 +84,14 @@ class SpareTest {
   }
 
   @Test
+  void spareThatHasCaughtUpSaysWhyItServesNoListing() {
+    insertBatches(first, "batch", 1);
+    site.runSeconds(5);
+    assertEquals("", third.getProblem());
+    assertTrue(third.getLog().getState().describeUnavailability().contains("spare"));
+  }
+
+  @Test
   void formerPrimaryDropsItsUncommittedRecordAsASpare() {
     leaveUncommittedRecordOnFirst();
     sendAssignment(createAssignment(1, second, third));

@@ -1,8 +1,6 @@
 package io.bordermine.systemtests.membership;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -101,7 +99,7 @@ class CoordinatorGroupTest {
    * journal/bugs/coordinators/o11-two-restarted-coordinators.md.
    */
   @Test
-  void twoRestartedCoordinatorsAnswerWithoutTheThird() throws Exception {
+  void twoRestartedCoordinatorsNameTheThirdAndAnswerOnceItRuns() throws Exception {
     try (var cluster =
             ClusterFixture.startCluster(
                 directory, "--sites=1", "--site-processes=2", "--coordinators=3");
@@ -116,8 +114,14 @@ class CoordinatorGroupTest {
       for (String coordinator : survivors) {
         cluster.launchProcess(coordinator);
       }
-      expectFailure(
-          "O11", () -> assertDoesNotThrow(() -> client.runQuery(Map.of("minCount", 1), _ -> {})));
+      var error =
+          assertThrows(
+              BordermineException.class, () -> client.runQuery(Map.of("minCount", 1), _ -> {}));
+      assertTrue(
+          error.toString().contains("waits for coordinators [" + COORDINATORS.getLast()),
+          error::toString);
+      cluster.startProcesses(COORDINATORS.getLast());
+      assertEquals(1, client.runQuery(Map.of("minCount", 1), _ -> {}).basketCount());
     }
   }
 

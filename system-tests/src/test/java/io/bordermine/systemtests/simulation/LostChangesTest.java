@@ -1,6 +1,5 @@
 package io.bordermine.systemtests.simulation;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.UnwitnessedLossTest.revertDisksAfter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -12,13 +11,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.server.ErrorResponses;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +30,7 @@ class LostChangesTest {
   private static final Shape SINGLE = Shape.createFlat(2);
 
   @Test
-  void lostRetirementStopsAnswersUntilItIsRepeated() {
+  void lostRetirementStopsAnswersUntilTheOperatorConfirms() {
     var test = new Fixture(SINGLE.withThreeCoordinators());
     SimulatedNode leader = test.cluster.getLeader().machine;
     List<SimulatedNode> followers =
@@ -37,12 +40,14 @@ class LostChangesTest {
     test.cluster.startIfStopped(followers.getFirst());
     test.assertRefused();
     test.retireLastSite();
+    test.assertRefused();
+    test.confirmCut();
     assertEquals(Set.of("milk"), test.client.queryCounts("0.1").keySet());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced(boolean emptyDisk) {
+  void oldConfigurationWithoutAnAddedSiteStopsAnswers(boolean emptyDisk) {
     var test = new Fixture(SINGLE);
     SimulatedNode machine = test.coordinators.getFirst();
     test.cluster.configurationsByHost.put(machine.getHost(), test.cluster.getConfiguration());
@@ -55,7 +60,7 @@ class LostChangesTest {
     test.assertRefused();
     test.cluster.configurationsByHost.clear();
     test.rebootAllMachines();
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
     assertEquals(2, test.client.queryCounts("0.1").get("tea"));
   }
 
@@ -73,7 +78,7 @@ class LostChangesTest {
       test.assertRefused();
     }
     test.saveDocument("catalog", "second");
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
   }
 
   @ParameterizedTest
@@ -128,7 +133,7 @@ class LostChangesTest {
     revertDisksAfter(test.cluster, test.coordinators, changes);
     test.assertRefused();
     changes.run();
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
     revertDisksAfter(test.cluster, test.coordinators, () -> test.saveDocument("result", "rows"));
     test.assertAnswered();
   }
@@ -137,7 +142,7 @@ class LostChangesTest {
   void currentConfigurationRepeatsALostAddition() {
     var test = new Fixture(SINGLE);
     revertDisksAfter(test.cluster, test.coordinators, test::addSite);
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
     assertEquals(2, test.client.queryCounts("0.1").get("tea"));
   }
 
@@ -149,7 +154,7 @@ class LostChangesTest {
     test.coordinators.getFirst().losePower();
     test.coordinators.getFirst().getDisk().wipe();
     test.rebootAllMachines();
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
   }
 
   @ParameterizedTest
@@ -177,7 +182,7 @@ class LostChangesTest {
     test.assertRefused();
     test.cluster.configurationsByHost.clear();
     test.rebootAllMachines();
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
   }
 
   @Test
@@ -200,7 +205,12 @@ class LostChangesTest {
             Set.of(test.cluster.sites.getFirst().id()), QueryEngine.Scope.ALL.baskets(), false);
     var query =
         test.client.runUntilConverged(new Threshold.MinCount(1), scope, Duration.ofMinutes(6));
-    expectFailure("L14", () -> assertNotNull(query.error));
+    assertNotNull(query.error);
+    assertEquals(List.of(), query.answers);
+    String warnings = test.cluster.getLeader().listWarnings().toString();
+    assertTrue(warnings.contains("site-002-primary") && warnings.contains("confirm-cut"), warnings);
+    test.copies.forEach(test.cluster::startIfStopped);
+    test.assertRefused();
   }
 
   @Test
@@ -227,6 +237,7 @@ class LostChangesTest {
     var formerDisk = machine.getDisk().takeSnapshot();
     machine.getDisk().wipe();
     test.rebootAllMachines();
+    test.assertAnsweredOnlyAfterConfirmation();
     // The older log returns first, and then the newer one.
     for (String catalog : List.of("second", "third")) {
       test.assertAnswered();
@@ -259,13 +270,13 @@ class LostChangesTest {
             test.rebootAllMachines();
             test.runSeconds(30);
             test.saveDocument("catalog", "first");
-            test.assertAnswered();
+            test.assertAnsweredOnlyAfterConfirmation();
             test.saveDocument("catalog", "second");
             test.coordinators.forEach(machine -> machine.setClockSkew(Duration.ZERO));
           });
       test.assertRefused();
       test.saveDocument("catalog", "second");
-      test.assertAnswered();
+      test.assertAnsweredOnlyAfterConfirmation();
     }
   }
 
@@ -276,11 +287,13 @@ class LostChangesTest {
         test.cluster, test.coordinators, () -> test.saveDocument("site-groups/a", "x"));
     test.copies.forEach(SimulatedNode::losePower);
     test.runSeconds(5);
-    List.of("a", "b", "c").forEach(name -> test.saveDocument(name, name));
+    for (String name : List.of("a", "b", "c")) {
+      assertUnavailable(() -> test.saveDocument(name, name), "nothing was changed");
+    }
     test.copies.forEach(test.cluster::startIfStopped);
     test.assertRefused();
     test.saveDocument("site-groups/a", "x");
-    test.assertAnswered();
+    test.assertAnsweredOnlyAfterConfirmation();
     test.saveDocument("site-groups/a", "y");
     test.assertAnswered();
   }
@@ -311,15 +324,96 @@ class LostChangesTest {
     assertTrue(test.hasWarning());
   }
 
-  @Test
-  void emptyDiskIsReportedAfterARebootOfTheSitesAndStillAnswers() {
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "result"})
+  void emptyDiskIsReportedAfterARebootOfTheSites(String document) {
     var test = new Fixture(SINGLE);
-    test.saveDocument("catalog", "first");
+    test.saveDocument(document, "first");
     test.coordinators.getFirst().losePower();
     test.coordinators.getFirst().getDisk().wipe();
     test.rebootAllMachines();
-    test.assertAnswered();
-    assertTrue(test.hasWarning());
+    if (document.equals("catalog")) {
+      test.assertRefused();
+    } else {
+      test.assertAnswered();
+      assertTrue(test.hasWarning());
+    }
+  }
+
+  @Test
+  void additionDuringARefusalIsNotOmittedAfterTheLossOfThatDisk() {
+    var test = new Fixture(SINGLE);
+    SimulatedNode machine = test.coordinators.getFirst();
+    test.cluster.configurationsByHost.put(machine.getHost(), test.cluster.getConfiguration());
+    revertDisksAfter(test.cluster, test.coordinators, () -> test.saveDocument("catalog", "first"));
+    test.assertRefused();
+    test.addSite();
+    machine.losePower();
+    machine.getDisk().wipe();
+    test.cluster.startIfStopped(machine);
+    test.assertRefused();
+  }
+
+  @Test
+  void changeNeedsBothCopiesOfOneSite() {
+    var test = new Fixture(SINGLE);
+    List<SimulatedNode> replicas = List.of(test.copies.get(1), test.copies.get(3));
+    replicas.forEach(SimulatedNode::crash);
+    test.runSeconds(3);
+    assertUnavailable(() -> test.saveDocument("catalog", "first"), "nothing was changed");
+    assertUnavailable(test::retireLastSite, "no site other than site-001");
+    test.cluster.startIfStopped(replicas.getFirst());
+    test.saveDocument("catalog", "first");
+  }
+
+  @Test
+  void repeatedRequestConfirmsNoChangeThatOnlyOneCopyHasStored() {
+    var test = new Fixture(SINGLE);
+    test.copies.getFirst().getDisk().setFull(true);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertUnavailable(test::retireLastSite, "not confirmed");
+    }
+    test.copies.getFirst().getDisk().setFull(false);
+    test.retireLastSite();
+  }
+
+  @Test
+  void changeIsConfirmedWhileOneCopyHasNoUplink() {
+    var test = new Fixture(SINGLE);
+    List<String> hosts = test.copies.subList(1, 4).stream().map(SimulatedNode::getHost).toList();
+    test.cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE)
+                && (hosts.contains(message.source()) || hosts.contains(message.target())));
+    test.saveDocument("catalog", "first");
+  }
+
+  @Test
+  void markSurvivesTheLossOfEachCopysDiskInTurnWhileTheCoordinatorIsOff() {
+    var test = new Fixture(SINGLE);
+    revertDisksAfter(
+        test.cluster,
+        test.coordinators,
+        () -> {
+          test.saveDocument("catalog", "first");
+          test.coordinators.getFirst().crash();
+          for (SimulatedNode copy : test.copies) {
+            copy.losePower();
+            copy.getDisk().wipe();
+            test.cluster.startIfStopped(copy);
+            test.cluster.waitUntilHealthy();
+          }
+        });
+    test.assertRefused();
+  }
+
+  private static void assertUnavailable(Executable change, String expectedReason) {
+    BordermineException error =
+        ErrorResponses.toPublicError(assertThrows(RuntimeException.class, change));
+    assertEquals(ErrorCode.UNAVAILABLE, error.getCode());
+    assertTrue(error.toString().contains(expectedReason), error::toString);
   }
 
   @Test
@@ -430,11 +524,18 @@ class LostChangesTest {
       assertEquals(Set.of("milk", "tea"), client.queryCounts("0.1").keySet());
     }
 
+    void assertAnsweredOnlyAfterConfirmation() {
+      assertRefused();
+      confirmCut();
+      assertAnswered();
+    }
+
     void assertRefused() {
       runSeconds(30);
       String message =
           assertThrows(BordermineException.class, () -> client.queryCounts("0.1")).toString();
       assertTrue(message.contains("lack a confirmed change"), message);
+      assertTrue(message.contains("Only `bordermine cluster confirm-cut`"), message);
       assertTrue(hasWarning());
     }
   }

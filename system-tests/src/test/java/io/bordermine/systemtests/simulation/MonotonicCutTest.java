@@ -16,7 +16,6 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.systemtests.KnownBugs;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.List;
@@ -136,7 +135,7 @@ class MonotonicCutTest extends SimulatedClusterTest {
   }
 
   @Test
-  void uncertainSiteDelaysOnlyTheScopesThatHaveIt() {
+  void unheardSiteDelaysEveryScope() {
     startCluster(3);
     insertAtEverySite("milk");
     client.queryCounts("0.1");
@@ -144,10 +143,36 @@ class MonotonicCutTest extends SimulatedClusterTest {
     restoreOutdatedDisk();
     stopSite(SOUTH_INDEX);
     runSeconds(15);
-    assertEquals(Map.of("milk", 3L), querySites("site-000", "site-002").getCounts());
+    assertEquals(List.of(), querySites("site-000", "site-002").answers);
     assertEquals(List.of(), querySites("site-000", "site-001").answers);
     restartCoordinator();
     assertWaitingForSite();
+  }
+
+  @Test
+  void absentAddedSiteDelaysOnlyTheScopesThatHaveIt() {
+    startAndPublish();
+    restoreOutdatedDisk();
+    runSeconds(15);
+    Site west = cluster.createSite();
+    client.history.startAbsenceAtOrigin(west);
+    addSite(west);
+    assertEquals(Map.of("milk", 1L), querySites("site-000").getCounts());
+    assertEquals(List.of(), querySites("site-000", west.id()).answers);
+  }
+
+  @Test
+  void movedCoordinatorNamesTheCopiesThatItsFenceLacks() {
+    startAndPublish();
+    cluster.sites.getFirst().replica().machine.crash();
+    var _ = moveCoordinator();
+    assertWaitingForSite();
+    String warnings = cluster.getLeader().listWarnings().toString();
+    assertTrue(
+        warnings.contains("site-000-replica") && warnings.contains("--former-disks-deleted"),
+        warnings);
+    assertTrue(tryConfirmCut(true));
+    client.queryCounts("0.1");
   }
 
   @Test
@@ -228,7 +253,8 @@ class MonotonicCutTest extends SimulatedClusterTest {
     cluster.sites.getFirst().replica().machine.crash();
     SimulatedDisk.Snapshot oldDisk = primary.getDisk().takeSnapshot();
     HostSnapshot formerHost = moveCoordinator();
-    publishAtSouth();
+    client.insertBatch(SOUTH_INDEX, "jam");
+    tryQuery();
     getCoordinator().crash();
     if (copyReboots) {
       primary.losePower();
@@ -294,7 +320,7 @@ class MonotonicCutTest extends SimulatedClusterTest {
     restartCoordinator();
     runSeconds(20);
     Optional<String> problem = cluster.getLeader().getEngine().findProblem();
-    KnownBugs.expectFailure("O38", () -> assertEquals(Optional.empty(), problem));
+    assertEquals(Optional.empty(), problem);
   }
 
   @Test

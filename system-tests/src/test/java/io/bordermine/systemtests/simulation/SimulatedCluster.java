@@ -8,6 +8,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.RaftModel;
+import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
@@ -375,6 +376,14 @@ final class SimulatedCluster {
 
     MembershipService getMembership() {
       return requireNonNull(services).membership();
+    }
+
+    SettingsService getSettings() {
+      return requireNonNull(services).settings();
+    }
+
+    List<String> listWarnings() {
+      return requireNonNull(services).listWarnings();
     }
 
     CoordinatorStore getStore() {

@@ -2,6 +2,7 @@ package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
 /** Every disk and memory that held a confirmed change is lost, so no node can know of it. */
@@ -31,7 +33,7 @@ class UnwitnessedLossTest {
   }
 
   @Test
-  void retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt() {
+  void retirementThatNoSiteCanStoreIsNotConfirmed() {
     var cluster = new SimulatedCluster(1, Shape.createFlat(2).withThreeCoordinators());
     var client = new RecordingClient(cluster);
     client.insertBatch(0, "milk");
@@ -54,15 +56,18 @@ class UnwitnessedLossTest {
         cluster,
         List.of(leader.machine, followers.getLast()),
         () ->
-            cluster.simulation.waitFor(
-                leader.getMembership().retireSite(cluster.sites.getLast().id()),
-                SimulatedCluster.TIMEOUT));
+            assertThrows(
+                CompletionException.class,
+                () ->
+                    cluster.simulation.waitFor(
+                        leader.getMembership().retireSite(cluster.sites.getLast().id()),
+                        SimulatedCluster.TIMEOUT)));
     cluster.startIfStopped(followers.getFirst());
     copies.forEach(cluster::startIfStopped);
     cluster.simulation.runFor(Duration.ofSeconds(30));
     cluster.waitUntilHealthy();
     Set<String> itemsets = client.queryCounts("0.1").keySet();
-    expectFailure("L14", () -> assertEquals(Set.of("milk"), itemsets));
+    assertEquals(Set.of("milk", "tea"), itemsets);
   }
 
   /** Runs {@code change}, and reboots {@code machines} with their disks from before it. */

@@ -1,7 +1,7 @@
 package io.bordermine.coordinator.engine.context;
 
-import io.bordermine.coordinator.DisclosureAgreement;
 import io.bordermine.core.Threshold;
+import java.util.function.IntSupplier;
 
 /**
  * The limits of the mining protocol.
@@ -12,8 +12,8 @@ import io.bordermine.core.Threshold;
  * @param maxReportedCandidates the most candidates that a site reports in one step
  * @param alpha the sum of the quotas as a fraction of the floor count, below 0.95
  * @param usualThreshold the threshold of most queries, which gets a small tier of its own
- * @param disclosure no approximate answer that an analyst may read depends on a lower count than
- *     its value, which is 1 in a cluster without tokens
+ * @param minDisclosedCountSource no approximate answer that an analyst may read depends on a lower
+ *     count than its value, which is 1 in a cluster without tokens
  */
 public record EngineSettings(
     boolean countAhead,
@@ -23,7 +23,7 @@ public record EngineSettings(
     double alpha,
     Threshold usualThreshold,
     EngineTuning tuning,
-    DisclosureAgreement disclosure) {
+    IntSupplier minDisclosedCountSource) {
   public static final int DEFAULT_MAX_RESULT_ITEMSETS = 5_000_000;
   public static final double DEFAULT_ALPHA = 0.75;
   public static final String DEFAULT_USUAL_SUPPORT = "0.05%";
@@ -42,7 +42,7 @@ public record EngineSettings(
         alpha,
         Threshold.parseSupport(DEFAULT_USUAL_SUPPORT),
         EngineTuning.DEFAULT,
-        new DisclosureAgreement(1));
+        () -> 1);
   }
 
   /** Derives the plan limit from the result limit. */
@@ -64,7 +64,7 @@ public record EngineSettings(
         alpha,
         threshold,
         tuning,
-        disclosure);
+        minDisclosedCountSource);
   }
 
   public EngineSettings withTuning(EngineTuning newTuning) {
@@ -76,10 +76,10 @@ public record EngineSettings(
         alpha,
         usualThreshold,
         newTuning,
-        disclosure);
+        minDisclosedCountSource);
   }
 
-  public EngineSettings withMinDisclosedCount(int count) {
+  public EngineSettings withMinDisclosedCount(IntSupplier source) {
     return new EngineSettings(
         countAhead,
         maxResultItemsets,
@@ -88,11 +88,10 @@ public record EngineSettings(
         alpha,
         usualThreshold,
         tuning,
-        new DisclosureAgreement(count));
+        source);
   }
 
-  /** Returns the current value, which changes with the sites' reports. */
   public int minDisclosedCount() {
-    return disclosure.getMinDisclosedCount();
+    return minDisclosedCountSource.getAsInt();
   }
 }

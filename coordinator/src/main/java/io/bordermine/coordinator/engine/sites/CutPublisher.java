@@ -8,9 +8,11 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,6 +32,9 @@ public final class CutPublisher {
    * Formerly uncertain sites whose positions the store may lack. Each publication includes them.
    */
   private final Set<Site> unconfirmedSites = new LinkedHashSet<>();
+
+  /** The uncertain sites that every answer waits for. */
+  private final Set<Site> unheardSites = new LinkedHashSet<>();
 
   private Cut published = Cut.EMPTY;
   private Cut durable = Cut.EMPTY;
@@ -62,6 +67,10 @@ public final class CutPublisher {
     directory.getSites().stream()
         .filter(site -> state.uncertainSites().contains(site.getName()))
         .forEach(uncertainSites::add);
+    unheardSites.clear();
+    uncertainSites.stream()
+        .filter(site -> state.unheardSites().contains(site.getName()))
+        .forEach(unheardSites::add);
     confirmSites(confirmed);
   }
 
@@ -106,9 +115,10 @@ public final class CutPublisher {
     return uncertainSites.isEmpty();
   }
 
-  /** Returns whether {@link #getPublished} is valid at each of {@code sites}. */
+  /** Returns whether an answer about {@code sites} can rely on the stored cut and documents. */
   public boolean isCertain(List<Site> sites) {
-    return isCertain() || sites.stream().noneMatch(uncertainSites::contains);
+    return isCertain()
+        || (unheardSites.isEmpty() && sites.stream().noneMatch(uncertainSites::contains));
   }
 
   public boolean isUncertain(Site site) {
@@ -119,6 +129,34 @@ public final class CutPublisher {
   public List<Site> getUncertainSites() {
     List<Site> silent = uncertainSites.stream().filter(this::isUncertain).toList();
     return silent.isEmpty() ? List.copyOf(uncertainSites) : silent;
+  }
+
+  /** Returns which sites and nodes the answers wait for, and the remedy. */
+  public Optional<String> describeUncertainty() {
+    if (isCertain()) {
+      return Optional.empty();
+    }
+    Optional<Site> silent = uncertainSites.stream().filter(this::isUncertain).findFirst();
+    if (silent.isPresent()) {
+      return Optional.of(
+          "waiting for every site to confirm the published cut, such as %s on nodes %s. %s"
+              .formatted(
+                  silent.get().getName(),
+                  silent.get().getMember().nodes(),
+                  ClusterStateStore.UNCERTAIN_SITE_REMEDY));
+    }
+    Site example =
+        uncertainSites.stream()
+            .filter(site ->
+                site.getCopies().stream()
+                    .noneMatch(copy ->
+                        copy.isConnected() && copy.status().getHealth() == CopyHealth.REPLICATING))
+            .findFirst()
+            .orElse(uncertainSites.iterator().next());
+    return Optional.of(
+        ("waiting for both copies of most sites to store the leader's id, such as %s on nodes %s. Start them, or run"
+                + " `bordermine cluster confirm-cut --former-disks-deleted` if no former host keeps a coordinator's data directory")
+            .formatted(example.getName(), example.getMember().nodes()));
   }
 
   /** Raises the published cut at each uncertain site that has been verified far enough. */
@@ -146,6 +184,7 @@ public final class CutPublisher {
   private void confirmSites(List<Site> sites) {
     if (!sites.isEmpty()) {
       sites.forEach(uncertainSites::remove);
+      sites.forEach(unheardSites::remove);
       unconfirmedSites.addAll(sites);
       published =
           published.merge(SiteDirectory.createCut(sites, site -> site.getVerified().getPosition()));

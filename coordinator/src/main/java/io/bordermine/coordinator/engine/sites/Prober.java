@@ -99,10 +99,6 @@ public final class Prober {
   public void markChanged(Site site) {
     site.invalidateCopies();
     changedSites.add(site);
-    context
-        .settings()
-        .disclosure()
-        .recordReports(directory.getMembership(), site.getName(), directory.listReports(site));
   }
 
   public void removeSite(Site site) {

@@ -2,11 +2,9 @@ package io.bordermine.coordinator.engine.sites;
 
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.routing.ChildRegistry;
-import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -78,15 +76,6 @@ public final class SiteDirectory {
 
   public Membership getMembership() {
     return membership;
-  }
-
-  /** Returns the last heartbeats of the member nodes of {@code site}, connected or not. */
-  List<CopyStatus> listReports(Site site) {
-    List<String> nodes = site.getMember().nodes();
-    return children.getCopies(site.getName()).stream()
-        .map(SiteCopy::status)
-        .filter(status -> nodes.isEmpty() || nodes.contains(status.getNode()))
-        .toList();
   }
 
   /** Returns the members, ordered by id. */

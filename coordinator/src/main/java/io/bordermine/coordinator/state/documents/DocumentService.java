@@ -73,6 +73,13 @@ public final class DocumentService implements DocumentStore {
         });
   }
 
+  @Override
+  public CompletableFuture<Void> confirmChanges() {
+    return CompletableFuture.supplyAsync(
+            () -> requireTerm.get().getConfirmations().confirmLastChange(""), runtime.loop())
+        .thenCompose(Function.identity());
+  }
+
   /** Returns why this coordinator lacks something that was confirmed as saved. */
   public Optional<String> findProblem() {
     List<String> names =
@@ -117,18 +124,21 @@ public final class DocumentService implements DocumentStore {
   public CompletableFuture<Document> saveDocument(String name, byte[] content) {
     countLossNoticeChange(name);
     var document = createDocument(name, ByteString.copyFrom(content));
-    return runAsLeader(term -> logDocument(term, document));
+    return runChange(name, term -> logDocument(term, document));
   }
 
   @Override
   public CompletableFuture<Document> saveDocument(
       String name, byte[] content, InputStream attachment) {
     var document = createDocument(name, ByteString.copyFrom(content));
-    return runAsLeader(term -> {
-      String key = new UUID(runtime.random().nextLong(), runtime.random().nextLong()).toString();
-      return logWithAttachment(
-          term, document.setAttachmentKey(key), attachment, () -> logDocument(term, document));
-    });
+    return runChange(
+        name,
+        term -> {
+          String key =
+              new UUID(runtime.random().nextLong(), runtime.random().nextLong()).toString();
+          return logWithAttachment(
+              term, document.setAttachmentKey(key), attachment, () -> logDocument(term, document));
+        });
   }
 
   @Override
@@ -137,14 +147,17 @@ public final class DocumentService implements DocumentStore {
         createDocument(name, ByteString.copyFrom(content))
             .setAttachmentKey(source.attachmentKey())
             .setId(source.name().equals(name) ? source.id() : 0);
-    return runAsLeader(term ->
-        changes.submitOperation(() -> {
-          if (!selectUnusedKeys(Stream.of(source.attachmentKey())).isEmpty()) {
-            throw new BordermineException(
-                ErrorCode.UNAVAILABLE, "document " + source.name() + " was deleted concurrently");
-          }
-          return logEntries(term, document);
-        }));
+    return runChange(
+        name,
+        term ->
+            changes.submitOperation(() -> {
+              if (!selectUnusedKeys(Stream.of(source.attachmentKey())).isEmpty()) {
+                throw new BordermineException(
+                    ErrorCode.UNAVAILABLE,
+                    "document " + source.name() + " was deleted concurrently");
+              }
+              return logEntries(term, document);
+            }));
   }
 
   @Override
@@ -154,21 +167,24 @@ public final class DocumentService implements DocumentStore {
         createDocument(source.name(), source.content())
             .setAttachmentKey(source.attachmentKey())
             .setId(source.id());
-    return runAsLeader(term -> {
-      Supplier<CompletableFuture<Document>> logUnlessKept =
-          () ->
-              changes.submitOperation(() ->
-                  findDocument(source.name())
-                      .filter(existing -> !replace && !existing.content().equals(source.content()))
-                      .map(CompletableFuture::completedFuture)
-                      // The time exceeds the versions that a lost disk has used.
-                      .orElseGet(() ->
-                          logEntries(
-                              term, document.setVersion(runtime.loop().currentTimeMillis()))));
-      return source.attachmentKey().isEmpty()
-          ? logUnlessKept.get()
-          : logWithAttachment(term, document, attachment, logUnlessKept);
-    });
+    return runChange(
+        source.name(),
+        term -> {
+          Supplier<CompletableFuture<Document>> logUnlessKept =
+              () ->
+                  changes.submitOperation(() ->
+                      findDocument(source.name())
+                          .filter(
+                              existing -> !replace && !existing.content().equals(source.content()))
+                          .map(CompletableFuture::completedFuture)
+                          // The time exceeds the versions that a lost disk has used.
+                          .orElseGet(() ->
+                              logEntries(
+                                  term, document.setVersion(runtime.loop().currentTimeMillis()))));
+          return source.attachmentKey().isEmpty()
+              ? logUnlessKept.get()
+              : logWithAttachment(term, document, attachment, logUnlessKept);
+        });
   }
 
   private static StoredDocument.Builder createDocument(String name, ByteString content) {
@@ -195,9 +211,11 @@ public final class DocumentService implements DocumentStore {
   @Override
   public CompletableFuture<Void> deleteDocument(String name) {
     countLossNoticeChange(name);
-    return runAsLeader(term ->
-        changes.submitOperation(
-            () -> logChange(term, DocumentChange.newBuilder().addDeletedNames(name))));
+    return runChange(
+        name,
+        term ->
+            changes.submitOperation(
+                () -> logChange(term, DocumentChange.newBuilder().addDeletedNames(name))));
   }
 
   @Override
@@ -210,6 +228,15 @@ public final class DocumentService implements DocumentStore {
         .thenComposeAsync(
             term -> change.apply(term).whenComplete((_, _) -> deleteUnusedAttachments(term)),
             runtime.loop());
+  }
+
+  /** The notice needs no site: its loss is detected again, or only prolongs a refusal. */
+  private <T> CompletableFuture<T> runChange(
+      String name, Function<LeaderTerm, CompletableFuture<T>> change) {
+    return runAsLeader(
+        name.equals(LossNotice.DOCUMENT_NAME)
+            ? change
+            : term -> term.getConfirmations().runChange("", () -> change.apply(term)));
   }
 
   private CompletableFuture<Document> logDocument(LeaderTerm term, StoredDocument.Builder builder) {

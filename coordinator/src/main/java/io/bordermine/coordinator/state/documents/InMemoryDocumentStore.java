@@ -22,6 +22,11 @@ public class InMemoryDocumentStore implements DocumentStore {
   private long lossNoticeChangeCount;
 
   @Override
+  public CompletableFuture<Void> confirmChanges() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public synchronized long getLossNoticeChangeCount() {
     return lossNoticeChangeCount;
   }

@@ -10,9 +10,10 @@ import java.util.Optional;
 public final class LossNotice {
   public static final String DOCUMENT_NAME = "loss-notice";
   public static final String REFUSAL =
-      "the coordinators have started from old disks, which lack a confirmed change of the membership,"
-          + " the catalog or a site group. Repeat or restore it. Once no site is uncertain,"
-          + " `bordermine cluster confirm-cut` accepts the current state";
+      "the coordinators have started from empty or old disks, which lack a confirmed change of the"
+          + " membership, the settings, the catalog or a site group. Only `bordermine cluster"
+          + " confirm-cut` ends this refusal: run it once you have restored or repeated what is"
+          + " missing, and no site is uncertain";
 
   private LossNotice() {}
 

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.state.leadership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.ChangeHistory;
@@ -9,80 +7,42 @@ import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.coordinator.state.wire.StoredDocument;
+import io.bordermine.protocol.ChangeMarks;
 import io.bordermine.protocol.wire.ChangeMark;
-import io.bordermine.runtime.EventLoop;
-import java.time.Duration;
-import java.util.Comparator;
+import io.bordermine.protocol.wire.ChangeSet;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SharedSettings;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * Marks one leadership's changes for the sites, and finds lost changes in their echoes. Confined to
- * the event loop. See journal/bugs/coordinators/l14-lost-coordinator-disks.md.
+ * the event loop. See journal/decisions/replicated-marks.md.
  */
-final class ChangeWitnesses {
-  private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(2);
-  private static final Comparator<ChangeMark> BY_NUMBER =
-      Comparator.comparingLong(ChangeMark::getNumber);
-
+public final class ChangeWitnesses {
   /** The configuration repeats the first type, and the sites' epochs the second. */
   private static final Set<String> RECOVERABLE_EVENT_TYPES = Set.of("create", "replace");
 
-  /** The content checksum of a mark whose confirmed changes are split between two states. */
-  private static final int DIVERGED_CHECKSUM = -1;
-
-  private final EventLoop loop;
   private final long leadershipId;
-  private final boolean configurationHasMembers;
-  private final NavigableMap<Long, Runnable> confirmationsByNumber = new TreeMap<>();
   private final Set<ChangeMark> unloggedLosses = new LinkedHashSet<>();
-  private volatile boolean anyNodeReachable;
 
-  /** With {@code configurationHasMembers}, each start takes the members from the configuration. */
-  ChangeWitnesses(EventLoop loop, long leadershipId, boolean configurationHasMembers) {
-    this.configurationHasMembers = configurationHasMembers;
-    this.loop = loop;
+  ChangeWitnesses(long leadershipId) {
     this.leadershipId = leadershipId;
   }
 
-  /** Any thread may call it. */
-  void setAnyNodeReachable(boolean reachable) {
-    anyNodeReachable = reachable;
+  public static boolean isIrreplaceable(MembershipEvent event) {
+    return !RECOVERABLE_EVENT_TYPES.contains(event.getType());
   }
 
-  void recordEchoes(ClusterState state, List<ChangeMark> echoes) {
-    setAnyNodeReachable(!echoes.isEmpty());
-    for (ChangeMark echo : echoes) {
-      if (echo.getLeadershipId() == leadershipId) {
-        List.copyOf(confirmationsByNumber.headMap(echo.getNumber(), true).keySet())
-            .forEach(this::runConfirmation);
-      } else if (!state.getChanges().containsChange(echo)) {
-        unloggedLosses.add(echo);
-      }
-    }
-  }
-
-  /** Runs {@code confirmation} once a site has stored {@code mark}, or none seems able to. */
-  void waitForEcho(ChangeMark mark, Runnable confirmation) {
-    confirmationsByNumber.put(mark.getNumber(), confirmation);
-    if (anyNodeReachable) {
-      loop.schedule(ECHO_TIMEOUT, () -> runConfirmation(mark.getNumber()));
-    } else {
-      runConfirmation(mark.getNumber());
-    }
-  }
-
-  private void runConfirmation(long number) {
-    Runnable confirmation = confirmationsByNumber.remove(number);
-    if (confirmation != null) {
-      confirmation.run();
-    }
+  void recordEchoes(ClusterState state, List<CopyStatus> reports) {
+    reports.stream()
+        .map(CopyStatus::getLastChange)
+        .filter(echo ->
+            echo.getLeadershipId() != leadershipId && !state.getChanges().containsChange(echo))
+        .forEach(unloggedLosses::add);
   }
 
   boolean hasUnloggedLoss(ClusterState state) {
@@ -92,146 +52,106 @@ final class ChangeWitnesses {
 
   /** Returns whether a site has shown that answers from {@code state} may be wrong. */
   boolean isOutdated(ClusterState state) {
-    return state.getChanges().outdated()
+    ChangeHistory history = state.getChanges();
+    return history.outdated()
         || (hasUnloggedLoss(state)
-            && findLaterLoss(state.getChanges())
-                .filter(lost -> contradictsLoss(state, lost))
-                .isPresent());
+            && unloggedLosses.stream().anyMatch(lost -> stopsAnswers(history, lost)));
   }
 
-  /**
-   * Adds a new mark to {@code change}, which applies to {@code state}, if it is irreplaceable. With
-   * {@code publication}, it also marks the changes of an earlier release.
-   */
-  void markChange(ClusterState state, StateChange.Builder change, boolean publication) {
-    if (!isIrreplaceable(change) && !(publication && hasUnmarkedChanges(state))) {
+  private static boolean stopsAnswers(ChangeHistory history, ChangeMark lost) {
+    return !listRequiredChanges(lost).stream().allMatch(history::containsChange)
+        || (lost.hasSettings()
+            && lost.getSettings().getVersion() == history.settings().getVersion()
+            && !lost.getSettings().equals(history.settings()));
+  }
+
+  private static List<ChangeMark> listRequiredChanges(ChangeMark mark) {
+    return mark.hasRequired() || mark.getNumber() == 0
+        ? mark.getRequired().getChangesList()
+        : List.of(ChangeMarks.getId(mark));
+  }
+
+  /** Adds a new mark to {@code change}, which applies to {@code state}, if it is irreplaceable. */
+  void markChange(ClusterState state, StateChange.Builder change) {
+    boolean changesAnswers = changesAnswers(change);
+    if (!changesAnswers
+        && !change.hasSettings()
+        && streamDocumentNames(change).findAny().isEmpty()) {
       return;
     }
-    ClusterState next = state.applyChange(change.build());
     ChangeHistory history = state.getChanges();
     // A site may forget a loss once it is logged, so the notice must not come later.
-    boolean hasNotice = next.getDocuments().findDocument(LossNotice.DOCUMENT_NAME).isPresent();
-    Optional<ChangeMark> laterLoss = Optional.empty();
-    if (hasNotice && hasUnloggedLoss(state)) {
-      unloggedLosses.stream().sorted(BY_NUMBER).forEach(change::addChangeMarks);
-      laterLoss = findLaterLoss(history);
-    }
-    ChangeMark lost = laterLoss.orElse(history.lostChange());
-    ChangeMark mark =
-        createMark(next, Math.max(history.getLastChange().getNumber(), lost.getNumber()) + 1);
-    boolean outdated =
-        hasNotice && (history.outdated() || laterLoss.isPresent()) && contradictsLoss(next, lost);
-    if (outdated) {
-      // The sites must keep describing the lost state, because this disk may be reverted again.
-      // Once this state has a change that the lost one lacks, neither disk may answer.
-      boolean diverged =
-          changesAnswers(state, change, next)
-              || (history.outdated()
-                  && history.getLastChange().getContentChecksum() == DIVERGED_CHECKSUM);
-      mark =
-          mark.toBuilder()
-              .setContentChecksum(diverged ? DIVERGED_CHECKSUM : lost.getContentChecksum())
-              .clearMembersFingerprint()
-              .addAllMembersFingerprint(lost.getMembersFingerprintList())
-              .setMemberCount(lost.getMemberCount())
-              .build();
-    }
-    change.addChangeMarks(mark).setLostChange(lost).setOutdated(outdated);
-  }
+    boolean hasNotice =
+        state
+            .applyChange(change.build())
+            .getDocuments()
+            .findDocument(LossNotice.DOCUMENT_NAME)
+            .isPresent();
+    List<ChangeMark> losses =
+        hasNotice && hasUnloggedLoss(state)
+            ? unloggedLosses.stream().sorted(ChangeMarks.BY_NUMBER).toList()
+            : List.of();
+    List<ChangeMark> stoppingLosses =
+        losses.stream().filter(lost -> stopsAnswers(history, lost)).toList();
+    List<ChangeMark> earlierMarks =
+        Stream.concat(Stream.of(history.getLastChange()), losses.stream()).toList();
+    var mark =
+        ChangeMark.newBuilder()
+            .setLeadershipId(leadershipId)
+            .setNumber(Collections.max(earlierMarks, ChangeMarks.BY_NUMBER).getNumber() + 1);
 
-  private boolean hasUnmarkedChanges(ClusterState state) {
-    return state.getChanges().getLastChange().getNumber() == 0
-        && !hasUnloggedLoss(state)
-        && (!state.getDocuments().byName().isEmpty() || hasIrreplaceableEvent(state.getEvents()));
-  }
+    boolean acceptsLoss = history.outdated() && !hasNotice;
+    // The mark replaces the lost ones at the sites, so it inherits what they require.
+    List<ChangeMark> required =
+        changesAnswers || acceptsLoss || hasUnmarkedChanges(state)
+            ? List.of(mark.build())
+            : earlierMarks.stream()
+                .filter(earlier ->
+                    earlier.equals(history.getLastChange()) || stoppingLosses.contains(earlier))
+                .flatMap(earlier -> listRequiredChanges(earlier).stream())
+                .distinct()
+                .toList();
+    mark.setRequired(ChangeSet.newBuilder().addAllChanges(required));
 
-  private static boolean hasIrreplaceableEvent(List<MembershipEvent> events) {
-    return events.stream().anyMatch(event -> !RECOVERABLE_EVENT_TYPES.contains(event.getType()));
-  }
-
-  /** Sets {@code new_log} in the {@code change} that creates a log, or that puts it into use. */
-  void describeLogAge(ClusterState state, StateChange.Builder change, CutCertainty certainty) {
-    if (!state.isInitialized() && change.getEventsCount() > 0) {
-      change.setNewLog(true);
-    } else if (state.getChanges().newLog() && change.getLeadershipIdsCount() == 0) {
-      ClusterState next = state.applyChange(change.build());
-      if (certainty.isFenced(next)
-          && unloggedLosses.stream().allMatch(next.getChanges()::containsChange)
-          && (certainty.listUncertainMembers(next).isEmpty()
-              || next.getDocuments().byName().keySet().stream()
-                  .anyMatch(ChangeWitnesses::affectsAnswers))) {
-        change.setNewLog(false);
+    SharedSettings settings = change.hasSettings() ? change.getSettings() : history.settings();
+    for (ChangeMark lost : losses) {
+      if (lost.getSettings().getVersion() > settings.getVersion()) {
+        settings = lost.getSettings();
+        change.setSettings(settings);
       }
     }
+    if (settings.getVersion() > 0) {
+      mark.setSettings(settings);
+    }
+    change
+        .addAllChangeMarks(losses)
+        .addChangeMarks(mark)
+        .setOutdated(hasNotice && (history.outdated() || !stoppingLosses.isEmpty()));
   }
 
-  private Optional<ChangeMark> findLaterLoss(ChangeHistory history) {
-    return unloggedLosses.stream()
-        .max(BY_NUMBER)
-        .filter(mark -> mark.getNumber() >= history.lostChange().getNumber());
+  /** Releases before 0.4.0 wrote no marks. */
+  private static boolean hasUnmarkedChanges(ClusterState state) {
+    return state.getChanges().getLastChange().getNumber() == 0
+        && (state.getDocuments().byName().keySet().stream()
+                .anyMatch(ChangeWitnesses::affectsAnswers)
+            || state.getEvents().stream().anyMatch(ChangeWitnesses::isIrreplaceable));
   }
 
-  /**
-   * A log that started empty after {@code lost} has the configured members, and no outdated
-   * document. The two times may be from skewed clocks, so they exempt no log that has been in use.
-   */
-  private boolean contradictsLoss(ClusterState state, ChangeMark lost) {
-    boolean newLog =
-        state.getChanges().newLog() && getLogCreationMillis(state) > lost.getTimeMillis();
-    // A current configuration may also list sites that are retired or not yet added.
-    List<String> sites = state.getMembership().getSites();
-    int additionalCount = sites.size() - lost.getMemberCount();
-    return (additionalCount > 0 && !newLog && !configurationHasMembers)
-        || !MemberFingerprints.includesSites(
-            sites, lost.getMembersFingerprintList(), additionalCount)
-        || (!newLog && computeContentChecksum(state) != lost.getContentChecksum());
+  /** Every mark restores the first settings, so their loss alone stops nothing. */
+  private static boolean changesAnswers(StateChange.Builder change) {
+    return change.getSettings().getVersion() > 1
+        || change.getEventsList().stream().anyMatch(ChangeWitnesses::isIrreplaceable)
+        || streamDocumentNames(change).anyMatch(ChangeWitnesses::affectsAnswers);
   }
 
-  private static long getLogCreationMillis(ClusterState state) {
-    return state.getEvents().getFirst().getTimeMillis();
-  }
-
-  private ChangeMark createMark(ClusterState state, long number) {
-    return ChangeMark.newBuilder()
-        .setLeadershipId(leadershipId)
-        .setNumber(number)
-        .setTimeMillis(Math.max(loop.currentTimeMillis(), getLogCreationMillis(state)))
-        .setContentChecksum(computeContentChecksum(state))
-        .addAllMembersFingerprint(
-            MemberFingerprints.computeFingerprint(state.getMembership().getSites()))
-        .setMemberCount(state.getMembership().members().size())
-        .build();
-  }
-
-  private static boolean isIrreplaceable(StateChange.Builder change) {
-    return change.getDocuments().getSavedCount() + change.getDocuments().getDeletedNamesCount() > 0
-        || hasIrreplaceableEvent(change.getEventsList());
-  }
-
-  /** A document that is saved with its present content counts, since the lost state may differ. */
-  private static boolean changesAnswers(
-      ClusterState state, StateChange.Builder change, ClusterState next) {
-    return !state.getMembership().getSites().equals(next.getMembership().getSites())
-        || Stream.concat(
-                change.getDocuments().getSavedList().stream().map(StoredDocument::getName),
-                change.getDocuments().getDeletedNamesList().stream())
-            .anyMatch(ChangeWitnesses::affectsAnswers);
+  private static Stream<String> streamDocumentNames(StateChange.Builder change) {
+    return Stream.concat(
+        change.getDocuments().getSavedList().stream().map(StoredDocument::getName),
+        change.getDocuments().getDeletedNamesList().stream());
   }
 
   private static boolean affectsAnswers(String documentName) {
     return documentName.equals(DocumentStore.CATALOG_NAME)
         || documentName.startsWith(DocumentStore.SITE_GROUP_PREFIX);
-  }
-
-  private static int computeContentChecksum(ClusterState state) {
-    var checksum = new CRC32C();
-    for (StoredDocument document : state.getDocuments().byName().values()) {
-      String name = document.getName();
-      if (affectsAnswers(name)) {
-        checksum.update(name.getBytes(UTF_8));
-        document.getContent().asReadOnlyByteBufferList().forEach(checksum::update);
-      }
-    }
-    return (int) checksum.getValue();
   }
 }

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.LeadershipHistory;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.core.Membership;
 import io.bordermine.protocol.wire.CopyStatus;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +68,22 @@ final class CutCertainty {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /**
+   * Returns the uncertain members that may hold the only mark of a lost change. An earlier member
+   * has the mark of each later one's addition.
+   */
+  Set<String> listUnheardMembers(ClusterState state) {
+    LeadershipHistory history = state.getLeaderships();
+    return state.getMembership().members().stream()
+        .filter(member ->
+            proof != LogProof.COMPLETE
+                || (history.possiblyIncomplete()
+                    && member.joinedVersion() <= history.doubtVersion()
+                    && isUncertain(state, member.site())))
+        .map(Membership.Member::site)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   /** Returns whether every site is certain, without visiting the members. */
   boolean isCertain(ClusterState state) {
     return proof == LogProof.COMPLETE && state.getUncertainSites().isEmpty();
@@ -122,7 +139,7 @@ final class CutCertainty {
       next.streamKnownSites()
           .filter(site -> !next.getUncertainSites().contains(site) && !confirmed.contains(site))
           .forEach(change::addUncertainSites);
-      change.setPossiblyIncomplete(true);
+      change.setPossiblyIncomplete(true).setDoubtVersion(next.getMembership().version());
       if (!confirming && history.fencingSites().isEmpty()) {
         change.addAllFencingSites(SiteEchoes.listQuorumSites(state.isInitialized() ? state : next));
       }

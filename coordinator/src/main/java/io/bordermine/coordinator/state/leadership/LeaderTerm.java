@@ -3,7 +3,6 @@ package io.bordermine.coordinator.state.leadership;
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.io.Tasks;
-import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.LogProof;
@@ -12,8 +11,8 @@ import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +37,7 @@ public final class LeaderTerm {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration SETTINGS_TIMEOUT = Duration.ofSeconds(5);
   private static final long ANY_MEMBERSHIP_VERSION = -1;
 
   private final EventLoop loop;
@@ -46,6 +47,9 @@ public final class LeaderTerm {
   private final LongSupplier machineId;
   private final CutCertainty certainty;
   private final ChangeWitnesses witnesses;
+  private final CopyReports copyReports;
+  private final ConditionQueue conditions;
+  private final ChangeConfirmations confirmations;
   private final Runnable onStateChange;
   private final Queue<Command> commands = new ArrayDeque<>();
   private final List<Publication> publications = new ArrayList<>();
@@ -54,6 +58,8 @@ public final class LeaderTerm {
   private boolean loggingLeadership;
   private volatile boolean leadershipAnnounced;
   private boolean loggingFirstStart;
+  private boolean loggingSettings;
+  private @Nullable SharedSettings configuredSettings;
   private boolean ended;
 
   private record Command(
@@ -71,7 +77,9 @@ public final class LeaderTerm {
       long leadershipId,
       LongSupplier machineId,
       LogProof proof,
+      CopyReports copyReports,
       Runnable onStateChange) {
+    this.copyReports = copyReports;
     this.loop = loop;
     this.log = log;
     this.term = term;
@@ -79,7 +87,9 @@ public final class LeaderTerm {
     this.machineId = machineId;
     this.onStateChange = onStateChange;
     certainty = new CutCertainty(proof, log.getState(), leadershipId, machineId);
-    witnesses = new ChangeWitnesses(loop, leadershipId, log instanceof LocalStateLog);
+    witnesses = new ChangeWitnesses(leadershipId);
+    conditions = new ConditionQueue(loop);
+    confirmations = new ChangeConfirmations(log, leadershipId, copyReports, conditions);
     leadershipAnnounced = proof == LogProof.POSSIBLY_STALE;
   }
 
@@ -168,15 +178,72 @@ public final class LeaderTerm {
     onChangeMarked = listener;
   }
 
-  /** Sets whether a change waits for a site's echo. Any thread may call it. */
-  public void setAnyNodeReachable(boolean reachable) {
-    witnesses.setAnyNodeReachable(reachable);
+  public ChangeConfirmations getConfirmations() {
+    return confirmations;
   }
 
-  /** Takes the marks of reachable nodes, and returns whether a loss has yet to be logged. */
-  public boolean recordChangeEchoes(List<ChangeMark> echoes) {
-    witnesses.recordEchoes(log.getState(), echoes);
+  /** Takes the marks of {@code reports}, and returns whether a loss has yet to be logged. */
+  public boolean recordChangeEchoes(List<CopyStatus> reports) {
+    witnesses.recordEchoes(log.getState(), reports);
+    checkConditions();
     return witnesses.hasUnloggedLoss(log.getState());
+  }
+
+  private boolean isOutdated() {
+    return witnesses.isOutdated(log.getState());
+  }
+
+  /** Stores settings from {@code configured} if neither the log nor any site's mark has any. */
+  public void initializeSettings(SharedSettings configured) {
+    configuredSettings = configured;
+    checkConditions();
+  }
+
+  /** Completes once no site can hold later settings than the log. */
+  public CompletableFuture<Void> confirmSettings() {
+    return conditions.waitUntil(
+        () -> log.getState().getChanges().hasSettings() && hasHeardAllMarks(),
+        SETTINGS_TIMEOUT,
+        () ->
+            "the current settings are unknown until the uncertain sites in `bordermine status` have reported. "
+                + ClusterStateStore.UNCERTAIN_SITE_REMEDY);
+  }
+
+  private boolean hasHeardAllMarks() {
+    ClusterState state = log.getState();
+    return state.isInitialized()
+        && !witnesses.hasUnloggedLoss(state)
+        && (certainty.isCertain(state) || certainty.listUnheardMembers(state).isEmpty());
+  }
+
+  private void checkConditions() {
+    SharedSettings configured = configuredSettings;
+    if (configured != null
+        && !loggingSettings
+        && !log.getState().getChanges().hasSettings()
+        && hasHeardAllMarks()) {
+      loggingSettings = true;
+      CompletableFuture<Void> result = new CompletableFuture<>();
+      submitCommand(state -> createSettingsChange(state, configured), result);
+      Tasks.addCallbacks(
+          result,
+          loop,
+          _ -> loggingSettings = false,
+          _ -> loop.schedule(RETRY_DELAY, () -> loggingSettings = false));
+    }
+    conditions.checkConditions();
+  }
+
+  private StateChange.Builder createSettingsChange(ClusterState state, SharedSettings configured) {
+    if (state.getChanges().hasSettings() || !hasHeardAllMarks()) {
+      return StateChange.newBuilder();
+    }
+    List<CopyStatus> memberReports =
+        copyReports.listReports().stream()
+            .filter(report -> state.findSite(report.getSite()).isPresent())
+            .toList();
+    return StateChange.newBuilder()
+        .setSettings(InitialSettings.mergeConfigurations(configured, memberReports));
   }
 
   /** Treats a witnessed log as possibly stale, so that the sites may store this leadership's id. */
@@ -210,8 +277,8 @@ public final class LeaderTerm {
       result.completeExceptionally(
           new BordermineException(
               ErrorCode.SITE_UNREACHABLE,
-              "half of the sites or more have not reported, so a coordinator's data directory on a"
-                  + " former host could later be taken for the current one. Start more sites. Or"
+              "too few sites have stored this leader's id, so a coordinator's data directory on a"
+                  + " former host could later be taken for the current one. Start more sites, with both copies. Or"
                   + " delete those directories, if there are any, and repeat the command with"
                   + " --former-disks-deleted (formerDisksDeleted)"));
     }
@@ -228,6 +295,7 @@ public final class LeaderTerm {
         state.getMembership(),
         state.getPublishedCut(),
         certainty.listUncertainMembers(state),
+        certainty.listUnheardMembers(state),
         certainty.isProvenByEchoes(),
         certainty.isFenced(state));
   }
@@ -243,7 +311,7 @@ public final class LeaderTerm {
 
   public void publishCut(long membershipVersion, Cut cut, CompletableFuture<Void> result) {
     CompletableFuture<Void> logged = result;
-    if (membershipVersion != ANY_MEMBERSHIP_VERSION && witnesses.isOutdated(log.getState())) {
+    if (membershipVersion != ANY_MEMBERSHIP_VERSION && isOutdated()) {
       failRequest(result, LossNotice.REFUSAL);
       // The positions are valid, and confirm their sites.
       logged = new CompletableFuture<>();
@@ -269,6 +337,7 @@ public final class LeaderTerm {
   public void end() {
     ended = true;
     String message = describeEnd();
+    conditions.close(message);
     inFlight.forEach(result -> failRequest(result, message));
     commands.forEach(command -> failRequest(command.result, message));
     publications.forEach(publication -> failRequest(publication.result, message));
@@ -331,8 +400,7 @@ public final class LeaderTerm {
   private void appendChange(
       StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
     certainty.describeDoubt(log.getState(), builder);
-    witnesses.markChange(log.getState(), builder, publication);
-    witnesses.describeLogAge(log.getState(), builder, certainty);
+    witnesses.markChange(log.getState(), builder);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();
     Tasks.addCallbacks(
@@ -367,15 +435,10 @@ public final class LeaderTerm {
     if ((!publication && change.getConfirmedSitesCount() > 0) || change.getEventsCount() > 0) {
       onStateChange.run();
     }
-    Runnable confirmation = () -> results.forEach(result -> result.complete(null));
     if (change.getChangeMarksCount() > 0) {
       onChangeMarked.run();
     }
-    // A publication only marks changes that an earlier release has already confirmed.
-    if (change.getChangeMarksCount() == 0 || publication) {
-      confirmation.run();
-    } else {
-      witnesses.waitForEcho(change.getChangeMarksList().getLast(), confirmation);
-    }
+    results.forEach(result -> result.complete(null));
+    checkConditions();
   }
 }

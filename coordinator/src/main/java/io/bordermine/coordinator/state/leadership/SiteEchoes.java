@@ -6,6 +6,7 @@ import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.protocol.wire.CopyStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,19 +44,27 @@ record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
    * Returns whether so many sites have stored {@code leadershipId} that no other disk passes {@link
    * #evaluateDisk}. That disk may have the members from before the doubt, or the current ones.
    *
-   * <p>Exactly half suffice if they and the log last saw a fenced leader on {@code machineId}. No
-   * other machine has a valid witness then, and this process has replaced the local one.
+   * <p>A site counts once both copies have the id, because either may return with an old disk. One
+   * serving copy of half the sites suffices if they and the log last saw a fenced leader on {@code
+   * machineId}: no other machine has a valid witness then, and this process has replaced the local
+   * one. Coordinators on three machines, whose {@code machineId} is 0, need the fence only after
+   * losing two disks at once, and accept one copy of most sites.
    */
   boolean isFenced(long leadershipId, long machineId) {
     Predicate<CopyStatus> stored = report -> report.getLastLeadershipId() == leadershipId;
     Predicate<CopyStatus> storedOnSameMachine =
-        stored.and(report -> report.getCoordinatorMachineId() == machineId);
+        stored
+            .and(CopyStatus::hasCommitted)
+            .and(report -> report.getCoordinatorMachineId() == machineId);
     boolean sameMachine =
         machineId != 0 && List.of(0L, machineId).contains(state.getLeaderships().machineId());
+    Set<String> replicatingSites =
+        new CopyReports(reports).streamReplicatingSites(stored).collect(Collectors.toSet());
     return Stream.of(state.getLeaderships().fencingSites(), state.getMembership().getSites())
         .allMatch(sites ->
-            2 * countSites(sites, 1, stored) > sites.size()
-                || (sameMachine && 2 * countSites(sites, 2, storedOnSameMachine) >= sites.size()));
+            2 * sites.stream().filter(replicatingSites::contains).count() > sites.size()
+                || (machineId == 0 && 2 * countSites(sites, 1, stored) > sites.size())
+                || (sameMachine && 2 * countSites(sites, 1, storedOnSameMachine) >= sites.size()));
   }
 
   private long countSites(List<String> sites, int minCopyCount, Predicate<CopyStatus> condition) {

@@ -118,7 +118,8 @@ public final class LocalStateLog implements StateLog {
     boolean irreplaceable =
         change.getEventsCount() > 0
             || change.getDocuments().getSavedCount() + change.getDocuments().getDeletedNamesCount()
-                > 0;
+                > 0
+            || change.hasSettings();
     if (!irreplaceable
         && !change.hasDocuments()
         && !change.hasPossiblyIncomplete()
@@ -128,8 +129,8 @@ public final class LocalStateLog implements StateLog {
                 + change.getLeadershipIdsCount()
             == 0) {
       // A full disk must not fail a request that changes nothing.
-      // The next publication repeats a mark or a log age that was not written.
-      return undecided || change.getChangeMarksCount() > 0 || change.hasNewLog()
+
+      return undecided
           ? writeChange(change, undecided).handle((_, _) -> true).thenAccept(_ -> {})
           : CompletableFuture.completedFuture(null);
     }

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.state.model;
 
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.ChangeMark;
+import io.bordermine.protocol.wire.SharedSettings;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -11,13 +12,11 @@ import java.util.SequencedMap;
  * described at the fields of {@code StateChange}.
  */
 public record ChangeHistory(
-    SequencedMap<Long, ChangeMark> marksByLeadership,
-    ChangeMark lostChange,
-    boolean outdated,
-    boolean newLog) {
+    SequencedMap<Long, ChangeMark> marksByLeadership, boolean outdated, SharedSettings settings) {
   private static final ChangeMark NO_CHANGE = ChangeMark.getDefaultInstance();
   static final ChangeHistory EMPTY =
-      new ChangeHistory(Collections.emptyNavigableMap(), NO_CHANGE, false, false);
+      new ChangeHistory(
+          Collections.emptyNavigableMap(), false, SharedSettings.getDefaultInstance());
 
   /** The echo of an older leadership's change is taken for a lost one, which is safe. */
   private static final int MAX_MARK_COUNT = 4096;
@@ -27,13 +26,17 @@ public record ChangeHistory(
     return marksByLeadership.isEmpty() ? NO_CHANGE : marksByLeadership.sequencedValues().getLast();
   }
 
+  public boolean hasSettings() {
+    return settings.getVersion() > 0;
+  }
+
   public boolean containsChange(ChangeMark mark) {
     return mark.getNumber()
         <= marksByLeadership.getOrDefault(mark.getLeadershipId(), NO_CHANGE).getNumber();
   }
 
   ChangeHistory applyChange(StateChange change) {
-    if (change.getChangeMarksCount() == 0 && !change.hasNewLog()) {
+    if (change.getChangeMarksCount() == 0) {
       return this;
     }
     var next = new LinkedHashMap<>(marksByLeadership);
@@ -43,19 +46,17 @@ public record ChangeHistory(
     }
     return new ChangeHistory(
         next,
-        change.hasLostChange() ? change.getLostChange() : lostChange,
         change.hasOutdated() ? change.getOutdated() : outdated,
-        change.hasNewLog() ? change.getNewLog() : newLog);
+        change.hasSettings() ? change.getSettings() : settings);
   }
 
   StateChange toSnapshot() {
-    return marksByLeadership.isEmpty() && !newLog
+    return marksByLeadership.isEmpty()
         ? StateChange.getDefaultInstance()
         : StateChange.newBuilder()
             .addAllChangeMarks(marksByLeadership.values())
-            .setLostChange(lostChange)
             .setOutdated(outdated)
-            .setNewLog(newLog)
+            .setSettings(settings)
             .build();
   }
 }

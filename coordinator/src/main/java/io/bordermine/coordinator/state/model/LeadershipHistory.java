@@ -14,9 +14,10 @@ public record LeadershipHistory(
     List<String> echoSites,
     List<String> fencingSites,
     boolean possiblyIncomplete,
-    long machineId) {
+    long machineId,
+    long doubtVersion) {
   static final LeadershipHistory EMPTY =
-      new LeadershipHistory(List.of(), false, List.of(), List.of(), false, 0);
+      new LeadershipHistory(List.of(), false, List.of(), List.of(), false, 0, 0);
 
   /** The echo of an older leadership is taken for an unknown one, which is safe. */
   private static final int MAX_ID_COUNT = 256;
@@ -38,7 +39,8 @@ public record LeadershipHistory(
             ? List.copyOf(change.getFencingSitesList())
             : fencingSites,
         change.hasPossiblyIncomplete() ? change.getPossiblyIncomplete() : possiblyIncomplete,
-        change.hasMachineId() ? change.getMachineId() : machineId);
+        change.hasMachineId() ? change.getMachineId() : machineId,
+        Math.max(doubtVersion, change.getDoubtVersion()));
   }
 
   StateChange.Builder toSnapshot() {
@@ -48,6 +50,7 @@ public record LeadershipHistory(
         .addAllEchoSites(echoSites)
         .addAllFencingSites(fencingSites)
         .setPossiblyIncomplete(possiblyIncomplete)
-        .setMachineId(machineId);
+        .setMachineId(machineId)
+        .setDoubtVersion(doubtVersion);
   }
 }

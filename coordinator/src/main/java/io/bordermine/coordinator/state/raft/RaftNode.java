@@ -241,7 +241,9 @@ public final class RaftNode implements Closeable {
           settings.getPeerIds().stream()
               .filter(peerId -> gate.findStatus(peerId).isEmpty())
               .toList();
-      return Optional.of("this coordinator has restarted and waits for coordinators " + missing);
+      return Optional.of(
+          "this coordinator has restarted and waits for coordinators %s: run `bordermine cluster start` there, with an empty data directory if the machine is lost"
+              .formatted(missing));
     }
     List<String> oneWayPeers = gate.listOneWayPeers();
     if (!isCaughtUp() && !oneWayPeers.isEmpty()) {

@@ -43,7 +43,16 @@ class CutCertaintyTest {
     remainingFailureCount = failedAppendCount;
     var simulation = new Simulation(1);
     EventLoop loop = simulation.addNode("coordinator").start().loop();
-    var term = new LeaderTerm(loop, new MemoryLog(), 1, 7, () -> 0, LogProof.WITNESSED, () -> {});
+    var term =
+        new LeaderTerm(
+            loop,
+            new MemoryLog(),
+            1,
+            7,
+            () -> 0,
+            LogProof.WITNESSED,
+            new CopyReports(List.of()),
+            () -> {});
     var echo = CopyStatus.newBuilder().setSite("north").setLastLeadershipId(7).build();
     List<Runnable> steps =
         List.of(

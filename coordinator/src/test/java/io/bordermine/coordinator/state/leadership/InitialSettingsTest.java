@@ -1,0 +1,33 @@
+package io.bordermine.coordinator.state.leadership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SharedSettings;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InitialSettingsTest {
+  @ParameterizedTest
+  @CsvSource({"30, 90, 90", "90, 30, 90", "0, 90, 0", "90, 0, 0"})
+  void outdatedConfigurationsNeitherExpireNorDiscloseMore(
+      int leaderDays, int siteDays, int expectedDays) {
+    var report =
+        CopyStatus.newBuilder()
+            .setInitialSettings(createSettings(siteDays, "Europe/Berlin", 8))
+            .build();
+    assertEquals(
+        createSettings(expectedDays, "Europe/Berlin", 8).setVersion(1).build(),
+        InitialSettings.mergeConfigurations(
+            createSettings(leaderDays, "UTC", 2).build(), List.of(report, report)));
+  }
+
+  private static SharedSettings.Builder createSettings(
+      int windowDays, String timeZone, int minDisclosedCount) {
+    return SharedSettings.newBuilder()
+        .setWindowDays(windowDays)
+        .setTimeZone(timeZone)
+        .setMinDisclosedCount(minDisclosedCount);
+  }
+}
