@@ -3,7 +3,9 @@ package io.bordermine.coordinator.state;
 import io.bordermine.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /** A disk whose calls fail on request, without any change of the stored bytes. */
@@ -20,7 +22,10 @@ final class FailingDisk implements Disk {
     /** Writes still succeed, as in a preallocated file. */
     volatile boolean noFreeSpace;
 
+    volatile Duration syncDelay = Duration.ZERO;
+
     private void checkSync() throws IOException {
+      LockSupport.parkNanos(syncDelay.toNanos());
       if (successfulSyncCount > 0) {
         successfulSyncCount--;
       } else if (failingSyncCount > 0) {

@@ -12,6 +12,7 @@ import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.LogWorkerStall;
@@ -46,6 +47,19 @@ class LeaderDiskTest {
       Thread.sleep(3000);
       assertEquals(2, group.members.stream().filter(Member::isReady).count());
       group.members.forEach(member -> member.faults.noFreeSpace = false);
+      group.waitUntilReady();
+    }
+  }
+
+  @Test
+  void leaderWithSlowSyncsHandsOverAndStaysInTheGroup() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      leader.faults.syncDelay = Duration.ofSeconds(2);
+      waitUntil(() -> leader.findState().isEmpty());
+      group.publishNextCut();
+      assertNotEquals(leader, group.waitForLeader());
       group.waitUntilReady();
     }
   }

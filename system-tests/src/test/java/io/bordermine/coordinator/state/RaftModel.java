@@ -13,8 +13,10 @@ import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ public final class RaftModel {
 
   @SuppressWarnings("ArrayAsKeyOfSetOrMap") // The network delivers the array that was sent.
   private final Map<byte[], Delivery> messages = new WeakHashMap<>();
+
+  /** What each host measures as the duration of a sync. It delays no write of the model. */
+  public final Map<String, Duration> syncDurationsByHost = new HashMap<>();
 
   /** An entry, with the result of applying the whole log up to it. */
   record RaftEntry(RaftPosition position, ClusterState state, RaftPosition lastVerified) {

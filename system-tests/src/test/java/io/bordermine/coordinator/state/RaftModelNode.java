@@ -153,6 +153,7 @@ final class RaftModelNode implements StateLog {
   private void handleStatus(RaftModelChannel channel, PeerStatus status) {
     long nowNanos = runtime.loop().nanoTime();
     gate.recordStatus(channel.peerId, status, readPosition());
+    policy.setSyncDuration(group.syncDurationsByHost.getOrDefault(id, Duration.ZERO));
     policy.recordStatus(channel.peerId, status, nowNanos);
     commitReports.recordStatus(channel.peerId, status);
     if (leadingTerm > 0 && appends.isEmpty() && status.getLeader().equals(id)) {

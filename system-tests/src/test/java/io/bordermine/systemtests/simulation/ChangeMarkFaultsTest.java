@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.DocumentStore;
@@ -82,7 +83,7 @@ class ChangeMarkFaultsTest {
                   .getNodes()
                   .forEach(machine -> oldDisks.put(machine, machine.getDisk().takeSnapshot()));
           case 8 -> repairIfAllSitesRun();
-          default -> {}
+          default -> slowLeaderDisk();
         }
         cluster.simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
         checkAnswer(Set.of(site.id()));
@@ -96,6 +97,20 @@ class ChangeMarkFaultsTest {
 
     private List<SimulatedNode> listCoordinators() {
       return cluster.coordinators.stream().map(coordinator -> coordinator.machine).toList();
+    }
+
+    /** A change races with the handover. */
+    private void slowLeaderDisk() {
+      if (cluster.raft != null
+          && cluster.coordinators.stream().allMatch(SimulatedCluster.Coordinator::isCaughtUp)) {
+        SimulatedCluster.Coordinator leader = cluster.getLeader();
+        cluster.raft.syncDurationsByHost.clear();
+        cluster.raft.syncDurationsByHost.put(leader.machine.getHost(), Duration.ofSeconds(6));
+        cluster.simulation.runFor(Duration.ofMillis(random.nextInt(2900, 3300)));
+        changeState();
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        assertNotEquals(leader, cluster.getLeader());
+      }
     }
 
     private void changeState() {

@@ -24,9 +24,19 @@ public final class LeadershipPolicy {
   /** Answers continue without a few sites, so a failover for them is not urgent. */
   private static final Duration SMALL_ADVANTAGE_DELAY = Duration.ofMinutes(2);
 
+  /** An answer at a new cut waits for up to two syncs of the leader's disk. */
+  private static final long MIN_SLOW_SYNC_MILLIS = 1000;
+
+  /** Disks that are about equally slow must not pass the leadership back and forth. */
+  private static final int SLOW_SYNC_RATIO = 4;
+
+  /** Longer than the effect of one slow sync. */
+  private static final Duration SLOW_DISK_DELAY = Duration.ofSeconds(3);
+
   private final String id;
   private final Map<String, PeerState> peers = new TreeMap<>();
   private int reachableSiteCount;
+  private int syncMillis;
 
   private static final class PeerState {
     long replyNanos;
@@ -34,6 +44,8 @@ public final class LeadershipPolicy {
     // When the peer last reached no more sites than this leader, and under a tenth more.
     long noAdvantageNanos;
     long noLargeAdvantageNanos;
+    // When the peer was last no remedy for a slow disk of this leader.
+    long noFasterDiskNanos;
   }
 
   public LeadershipPolicy(String id) {
@@ -44,10 +56,16 @@ public final class LeadershipPolicy {
     reachableSiteCount = siteCount;
   }
 
+  /** Sets how long a sync of this coordinator's disk currently takes. */
+  public synchronized void setSyncDuration(Duration duration) {
+    syncMillis = Math.clamp(duration.toMillis(), 0, Integer.MAX_VALUE);
+  }
+
   /** Completes {@code status}, whose leader is set, for a peer's policy. */
   public synchronized PeerStatus.Builder describeStatus(PeerStatus.Builder status, long nowNanos) {
     return status
         .setReachableSiteCount(reachableSiteCount)
+        .setSyncMillis(syncMillis)
         .setLeaderSilent(isSilent(status.getLeader(), nowNanos));
   }
 
@@ -60,30 +78,43 @@ public final class LeadershipPolicy {
     PeerState peer = peers.computeIfAbsent(peerId, _ -> new PeerState());
     peer.replyNanos = nowNanos;
     peer.silentPollCount = 0;
-    int advantage =
-        continuous && status.getCaughtUp() && status.getLeader().equals(id)
-            ? status.getReachableSiteCount() - reachableSiteCount
-            : 0;
-    if (advantage <= 0) {
+    boolean eligible = continuous && status.getCaughtUp() && status.getLeader().equals(id);
+    int advantage = eligible ? status.getReachableSiteCount() - reachableSiteCount : 0;
+    // A tenth of the sites outweighs a slow disk, which outweighs fewer sites.
+    if (advantage <= 0 || isMuchSlower(status.getSyncMillis(), syncMillis)) {
       peer.noAdvantageNanos = nowNanos;
     }
     if (advantage <= reachableSiteCount / 10) {
       peer.noLargeAdvantageNanos = nowNanos;
     }
+    if (!eligible
+        || !isMuchSlower(syncMillis, status.getSyncMillis())
+        || -advantage > status.getReachableSiteCount() / 10) {
+      peer.noFasterDiskNanos = nowNanos;
+    }
+  }
+
+  private static boolean isMuchSlower(long syncMillis, long otherSyncMillis) {
+    return syncMillis >= MIN_SLOW_SYNC_MILLIS && syncMillis >= SLOW_SYNC_RATIO * otherSyncMillis;
   }
 
   /**
-   * Returns whether this leader should yield to {@code peerId} now, and restarts the delay if so.
+   * Returns whether this leader should yield to {@code peerId} now, and restarts all delays if so.
    */
   public synchronized boolean takeTransferDecision(String peerId) {
     PeerState peer = peers.get(peerId);
     if (peer == null
         || (peer.replyNanos - peer.noLargeAdvantageNanos < LARGE_ADVANTAGE_DELAY.toNanos()
-            && peer.replyNanos - peer.noAdvantageNanos < SMALL_ADVANTAGE_DELAY.toNanos())) {
+            && peer.replyNanos - peer.noAdvantageNanos < SMALL_ADVANTAGE_DELAY.toNanos()
+            && peer.replyNanos - peer.noFasterDiskNanos < SLOW_DISK_DELAY.toNanos())) {
       return false;
     }
-    peer.noAdvantageNanos = peer.replyNanos;
-    peer.noLargeAdvantageNanos = peer.replyNanos;
+    // Two followers that are asked at once would split the vote.
+    for (PeerState other : peers.values()) {
+      other.noAdvantageNanos = peer.replyNanos;
+      other.noLargeAdvantageNanos = peer.replyNanos;
+      other.noFasterDiskNanos = peer.replyNanos;
+    }
     return true;
   }
 

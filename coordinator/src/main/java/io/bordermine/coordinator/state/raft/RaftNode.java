@@ -327,7 +327,8 @@ public final class RaftNode implements Closeable {
   }
 
   /** Asks {@code peerId} for its status and acts on the result. */
-  void pollPeer(String peerId, PeerChannel channel) throws IOException {
+  void pollPeer(String peerId, PeerChannel channel, Duration syncDuration) throws IOException {
+    policy.setSyncDuration(syncDuration);
     if (isCaughtUp()) {
       directory.recordCatchUp();
     }
@@ -366,7 +367,8 @@ public final class RaftNode implements Closeable {
 
   private void transferLeadership(String peerId) throws IOException {
     LoggerFactory.getLogger(RaftNode.class)
-        .warn("Transferring leadership to {}, which reaches more sites", peerId);
+        .warn(
+            "Transferring leadership to {}, which reaches more sites or has a faster disk", peerId);
     var _ =
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(

@@ -18,7 +18,6 @@ import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -50,13 +49,14 @@ public final class RaftStateLog implements StateLog {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final long MIN_FREE_BYTES = 16 << 20;
   private static final int WRITE_PROBE_BYTES = 4 << 20;
-  private static final int LEADER_PROBE_BYTES = 4 << 10;
+
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("raft-", 0).daemon().factory();
 
   private final NodeRuntime runtime;
   private final RaftSettings settings;
   private final @Nullable Disk memory;
+  private final DiskProbe diskProbe;
   private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4, THREADS);
   private final CommitReportExchange commitReports = new CommitReportExchange();
   private final List<Cancellable> resources = new ArrayList<>();
@@ -79,6 +79,7 @@ public final class RaftStateLog implements StateLog {
     this.runtime = runtime;
     this.settings = settings;
     this.memory = memory;
+    diskProbe = new DiskProbe(runtime.disk());
     ensureNodeRunning();
   }
 
@@ -108,25 +109,20 @@ public final class RaftStateLog implements StateLog {
    */
   private void probeDisk() throws IOException {
     diskFull = isDiskFull();
-    if (node.flatMap(RaftNode::findLeadership).isPresent()) {
-      try (var probe = new FileOutputStream(getProbeFile().toFile())) {
-        probe.write(new byte[LEADER_PROBE_BYTES]);
-        probe.getFD().sync();
-        // The next probe must allocate its block again, or it would pass at a quota.
-        probe.getChannel().truncate(0);
-      }
+    if (node.isPresent()) {
+      diskProbe.probeDisk();
     }
     checksWithoutProbe.set(0);
   }
 
   private Path getProbeFile() {
-    return settings.directory().resolveSibling("write-probe.tmp");
+    return settings.directory().resolveSibling(DiskProbe.FILE_NAME);
   }
 
   private void pollPeer(String peerId, PeerChannel channel) throws IOException {
     if (!logDamaged) {
       peerStatuses.remove(peerId);
-      getNode().pollPeer(peerId, channel);
+      getNode().pollPeer(peerId, channel, diskProbe.getSyncDuration());
       return;
     }
     var request = PeerStatusRequest.newBuilder().setSender(settings.id()).setRecovering(true);

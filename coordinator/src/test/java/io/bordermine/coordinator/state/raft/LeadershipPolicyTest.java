@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.state.log.LogPositions;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.RaftPosition;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,19 +44,43 @@ class LeadershipPolicyTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "6000, 5, 600, 30",
+    "6000, 5, 590, 30",
+    "6000, 5, 500, -1",
+    "6000, 2000, 600, -1",
+    "900, 5, 600, -1",
+    "5, 6000, 601, -1",
+    "5, 6000, 700, 40"
+  })
+  void slowDiskOutweighsLessThanATenthOfTheSites(
+      int syncMillis, int peerSyncMillis, int peerSiteCount, int expectedPoll) {
+    policy.setReachableSiteCount(600);
+    policy.setSyncDuration(Duration.ofMillis(syncMillis));
+    assertEquals(expectedPoll, findTransferPoll(peerSiteCount, peerSyncMillis));
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 40", "500, 40", "599, 1200", "600, -1"})
   void transferDelayFollowsTheShareOfUnreachableSites(int reachableSiteCount, int expectedPoll) {
     policy.setReachableSiteCount(reachableSiteCount);
+    assertEquals(expectedPoll, findTransferPoll(600, 0));
+  }
+
+  private int findTransferPoll(int peerSiteCount, int peerSyncMillis) {
     var status =
-        PeerStatus.newBuilder().setLeader("a").setCaughtUp(true).setReachableSiteCount(600).build();
-    int transferPoll =
-        IntStream.range(0, 2000)
-            .filter(poll -> {
-              policy.recordStatus("b", status, poll * POLL_NANOS);
-              return policy.takeTransferDecision("b");
-            })
-            .findFirst()
-            .orElse(-1);
-    assertEquals(expectedPoll, transferPoll);
+        PeerStatus.newBuilder()
+            .setLeader("a")
+            .setCaughtUp(true)
+            .setReachableSiteCount(peerSiteCount)
+            .setSyncMillis(peerSyncMillis)
+            .build();
+    return IntStream.range(0, 2000)
+        .filter(poll -> {
+          policy.recordStatus("b", status, poll * POLL_NANOS);
+          return policy.takeTransferDecision("b");
+        })
+        .findFirst()
+        .orElse(-1);
   }
 }
