@@ -135,6 +135,14 @@ final class RecordingClient {
     return stream;
   }
 
+  /** Continues the stream {@code previous} at another threshold, as a topK search does. */
+  AnswerStream continueQuery(AnswerStream previous, QueryEngine.Query request) {
+    QueryEngine engine = cluster.getLeader().getEngine();
+    AnswerStream stream = new AnswerStream(engine, request);
+    stream.subscription = engine.continueQuery(previous.subscription, request, stream);
+    return stream;
+  }
+
   AnswerStream runUntilConverged(Threshold threshold, QueryEngine.Scope scope, Duration maxWait) {
     AnswerStream stream =
         sendQuery(

@@ -85,6 +85,41 @@ class SiteOutageTest extends SimulatedClusterTest {
   }
 
   @Test
+  void unlistedBoundDoesNotRiseWhenAStreamLowersItsThresholdToIt() {
+    startCluster(2);
+    client.insertBatch(0, "1000x tea");
+    client.insertBatch(1, "900x tea / 50x jam");
+    client.queryCounts("50%");
+    stopSite(1);
+    runSeconds(15);
+    var first =
+        client.runUntilConverged(
+            new Threshold.MinCount(1000), QueryEngine.Scope.ALL, SimulatedCluster.TIMEOUT);
+    long bound = first.answers.getLast().unlistedUpperBound();
+    for (int step = 0; step < 5 && bound > 1; step++) {
+      var next =
+          client.continueQuery(
+              first,
+              new QueryEngine.Query(
+                  new Threshold.MinCount(bound),
+                  QueryEngine.AllowLag.SLOW,
+                  SimulatedCluster.TIMEOUT,
+                  false,
+                  true,
+                  QueryEngine.Scope.ALL,
+                  QueryEngine.Restriction.NONE));
+      cluster.simulation.waitUntil(next::hasEnded, SimulatedCluster.TIMEOUT);
+      for (Answer answer : next.answers) {
+        assertTrue(
+            answer.unlistedUpperBound() <= bound,
+            answer.unlistedUpperBound() + " follows " + bound);
+        bound = answer.unlistedUpperBound();
+      }
+      first = next;
+    }
+  }
+
+  @Test
   void loweredThresholdsConvergeWhileASiteIsOff() {
     startCluster(10);
     insertAtEverySite(BASKETS);

@@ -117,13 +117,20 @@ record AnswerBasis(
   }
 
   /**
-   * Clients compare the bound with {@code minCount} to learn whether the listing is complete. If it
-   * is not, the bound exceeds every {@code minCount} of this cut, so that it need not rise later.
+   * Returns the bound of an approximate answer. Clients compare it with {@code minCount} to learn
+   * whether the listing is complete. If it is not, the bound exceeds every {@code minCount} of this
+   * cut, so that it need not rise later. It may equal one if the stream's {@code previous} answer,
+   * at a higher threshold, has already stated that bound.
    */
-  private long raiseIfIncomplete(long unlistedUpperBound) {
+  long raiseIfIncomplete(long unlistedUpperBound, @Nullable SentApproximation previous) {
+    long highestMinCount = threshold.getMinCount(basketCountBounds.upperBound());
+    boolean isStated =
+        previous != null
+            && previous.cut().equals(cut)
+            && previous.unlistedUpperBound() == highestMinCount;
     return unlistedUpperBound < getLowestMinCount()
         ? unlistedUpperBound
-        : Math.max(unlistedUpperBound, threshold.getMinCount(basketCountBounds.upperBound()) + 1);
+        : Math.max(unlistedUpperBound, isStated ? highestMinCount : highestMinCount + 1);
   }
 
   boolean isExact() {
@@ -199,7 +206,7 @@ record AnswerBasis(
         cutTimeMillis,
         membership,
         minCount(),
-        raiseIfIncomplete(unlistedUpperBound),
+        unlistedUpperBound,
         lag.sites(),
         lag.unreachableSites(),
         listing,

@@ -635,12 +635,15 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         approximation -> {
           onEnd.run();
           if (answerNumber == answerCount) {
+            long unlistedUpperBound =
+                basis.raiseIfIncomplete(approximation.getUnlistedBound(), previous);
             request.lastApproximation =
                 new SentApproximation(
                     basis.cut(),
                     basis.basketCountBounds(),
                     Math.min(support, getAnsweredSupport()),
                     approximation,
+                    unlistedUpperBound,
                     unmasked);
             deliverAnswer(
                 basis.createAnswer(
@@ -648,7 +651,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                     lag,
                     approximation.getSpace(),
                     approximation.getListing(),
-                    approximation.getUnlistedBound(),
+                    unlistedUpperBound,
                     converged,
                     unmasked));
           }

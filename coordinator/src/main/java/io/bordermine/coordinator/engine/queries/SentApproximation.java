@@ -16,6 +16,7 @@ record SentApproximation(
     CountInterval basketCountBounds,
     double tierSupport,
     Approximation content,
+    long unlistedUpperBound,
     boolean unmasked) {
   /**
    * Makes {@code next}, which may come from any tier that includes {@code querySpace}, as
