@@ -14,12 +14,15 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +122,50 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertTrue(
         peakItemsetCount * StepPlanner.BYTES_PER_ITEMSET <= 1.25 * memoryBytes,
         peakItemsetCount + " itemsets");
+  }
+
+  /** Each site names candidates of its own, whose number no plan foretells. */
+  @Test
+  void stepWhoseExcessesOutgrowTheMemoryIsAbandonedAcrossFailovers() {
+    SeededRuns.runSeeds(
+        4,
+        seed -> {
+          var test = new TierMemoryTest();
+          test.refuseOversizedStep(seed);
+          return seed;
+        });
+  }
+
+  private void refuseOversizedStep(long seed) {
+    var settings =
+        EngineSettings.create(false, 5_000_000, EngineSettings.DEFAULT_ALPHA)
+            .withTuning(SimulatedTuning.createEngineTuning(1 << 20, 1000, 20_000, 1 << 24));
+    cluster = new SimulatedCluster(seed, new Shape(4, 0, 3, 16 << 20, settings));
+    client = new RecordingClient(cluster);
+    RandomGenerator random = cluster.simulation.getRandom();
+    for (int site = 0; site < 4; site++) {
+      client.insertBatch(
+          site,
+          Stream.generate(() ->
+                  random.ints(0, 2000).distinct().limit(6).mapToObj(Integer::toString).toList())
+              .limit(4000)
+              .toList());
+    }
+    for (int failover = 0; failover < 3; failover++) {
+      var _ = sendQuery(1, Set.of());
+      cluster.simulation.runFor(Duration.ofMillis(random.nextInt(1000)));
+      SimulatedNode leader = cluster.getLeader().machine;
+      leader.crash();
+      cluster.startIfStopped(leader);
+      runSeconds(15);
+    }
+    var stream =
+        client.runUntilConverged(
+            new Threshold.MinCount(1), QueryEngine.Scope.ALL, SimulatedCluster.TIMEOUT);
+    assertTrue(
+        String.valueOf(stream.error).contains("that are left for it"),
+        String.valueOf(stream.error));
+    assertEquals(EXACT, awaitOutcome(sendQuery(100, Set.of())));
   }
 
   @Test

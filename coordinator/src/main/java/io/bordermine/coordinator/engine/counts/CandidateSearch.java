@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
@@ -135,13 +136,31 @@ final class CandidateSearch {
             filter.accept(name, excess + sums.itemExcesses.getOrDefault(name, 0L)));
   }
 
-  /** Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum. */
-  SparseVector selectJoins(long minBound) {
+  /**
+   * Returns the joins whose bounds reach {@code minBound}, which must exceed the quota sum, or
+   * nothing if they are more than {@code maxCount}.
+   */
+  Optional<SparseVector> selectJoins(long minBound, long maxCount) {
     Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
     cutoff = minBound - 1;
-    visitNamedJoins((parent, item, bound) -> bounds.put(Plan.createKey(parent, item), bound));
-    return CountSums.createVector(
-        new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values()));
+    visitNamedJoins((parent, item, bound) -> {
+      if (bounds.size() <= maxCount) {
+        bounds.put(Plan.createKey(parent, item), bound);
+      }
+    });
+    return bounds.size() > maxCount
+        ? Optional.empty()
+        : Optional.of(
+            CountSums.createVector(
+                new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values())));
+  }
+
+  /** Counts the same joins without storing them. One that an absent site names may count twice. */
+  long countJoins(long minBound) {
+    long[] count = {0};
+    cutoff = minBound - 1;
+    visitNamedJoins((_, _, _) -> count[0]++);
+    return count[0];
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * The sum of the sites' reports, each under its own plan version: a total covers the sites that
@@ -25,6 +26,7 @@ public final class CountSums {
   final Totals totals;
   final ExcessTable excesses;
   final Map<String, Long> itemExcesses;
+  private volatile LongConsumer sizeCheck = _ -> {};
 
   public CountSums(int planSize) {
     this(new Totals(), new ExcessTable(), Map.of());
@@ -41,6 +43,18 @@ public final class CountSums {
     return new CountSums(totals.copy(), excesses.copy(), itemExcesses);
   }
 
+  /**
+   * Sets the check that receives the estimated bytes of the tier while excesses are added. It
+   * throws {@link MemoryLimitException} to stop that. No plan tells how many the sites will name.
+   */
+  public void setSizeCheck(LongConsumer check) {
+    sizeCheck = check;
+  }
+
+  private void checkSize() {
+    sizeCheck.accept(StepPlanner.estimateByteSize(this, totals.getCapacity()));
+  }
+
   public void ensureCapacity(int planSize) {
     if (totals.getCapacity() < planSize) {
       // The headroom spares most growth steps a copy.
@@ -54,6 +68,7 @@ public final class CountSums {
     totals.addVector(changes.counts(), sign);
     excesses.add(changes.excesses(), sign);
     addItemExcesses(changes.itemExcesses(), sign);
+    checkSize();
   }
 
   private void addItemExcesses(Map<String, Long> added, int sign) {
@@ -76,7 +91,12 @@ public final class CountSums {
   }
 
   private void addExcesses(Reply reply) {
-    VectorCodec.decodeInParts(reply.getExcesses(), part -> excesses.add(part, 1));
+    VectorCodec.decodeInParts(
+        reply.getExcesses(),
+        part -> {
+          excesses.add(part, 1);
+          checkSize();
+        });
     addItemExcesses(reply.getItemExcessesMap(), 1);
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A plan with the encoded deltas that lead to it. Immutable. */
 public final class SharedPlan {
@@ -30,9 +31,10 @@ public final class SharedPlan {
 
   /**
    * Applies the deltas of {@code suffix} from this version on, and passes each new version to
-   * {@code onVersion}.
+   * {@code onVersion}. {@code checkSize} receives its size before it is built, and may throw.
    */
-  public SharedPlan extend(PlanChain suffix, Consumer<PlanVersion> onVersion) {
+  public SharedPlan extend(
+      PlanChain suffix, LongConsumer checkSize, Consumer<PlanVersion> onVersion) {
     Plan extended = plan;
     PlanVersion last = version;
     PlanChain.Builder joined = chain.toBuilder().setVersion(suffix.getVersion());
@@ -40,6 +42,8 @@ public final class SharedPlan {
     for (int index = first; first >= 0 && index < suffix.getDeltasCount(); index++) {
       joined.addBaseVersions(last.id()).addDeltas(suffix.getDeltas(index));
       PlanDelta delta = PlanCodec.decode(extended, suffix.getDeltas(index));
+      checkSize.accept(
+          (long) extended.size() + delta.itemNames().size() + delta.candidateKeys().length);
       extended = extended.extend(delta);
       last = last.extend(extended.getVersion(), delta);
       onVersion.accept(last);

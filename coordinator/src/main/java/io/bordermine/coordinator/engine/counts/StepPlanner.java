@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -146,7 +147,7 @@ public final class StepPlanner {
         settings.maxTrackedItemsets(), settings.tuning().memoryBytes() / BYTES_PER_ITEMSET);
   }
 
-  static long estimateByteSize(CountSums sums, long planSize) {
+  public static long estimateByteSize(CountSums sums, long planSize) {
     return sums.excesses.getByteSize() + BYTES_PER_ITEMSET * planSize;
   }
 
@@ -267,13 +268,14 @@ public final class StepPlanner {
 
   /** Both bounds leave out the absent sites' widths. */
   private Decision planPolls(long marginBound, long requiredBound, EarlyPolls early) {
-    SparseVector joins = search.selectJoins(marginBound);
+    Selection selection = selectJoins(marginBound, requiredBound);
+    SparseVector joins = selection.joins();
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount =
         snapshot.countProvenItemsets(minCount)
             - 1
-            + countAtLeast(joins.values(), minCount + layout.getPresentQuotaSum());
-    long requiredSize = plan.size() + countAtLeast(joins.values(), requiredBound);
+            + countJoins(selection, minCount + layout.getPresentQuotaSum());
+    long requiredSize = plan.size() + countJoins(selection, requiredBound);
     SizeBounds bounds = new SizeBounds(snapshot, settings.maxResultItemsets());
     boolean exceedsResultLimit =
         frequentCount > settings.maxResultItemsets()
@@ -288,7 +290,7 @@ public final class StepPlanner {
           true);
     }
     if (exceedsResultLimit || requiredSize > settings.maxTrackedItemsets()) {
-      return refineOrRefuse(bounds, joins, early);
+      return refineOrRefuse(bounds, selection, early);
     }
     if (estimateByteSize(sums, requiredSize) > settings.tuning().memoryBytes()) {
       return describeFailure(
@@ -299,7 +301,8 @@ public final class StepPlanner {
     // On dense data a small margin can hold far more itemsets than the result itself.
     long marginSize = plan.size() + joins.size() - requiredSize;
     boolean marginOmitted =
-        marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
+        selection.minBound() > marginBound
+            || marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
             || plan.size() + joins.size()
                 > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
             || goal.maxExpansions() == 0;
@@ -308,16 +311,45 @@ public final class StepPlanner {
     return createStep(joins, minBound, requiredBound, early);
   }
 
+  /** The joins whose bounds reach {@code minBound}. */
+  private record Selection(SparseVector joins, long minBound) {}
+
+  /**
+   * Raises the bound while more joins reach it than a plan has memory for. Selecting one takes
+   * about as much heap as tracking it.
+   */
+  private Selection selectJoins(long marginBound, long requiredBound) {
+    long freeBytes = settings.tuning().memoryBytes() - estimateByteSize(sums, plan.size());
+    long maxCount = Math.max(MIN_MARGIN_BUDGET, freeBytes / BYTES_PER_ITEMSET);
+    for (long bound = marginBound;
+        ;
+        bound = bound < requiredBound ? requiredBound : bound + Math.max(1, bound / 2)) {
+      Optional<SparseVector> joins = search.selectJoins(bound, maxCount);
+      if (joins.isPresent()) {
+        return new Selection(joins.get(), bound);
+      }
+    }
+  }
+
+  private long countJoins(Selection selection, long minBound) {
+    return minBound < selection.minBound()
+        ? search.countJoins(minBound)
+        : countAtLeast(selection.joins().values(), minBound);
+  }
+
   /**
    * Refuses a goal that exceeds the limit. While the suggested threshold may be far too high, and
    * the plan is small, a step toward half of that threshold comes first.
    */
-  private Decision refineOrRefuse(SizeBounds bounds, SparseVector joins, EarlyPolls early) {
+  private Decision refineOrRefuse(SizeBounds bounds, Selection selection, EarlyPolls early) {
+    SparseVector joins = selection.joins();
     long fittingCount =
         bounds.findFittingCount(
-            minCount, joins, search.sumItemCaps().values().stream().reduce(0L, Math::max));
+            Math.max(minCount, selection.minBound()),
+            joins,
+            search.sumItemCaps().values().stream().reduce(0L, Math::max));
     long nextCount = fittingCount / 2;
-    if (plan.size() + countAtLeast(joins.values(), nextCount) <= MAX_REFINED_PLAN_SIZE
+    if (plan.size() + countJoins(selection, nextCount) <= MAX_REFINED_PLAN_SIZE
         && nextCount > bounds.findExceedingCount(minCount, fittingCount)
         && createStep(joins, nextCount, nextCount, early) instanceof Step step) {
       return step;

@@ -69,7 +69,7 @@ public final class BuildHistory {
   /**
    * The tiers of one space that have been discarded in a row.
    *
-   * @param tooLarge whether the last reason was a site's refusal of the plan
+   * @param tooLarge whether the last reason was the plan's size, at a site or at the coordinator
    */
   record Defects(int count, String reason, boolean tooLarge, double support, long timeNanos) {
     boolean allowsFork() {
@@ -155,7 +155,7 @@ public final class BuildHistory {
     sizeFailures.add(failure);
   }
 
-  /** Records a tier that cannot go on. {@code tooLarge} says that a site has refused its plan. */
+  /** Records a tier that cannot go on. {@code tooLarge} says that it has exceeded a limit. */
   public void recordDefect(SearchSpace space, double support, String reason, boolean tooLarge) {
     int count = findDefects(space).map(Defects::count).orElse(0) + 1;
     defects.put(space, new Defects(count, reason, tooLarge, support, clock.getAsLong()));

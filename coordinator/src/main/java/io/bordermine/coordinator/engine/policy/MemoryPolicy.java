@@ -27,6 +27,26 @@ public record MemoryPolicy(
 
   private static final double MAX_MEMORY_RATIO = 1.25;
 
+  /** No step reserves its excesses, which may take all tiers up to three quarters of the heap. */
+  public static final double HARD_MEMORY_RATIO = 1.5;
+
+  /** The share of a step whatever the other tiers take, so that small queries go on. */
+  private static final double MIN_STEP_MEMORY_RATIO = 0.25;
+
+  /** Returns the bytes at which the step of {@code tier} is abandoned, among {@code tiers}. */
+  public static long computeStepLimit(TierView tier, List<TierView> tiers, EngineTuning tuning) {
+    long otherBytes =
+        tiers.stream()
+            .filter(other -> other.id() != tier.id())
+            .mapToLong(TierView::getByteSize)
+            .sum();
+    double ratio = HARD_MEMORY_RATIO - (double) otherBytes / tuning.memoryBytes();
+    long limit =
+        (long) (Math.clamp(ratio, MIN_STEP_MEMORY_RATIO, MAX_MEMORY_RATIO) * tuning.memoryBytes());
+    // A tier in service must survive the small steps that keep it current.
+    return tier.isServing() ? Math.max(limit, tier.getByteSize() + tier.getByteSize() / 8) : limit;
+  }
+
   /**
    * Returns the idle tiers without which {@code tier} may grow to {@code planSize}, or nothing if
    * the tiers in use and those with an irreplaceable vector leave too little memory.

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.counts.CountSums;
+import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.engine.storage.SiteVector;
@@ -30,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +47,7 @@ final class ReplayedSums {
   private final ReplyLog log;
   private final Executor workers;
   private final CountSums sums;
+  private final LongConsumer sizeCheck;
   private final Map<Long, PlanVersion> versions = new ConcurrentHashMap<>();
   private final Map<Chunk, SharedPlan> otherPlans = new ConcurrentHashMap<>();
   private final Set<String> lostSites = ConcurrentHashMap.newKeySet();
@@ -84,11 +88,14 @@ final class ReplayedSums {
     }
   }
 
-  ReplayedSums(NodeRuntime runtime, ReplyLog log) {
-    this(runtime, log, new CountSums(1));
+  /** {@code sizeCheck} is that of {@link CountSums#setSizeCheck}. */
+  ReplayedSums(NodeRuntime runtime, ReplyLog log, LongConsumer sizeCheck) {
+    this(runtime, log, new CountSums(1), sizeCheck);
   }
 
-  private ReplayedSums(NodeRuntime runtime, ReplyLog log, CountSums sums) {
+  private ReplayedSums(NodeRuntime runtime, ReplyLog log, CountSums sums, LongConsumer sizeCheck) {
+    this.sizeCheck = sizeCheck;
+    sums.setSizeCheck(sizeCheck);
     this.runtime = runtime;
     this.log = log;
     this.sums = sums;
@@ -96,8 +103,8 @@ final class ReplayedSums {
     versions.put(PlanVersion.EMPTY.id(), PlanVersion.EMPTY);
   }
 
-  ReplayedSums copy() {
-    ReplayedSums copy = new ReplayedSums(runtime, log, sums.copy());
+  ReplayedSums copy(LongConsumer copySizeCheck) {
+    ReplayedSums copy = new ReplayedSums(runtime, log, sums.copy(), copySizeCheck);
     copy.versions.putAll(versions);
     copy.otherPlans.putAll(otherPlans);
     copy.lostSites.addAll(lostSites);
@@ -172,9 +179,15 @@ final class ReplayedSums {
     versions.keySet().retainAll(keptIds);
     if (suffix.getDeltasCount() > 0 && suffix.getVersion() != plan.getVersion().id()) {
       boolean continuesPlan = suffix.getBaseVersionsList().contains(plan.getVersion().id());
-      plan = (continuesPlan ? plan : SharedPlan.EMPTY).extend(suffix, collectVersions(keptIds));
+      plan =
+          (continuesPlan ? plan : SharedPlan.EMPTY)
+              .extend(suffix, this::checkPlanSize, collectVersions(keptIds));
       sums.ensureCapacity(plan.getPlan().size());
     }
+  }
+
+  private void checkPlanSize(long planSize) {
+    sizeCheck.accept(StepPlanner.estimateByteSize(sums, Math.max(planSize, plan.getPlan().size())));
   }
 
   private Consumer<PlanVersion> collectVersions(Set<Long> ids) {
@@ -206,7 +219,9 @@ final class ReplayedSums {
                             chunk,
                             known.computeIfAbsent(
                                 chain.getVersion(),
-                                _ -> SharedPlan.EMPTY.extend(chain, collectVersions(usedIds)))),
+                                _ ->
+                                    SharedPlan.EMPTY.extend(
+                                        chain, this::checkPlanSize, collectVersions(usedIds)))),
                     workers)
                 .exceptionally(_ -> null));
   }
@@ -222,7 +237,11 @@ final class ReplayedSums {
         contributions,
         contribution ->
             addReport(contribution, 1)
-                .exceptionally(_ -> {
+                .exceptionally(failure -> {
+                  MemoryLimitException.findIn(failure)
+                      .ifPresent(limit -> {
+                        throw limit;
+                      });
                   lostSites.add(contribution.stored().getSite());
                   return null;
                 }));

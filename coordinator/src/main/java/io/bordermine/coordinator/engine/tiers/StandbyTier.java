@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
@@ -41,6 +42,11 @@ final class StandbyTier {
   private final ReplyLog log;
   private final long id;
   private final StandbyReports reports;
+  private final ReplayBudget budget;
+
+  /** Completes when the sums have first been computed, or have been given up. */
+  final CompletableFuture<Void> firstReplay = new CompletableFuture<>();
+
   private final Map<String, LoggedContribution> contributions = new LinkedHashMap<>();
   private final Map<String, LogEntry> forecasts = new LinkedHashMap<>();
   private final Map<String, String> nodesBySite = new HashMap<>();
@@ -60,7 +66,7 @@ final class StandbyTier {
   /** The last operation on the sums; null if they must be computed from the start. */
   private @Nullable CompletableFuture<ReplayedSums> sums;
 
-  /** Why the plan cannot be read. Only a new record of it can change that. */
+  /** Why the plan cannot be read, or does not fit. Only a new record of it can change that. */
   private @Nullable Throwable planFailure;
 
   /**
@@ -73,9 +79,10 @@ final class StandbyTier {
   private boolean planChanged;
   private boolean updating;
   private boolean taken;
-  private boolean closed;
+  private volatile boolean closed;
 
-  StandbyTier(NodeRuntime runtime, ReplyLog log, long id, long memoryBytes) {
+  StandbyTier(NodeRuntime runtime, ReplyLog log, long id, long memoryBytes, ReplayBudget budget) {
+    this.budget = budget;
     reports = new StandbyReports(runtime, memoryBytes);
     this.runtime = runtime;
     this.log = log;
@@ -137,7 +144,9 @@ final class StandbyTier {
   void copyFrom(StandbyTier parent) {
     CompletableFuture<ReplayedSums> original = parent.sums;
     if (original != null) {
-      sums = original.thenApplyAsync(ReplayedSums::copy, runtime.backgroundWorkers());
+      sums =
+          original.thenApplyAsync(
+              replayed -> replayed.copy(this::reserveBytes), runtime.backgroundWorkers());
       parent.sums = sums.thenCompose(_ -> original);
       contributions.putAll(parent.contributions);
       pending.addAll(parent.pending);
@@ -245,6 +254,14 @@ final class StandbyTier {
 
   void close() {
     closed = true;
+    budget.releaseTier(id);
+    firstReplay.complete(null);
+  }
+
+  private void reserveBytes(long byteSize) {
+    if (!closed) {
+      budget.reserveBytes(id, byteSize);
+    }
   }
 
   /** Returns the offset before which no entry causes any more reads. */
@@ -288,7 +305,9 @@ final class StandbyTier {
         history.stream().allMatch(change -> log.isReadable(change.records())) ? checkpoint : null;
     List<Change> changes = start == null ? List.of() : List.copyOf(history);
     CompletableFuture<ReplayedSums> empty =
-        loadPlans(CompletableFuture.completedFuture(new ReplayedSums(runtime, log)), changes);
+        loadPlans(
+            CompletableFuture.completedFuture(new ReplayedSums(runtime, log, this::reserveBytes)),
+            changes);
     if (start == null) {
       List<LoggedContribution> summed =
           getContributions().stream().filter(LoggedContribution::isSummed).toList();
@@ -340,7 +359,13 @@ final class StandbyTier {
               if (failure != null && !closed) {
                 LOGGER.info("Cannot replay a tier from the reply log: {}", failure.toString());
                 sums = null;
-                onFailure.accept(failure);
+                budget.releaseTier(id);
+                // The vectors would add up to the same size as the checkpoint.
+                MemoryLimitException.findIn(failure)
+                    .ifPresentOrElse(limit -> planFailure = limit, () -> onFailure.accept(failure));
+              }
+              if (failure == null || planFailure != null) {
+                firstReplay.complete(null);
               }
               updateSums();
             },

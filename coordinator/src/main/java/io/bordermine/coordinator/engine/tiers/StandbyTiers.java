@@ -20,11 +20,13 @@ public final class StandbyTiers implements LogReplicator.Listener {
   private final NodeRuntime runtime;
   private final LogReplicator replicator;
   private final long memoryBytes;
+  private final ReplayBudget budget;
   private Replay replay = new Replay();
   private boolean leading;
 
   public StandbyTiers(NodeRuntime runtime, LogReplicator replicator, long memoryBytes) {
     this.memoryBytes = memoryBytes;
+    budget = new ReplayBudget(runtime, memoryBytes);
     this.runtime = runtime;
     this.replicator = replicator;
   }
@@ -37,6 +39,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
   @Override
   public void onRewind() {
     replay.close();
+    budget.releaseAllTiers();
     replay = new Replay();
   }
 
@@ -111,6 +114,14 @@ public final class StandbyTiers implements LogReplicator.Listener {
       if (isAtEnd) {
         // Until here, a later checkpoint could have made the work needless.
         readOffset = endOffset;
+        if (!tiers.isEmpty() && !budget.hasReplayStarted()) {
+          budget.recordFirstReplay(
+              CompletableFuture.allOf(
+                  tiers.values().stream()
+                      .filter(StandbyTier::hasManifest)
+                      .map(tier -> tier.firstReplay)
+                      .toArray(CompletableFuture<?>[]::new)));
+        }
         tiers.values().forEach(tier -> tier.updateSums(endOffset));
       }
       if (!isAtEnd || hasUnreadRecords) {
@@ -138,7 +149,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
         StandbyTier tier =
             tiers.computeIfAbsent(
                 header.getTierId(),
-                id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes));
+                id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes, budget));
         if (header.getTier().hasManifest() && !tier.hasManifest()) {
           tiers.values().stream()
               .filter(other -> other.resembles(header.getTier().getManifest()))

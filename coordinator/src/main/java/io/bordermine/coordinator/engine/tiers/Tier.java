@@ -6,6 +6,7 @@ import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ItemTrend;
+import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
@@ -285,8 +286,17 @@ public final class Tier {
     return counts
         .getFailure()
         .or(() -> Optional.ofNullable(internalFailure))
-        .map(Throwable::toString)
+        .map(failure ->
+            MemoryLimitException.findIn(failure)
+                .map(Throwable::getMessage)
+                .orElse(failure.toString()))
         .or(advancer::getRefusal);
+  }
+
+  /** Returns whether its defect is a limit of a site or of this coordinator. */
+  boolean isTooLarge() {
+    return advancer.getRefusal().isPresent()
+        || counts.getFailure().flatMap(MemoryLimitException::findIn).isPresent();
   }
 
   /** Takes in the {@code changed} sites, and those whose contributions have changed. */
@@ -526,7 +536,9 @@ public final class Tier {
     @Override
     public void onFailure(Throwable cause) {
       if (state != TierState.CLOSED) {
-        LOGGER.warn("A tier cannot grow", cause);
+        if (MemoryLimitException.findIn(cause).isEmpty()) {
+          LOGGER.warn("A tier cannot grow", cause);
+        }
         internalFailure = cause;
       }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.CountSums;
+import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
@@ -57,6 +58,7 @@ public final class TierCounts {
   private Map<SiteVector, SiteReport> decodedReports = Map.of();
   private SharedPlan plan;
   private volatile int planSize;
+  private volatile long maxByteSize = Long.MAX_VALUE;
   private PlanVersion settled;
   private long revision;
   private long structureRevision;
@@ -86,8 +88,25 @@ public final class TierCounts {
     this.settled = settled;
     this.planSize = plan.getPlan().size();
     this.executor = task -> context.work().submitTask(planSize, task);
-    this.queue = new SumsQueue(context, sums);
+    this.queue =
+        new SumsQueue(
+            context,
+            sums.thenApply(initial -> {
+              initial.setSizeCheck(this::checkSize);
+              return initial;
+            }));
     this.absentSites = new AbsentSites(context, vectors, this);
+  }
+
+  /** Makes the sums fail once the plan and the sums exceed {@code limit} bytes. */
+  void setMaxByteSize(long limit) {
+    maxByteSize = limit;
+  }
+
+  private void checkSize(long byteSize) {
+    if (byteSize > maxByteSize) {
+      throw new MemoryLimitException(maxByteSize);
+    }
   }
 
   /** Returns an independent copy, which shares the vectors. */

@@ -314,10 +314,7 @@ public final class TierManager {
           .ifPresentOrElse(
               defect -> {
                 history.recordDefect(
-                    tier.getCounts().getSpace(),
-                    tier.getSupport(),
-                    defect,
-                    tier.advancer.getRefusal().isPresent());
+                    tier.getCounts().getSpace(), tier.getSupport(), defect, tier.isTooLarge());
                 discardTier(tier, defect);
               },
               tier.growth::checkProgress);
@@ -325,6 +322,14 @@ public final class TierManager {
     List<Site> changedSites = directory.takeChangedSites();
     tiers.values().forEach(tier -> tier.updateSites(changedSites));
     views = tiers.values().stream().map(Tier::createView).toList();
+    for (TierView view : views) {
+      Tier tier = getTier(view.id());
+      tier.getCounts()
+          .setMaxByteSize(
+              tier.growth.isIdle() && tier.isServing()
+                  ? Long.MAX_VALUE
+                  : MemoryPolicy.computeStepLimit(view, views, context.tuning()));
+    }
     failedTiers =
         tiers.values().stream().filter(tier -> tier.getLimitFailure().isPresent()).toList();
   }
