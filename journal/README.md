@@ -42,6 +42,9 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Stages, timeouts and answers that only improve](decisions/query-progress.md)
 - [Receipt identity](decisions/receipt-identity.md)
 - [The replica is inside the site](decisions/replica-inside-the-site.md)
+- [Marks, leadership ids and settings that a site replicates like a write](decisions/replicated-marks.md)
+- [A leader with a slow disk hands over](decisions/slow-leader-disk.md)
+- [Heap limits for a step and for the replay of stored tiers](decisions/tier-memory-limits.md)
 - [The reply log, and followers that keep every tier](decisions/reply-log.md)
 - [One client's retained results, and pages of saved ones](decisions/result-budgets.md)
 - [Delivering and retaining results](decisions/result-delivery.md)

@@ -49,7 +49,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.site }} stopped expiring batches because of a clock or an outdated cluster.json."
+          summary: "{{ $labels.site }} stopped expiring batches because of a clock."
       - alert: QueriesFailing
         expr: >-
           sum by (code) (rate(bordermine_query_errors_total{code=~"INTERNAL|OVERLOADED|TIMEOUT"}[5m])) > 0

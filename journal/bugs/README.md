@@ -19,7 +19,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L11 | [Expiring a replacement of a date emptied that date](loading/l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
 | L63 | [Expiring a replacement without ids empties its date](loading/l63-replacement-without-ids.md) | No bug; the changelog was wrong | None |
 | L13, O18 | [Wrong clocks misdated and expired batches](clocks/l13-clocks.md) | Partly fixed | `AutomaticWindowTest`; expected to fail: `AutomaticWindowTest.jumpDuringARebootOfEveryMachineExpiresNothing` |
-| L14 | [Lost coordinator disks undid changes in silence](coordinators/l14-lost-coordinator-disks.md) | Partly fixed | `RaftDamageTest`, `LostChangesTest`; expected to fail: `UnwitnessedLossTest.retirementSurvivesOldDisksOfTheTwoCoordinatorsThatConfirmedIt`, `LostChangesTest.lostCatalogStopsAnswersWhileTheOnlySiteWithItsMarkIsOff` |
+| L14 | [Lost coordinator disks undid changes in silence](coordinators/l14-lost-coordinator-disks.md) | Silence fixed by [replicated marks](../decisions/replicated-marks.md); recovery is a limit | `RaftDamageTest`, `LostChangesTest`, `ChangeMarkFaultsTest` |
 | L15 | [A corrupt last record was dropped as torn](sites/l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
 | L16 | [A passing disk fault discarded the Raft logs](coordinators/l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
 | L17 | [Ids and directories followed the order of the host list](membership/l17-host-order.md) | Fixed | `ClusterInitTest` |
@@ -95,7 +95,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W29 | [Python dropped the fields that say what an answer lacks](clients/w29-python-omitted-fields.md) | Fixed | `test_retries.py` |
 | W30 | [Python turned wrong options into other queries](clients/w30-python-options.md) | Fixed | `test_errors.py` |
 | W31 | [The former host of a moved primary acted as a second primary](membership/w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
-| W132 | [A change of an outdated state could be lost without a refusal](coordinators/w132-change-while-outdated.md) | Fixed | `LostChangesTest.catalogChangeOfAnOutdatedStateIsNotLostUnnoticed`, `additionToAnOutdatedStateIsNotLostUnnoticed` |
+| W132 | [A change of an outdated state could be lost without a refusal](coordinators/w132-change-while-outdated.md) | Fixed by [replicated marks](../decisions/replicated-marks.md) | `LostChangesTest.additionDuringARefusalIsNotOmittedAfterTheLossOfThatDisk` |
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Partly fixed | `NodeMoveTest`; expected to fail: `NodeMoveTest.replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
@@ -150,7 +150,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Partly fixed | `test_day_start.py`; expected to fail: `test_half_of_the_receipts_stored_one_day_early_is_refused`, `ArrivalDateTest.receiptsThatPythonStoredOneDayEarlyAreRefused` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`. Expected to fail: `test_padded_date_among_times_is_refused`, and 3 baskets in `test_few_or_mixed_padded_dates_are_refused` |
 | W102 | [One wrong clock misdated Python's undated receipts after a takeover](clocks/w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
-| W104 | [An old disk and bundle gave answers without an added site](membership/w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswersUntilItIsReplaced`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
+| W104 | [An old disk and bundle gave answers without an added site](membership/w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswers`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](coordinators/w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
 | W92 | [A dated reload counted twice if either load used Python](loading/w92-python-dated-reload.md) | Partly fixed | `ArrivalDateTest.datedReloadOfAnUndatedBatchOfAnotherClientIsRefused`, `test_arrival_dates.py`; expected to fail: `ArrivalDateTest.reloadOfHalfOfAnUndatedBatchOfAnotherClientIsRefused`, `ArrivalDateTest.undatedBatchOfAnotherClientIsFoundAfterManyUncertainDates`, `ArrivalDateTest.undatedBatchWithTheRunDateInItsIdIsCompared`, `ArrivalDateTest.datedReloadWithABatchIdIsComparedWithOtherDates`, `OutdatedListingTest.everyConcurrentUndatedCopyIsRecognized` |
 | W93 | [A correction of every receipt hid an undated load](loading/w93-correction-hid-undated-load.md) | Fixed | `ArrivalDateTest.datedReloadOfACorrectedUndatedLoadIsRefused` |
@@ -191,7 +191,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | S24 | [An analyst's answer inherited the rows of a withheld one](security/s24-inherited-rows.md) | Fixed | `DisclosureTest.rowsOfALowerThresholdDoNotReachAnalystsThroughALaterAnswer` |
 | S25 | [An administrator's result id opened a refused scope](security/s25-retained-result-scope.md) | Fixed | `DisclosureTest.resultIdOfAnAdministratorOpensOnlyAPermittedScope` |
 | S26 | [A restored or empty list undid revocations at clients](security/s26-client-revocation-list.md) | Fixed; a restore needs a manual step | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
-| S27 | [An old bundle lowered `minDisclosedCount`](security/s27-outdated-disclosure.md) | Partly fixed | `OutdatedBundleTest`; expected to fail: `OutdatedBundleTest.savedResultStaysDeniedWhileNoSiteReports` |
+| S27 | [An old bundle lowered `minDisclosedCount`](security/s27-outdated-disclosure.md) | Fixed by [replicated marks](../decisions/replicated-marks.md) | `OutdatedBundleTest` |
 | S28 | [A former leader kept the `minDisclosedCount` of its last term](security/s28-former-leader-old-value.md) | Fixed | `OutdatedBundleTest.formerLeaderAppliesALaterRaiseToItsRetainedResult` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
@@ -253,7 +253,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O8 | [An uncertain site delayed queries of other sites](queries/o8-uncertain-site-outside-scope.md) | Fixed | `MonotonicCutTest.uncertainSiteDelaysOnlyTheScopesThatHaveIt` |
 | O9 | [`unlistedUpperBound` rose in a top-k stream](queries/o9-top-k-bound.md) | Fixed | `ConvergedAnswerTest.unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced` |
 | O10 | [A follower called a live result expired](results/o10-follower-expired.md) | Fixed | `ResultLifetimeTest.followerWithoutALeaderDoesNotReportAResultAsExpired` |
-| O11 | [Two restarted coordinators wait for the third](coordinators/o11-two-restarted-coordinators.md) | Open | `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird`; expected to fail: `CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` |
+| O11 | [Two restarted coordinators wait for the third](coordinators/o11-two-restarted-coordinators.md) | Limit | `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird`, `CoordinatorGroupTest.twoRestartedCoordinatorsNameTheThirdAndAnswerOnceItRuns` |
 | O12 | [Short clean files are refused](readers/o12-clean-files-refused.md) | Open | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`; expected to fail: `AmbiguousInputTest` |
 | O13 | [A `%u` escape, quoted numbers, and a catalog cached under a reused version](readers/o13-lenient-input.md) | Fixed | `ClusterInitTest.namesInvalidSetting` |
 | O13 | [A long batch id got 400](loading/o13-long-batch-id.md) | Fixed | `SiteRoutesTest` |
@@ -284,7 +284,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O35 | [One slow download blocked other saved results](results/o35-saved-result-cache.md) | Fixed | `RequestMemoryTest.downloadThatFillsTheCacheDoesNotBlockAnotherSavedResult` |
 | O36 | [A short pause of a site hid an administrator's saved result](results/o36-save-during-outage.md) | Fixed | `ScopeDisclosureTest.saveWaitsForTheDatesOfASlowSite` |
 | O37 | [An analyst could not name a rare item with a space](results/o37-rare-item-names.md) | Fixed | `ItemSpellingsTest` |
-| O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](coordinators/o38-rebooted-sites-prove-no-disk.md) | Open | expected to fail: `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
+| O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](coordinators/o38-rebooted-sites-prove-no-disk.md) | Fixed by [replicated marks](../decisions/replicated-marks.md) | `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
 | O39 | [`backup` and `restore` in a copied local directory used the original](sites/o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | O40 | [A saved result that was corrupt on all three disks kept both followers unready](results/o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
 | O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](membership/o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
@@ -327,6 +327,9 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O121 | [A click on a tab was lost after a typed threshold](console/o121-lost-tab-click.md) | Fixed | `input.test.js` |
 | O123 | [Real sales at 00:00 or at UTC midnight were refused](readers/o123-sales-at-midnight-refused.md) | Partly fixed | `InputOptionsTest.readsReceiptsLikePython`, `dateOptionsApplyToUnusedDates`; expected to fail: `test_minute_with_four_sales_at_midnight_needs_no_option`, `InputOptionsTest.unusedMidnightBesideOtherTimesEqualsStatedDate` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](coordinators/o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
+| C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
+| C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest` |
+| O131 | [`unlistedUpperBound` rose at a lower threshold](coordinators/o131-bound-at-lower-threshold.md) | Fixed | `SiteOutageTest.unlistedBoundDoesNotRiseWhenAStreamLowersItsThresholdToIt` |
 | O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Open | Expected to fail: `InputOptionsTest.unusedDateInAnotherSpellingEqualsStatedDate` |
 | O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Fixed | `UnassignedKeyTest.spellingOfPathDoesNotHideDateOrSite`, `test_ingest_reads_an_unlinked_file`, `test_index_of_bytes_needs_no_parameter` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |

@@ -1,5 +1,7 @@
 # L54: one primary's old `cluster.json` expired batches of the current window
 
+This describes release 0.4.0. [Replicated marks](../../decisions/replicated-marks.md) have since replaced its mechanism and closed its open cases.
+
 **Found by** the independent test of the operator's procedures. 0.3.0 has it too.
 
 **How it showed.** The window was raised from 30 to 90 days. The primary's machine returned with an older disk, which also held its bundle. Within seconds both copies had expired every batch older

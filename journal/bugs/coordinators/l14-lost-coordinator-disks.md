@@ -1,5 +1,7 @@
 # L14: lost coordinator disks undid changes in silence
 
+This describes release 0.4.0. [Replicated marks](../../decisions/replicated-marks.md) have since replaced its mechanism and closed its open cases.
+
 Found by the independent test of 0.3.0. One coordinator was down during a catalog change and a retirement, the other two lost their disks, and the old
 catalog and the retired site returned without a word. From the documents: a single coordinator with two corrupt state files started empty.
 

@@ -1,6 +1,6 @@
 # O11: two restarted coordinators wait for the third
 
-**Found by** the independent test of 0.3.0. **Open:** the wait is needed for a right answer.
+**Found by** the independent test of 0.3.0. **Limit:** the wait is needed for a right answer.
 
 **How it showed.** C stays down, and A and B restart at the same time with their own disks. Queries fail until C runs. Restarts in turn work.
 
@@ -26,4 +26,4 @@ then elected a leader and served the old catalog. Requiring the proof from share
 failure. It is wrong if both have run elsewhere in between, so it weakens the guard, and it does not help after a power cut.
 
 **Test.** `ReplicatedStoreTest.twoRestartedMembersWaitForTheThird` runs history 2, and fails with that attempt.
-`CoordinatorGroupTest.twoRestartedCoordinatorsAnswerWithoutTheThird` runs history 1, and is expected to fail.
+`CoordinatorGroupTest.twoRestartedCoordinatorsNameTheThirdAndAnswerOnceItRuns` runs history 1.

@@ -1,5 +1,7 @@
 # O124: with one copy down, analysts' queries waited after a coordinator's start
 
+This describes release 0.4.0. [Replicated marks](../../decisions/replicated-marks.md) have since replaced its mechanism and closed its open cases.
+
 **Found by** the independent test of the fix of [S27](../security/s27-outdated-disclosure.md), which caused it. No release has it.
 
 **How it showed.** With one copy of `north` stopped, an analyst's query of `south` with `timeoutMs` 1000 took over 4 s after a restart of the coordinator. That breaks P111 and P58.

@@ -1,5 +1,7 @@
 # O38: a restarted coordinator waits for an absent site if the other sites have rebooted
 
+This describes release 0.4.0. [Replicated marks](../../decisions/replicated-marks.md) have since replaced its mechanism and closed its open cases.
+
 **Found by** seed 398 of `ClusterSimulationTest.queriesCountsAndWatchesConvergeDuringOutages`, one of 500. **Open.** It came with the fix of [W14](../membership/w14-former-host-evidence.md).
 
 **How it showed.** One of two sites was off. The other's machines had just rebooted when the coordinator's process restarted. Every query then waited for the absent site.

@@ -1,5 +1,7 @@
 # W132: a change of an outdated state could be lost without a refusal
 
+This describes release 0.4.0. [Replicated marks](../../decisions/replicated-marks.md) have since replaced its mechanism and closed its open cases.
+
 **Found by** the independent test of the operator's tools. No release has the fault, because none has [marks](l14-lost-coordinator-disks.md#marks).
 
 **How it showed.** The coordinator started from a disk with catalog 1, had lost catalog 2, and refused queries. Catalog 3 was confirmed. The operator put back the disk with

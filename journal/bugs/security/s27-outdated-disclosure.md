@@ -1,5 +1,7 @@
 # S27: a coordinator's old `cluster.json` lowered `minDisclosedCount`
 
+This describes release 0.4.0. [Replicated marks](../../decisions/replicated-marks.md) have since replaced its mechanism and closed its open cases.
+
 **Found by** the review of the other settings that an old bundle brings back, after [L54](../clocks/l54-outdated-settings.md).
 
 **How it showed.** The sites ran with 5. A coordinator started with a bundle that had 2, and answered an analyst's query with `minCount` 2.

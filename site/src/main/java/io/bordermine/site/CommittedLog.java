@@ -86,7 +86,6 @@ public interface CommittedLog {
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
 
-
   /**
    * Adopts the coordinators' assignment unless its epoch is lower. Call it on the site's event
    * loop.

@@ -26,7 +26,8 @@ final class SaveCommandTest {
 
   SaveCommandTest(@TempDir Path directory) throws Exception {
     this.directory = directory;
-    cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+    // A save needs a site that takes writes, also while the first one is off.
+    cluster = ClusterFixture.startCluster(directory, "--sites=2", "--no-count-ahead");
     client = cluster.createClient();
     // The 15 items have 14 million rules.
     String text = "tea\n".repeat(1000) + "a b c d e f g h i j k l m n o\n".repeat(2);

@@ -193,7 +193,7 @@ final class MembershipCommands {
   @Command(
       name = "confirm-cut",
       description =
-          "States that no coordinator's disk was lost, restored or outdated, so that restarted coordinators answer before every site has reported. If that is false, a cut can go backwards.")
+          "States that no coordinator's disk was lost, restored or outdated, so that restarted coordinators answer before every site has reported. If that is false, a cut can go backwards. Once no site is uncertain, it accepts the loss of changes.")
   static final class ConfirmCut implements Runnable {
     @Mixin private ConnectionOptions connection;
 

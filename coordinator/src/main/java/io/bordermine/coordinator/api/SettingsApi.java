@@ -25,7 +25,7 @@ public record SettingsApi(SettingsService settings, LeaderRouter router) {
 
   private void handleGet(Context context) throws InterruptedException, ExecutionException {
     Requests.rejectQueryParameters(context);
-    writeSettings(context, settings.confirmSettings());
+    writeSettings(context, settings.readSettings());
   }
 
   private void handlePost(Context context)

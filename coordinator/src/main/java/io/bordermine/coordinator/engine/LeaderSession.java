@@ -87,7 +87,6 @@ final class LeaderSession implements ChildRegistry.Listener {
       EpochVerifier epochs,
       ClusterStateStore store,
       LogReplicator replicator) {
-
     this.children = children;
     this.store = store;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);

@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class MiningEngine implements QueryEngine {
   private final NodeRuntime runtime;
   private final EngineSettings settings;
-
   private final ClusterStateStore store;
   private final LogReplicator replicator;
   private final StandbyTiers standby;
@@ -61,7 +60,6 @@ public final class MiningEngine implements QueryEngine {
       MeterRegistry registry) {
     this.runtime = runtime;
     this.settings = settings;
-
     this.store = store;
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());

@@ -400,8 +400,8 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
 
   /** Runs {@code request} on the event loop, and fails on a follower. */
   <T> CompletableFuture<T> composeAsLeader(Function<LeaderTerm, CompletableFuture<T>> request) {
-    return CompletableFuture.supplyAsync(() -> request.apply(requireTerm()), loop)
-        .thenCompose(Function.identity());
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(_ -> request.apply(requireTerm()), loop);
   }
 
   void initializeSettings(SharedSettings configured) {

@@ -150,9 +150,7 @@ public final class MembershipService {
           observation.requireRestorable();
           return changeMembership(editor ->
               editor.restoreSite(observation.record(), observation.computeRestoreEpoch()));
-        })
-        // The restored site may be the only one that can store the mark.
-        .thenCompose(snapshot -> store.getDocuments().confirmChanges().thenApply(_ -> snapshot));
+        });
   }
 
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */

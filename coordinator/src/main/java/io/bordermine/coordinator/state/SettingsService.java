@@ -43,10 +43,12 @@ public final class SettingsService {
 
   /** Fails with {@code UNAVAILABLE} on a follower, or while a site may hold later values. */
   public CompletableFuture<SharedSettings> confirmSettings() {
-    return store
-        .composeAsLeader(LeaderTerm::confirmSettings)
-        .thenCompose(_ -> store.getDocuments().confirmLeadership())
-        .thenApply(_ -> getSettings());
+    return store.composeAsLeader(LeaderTerm::confirmSettings).thenApply(_ -> getSettings());
+  }
+
+  /** Like {@link #confirmSettings}, and also fails on a leader that has been replaced. */
+  public CompletableFuture<SharedSettings> readSettings() {
+    return store.getDocuments().confirmLeadership().thenCompose(_ -> confirmSettings());
   }
 
   /** Returns the new values once a site has stored them. */
@@ -72,7 +74,7 @@ public final class SettingsService {
     SharedSettings stored = getSettings();
     return stored.getVersion() == 1 && !stored.toBuilder().clearVersion().build().equals(configured)
         ? Optional.of(
-            ("the stored settings (%s) apply, not those in the leader's cluster.json (%s). `bordermine cluster settings` with the intended values ends this warning")
+            "the stored settings (%s) apply, not those in the leader's cluster.json (%s). `bordermine cluster settings` with the intended values ends this warning"
                 .formatted(describeSettings(stored), describeSettings(configured)))
         : Optional.empty();
   }

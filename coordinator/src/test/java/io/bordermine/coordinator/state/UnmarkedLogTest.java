@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ class UnmarkedLogTest {
     assertEquals(0, readSnapshot(fixture).getChangeMarksCount());
 
     fixture.faults.failingSyncCount = failingDisk ? Integer.MAX_VALUE : 0;
+    fixture.store.initializeSettings(SharedSettings.getDefaultInstance());
     List<CompletableFuture<Void>> publications = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       publications.add(fixture.startPublish(createCut(2, 5)));
@@ -42,7 +44,9 @@ class UnmarkedLogTest {
     assertTrue(publications.stream().allMatch(CompletableFuture::isDone));
     publications.forEach(fixture::waitFor);
     fixture.faults.failingSyncCount = 0;
+    fixture.simulation.runFor(Duration.ofSeconds(2));
     fixture.publishCut(createCut(2, 5));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
     assertEquals(1, readSnapshot(fixture).getChangeMarksCount());
   }
 

@@ -154,7 +154,7 @@ final class PrimaryRole implements Cancellable {
       }
       peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
-copy.coordinatorRecord().mergePeerRecord(reply.getCoordinatorRecord());
+      copy.coordinatorRecord().mergePeerRecord(reply.getCoordinatorRecord());
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);

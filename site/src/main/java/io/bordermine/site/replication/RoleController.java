@@ -29,7 +29,6 @@ final class RoleController {
   private final AssignmentFile file;
   private final NodeSurvey survey;
   private final ProcessIds processIds;
-
   private final Optional<CommitWitness> witness;
   private Cancellable surveyListener = () -> {};
   private volatile SiteAssignment stored = AssignmentFile.UNKNOWN;

@@ -31,7 +31,6 @@ public final class AutomaticWindow {
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final ClockMonitor clock;
-
   private Cancellable timer = () -> {};
   private CompletableFuture<Void> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;

@@ -230,6 +230,15 @@ class MembershipCommandsTest {
       cluster.killProcess("coordinator-0");
       cluster.restoreDisk("coordinator-0", oldDisk);
       cluster.startProcesses("coordinator-0");
+      ClusterFixture.waitUntil(
+          "the refusal",
+          () ->
+              client
+                  .callCoordinator(ApiRequest.createGet("/v1/status"))
+                  .path("warnings")
+                  .toString()
+                  .contains("queries are refused"));
+      runCommand("confirm-cut").assertSuccess();
       assertEquals(1, runQuery(cluster).basketCount());
     }
   }

@@ -19,12 +19,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Changes the catalog and the settings while sites are off, each site loses one disk at a time, and
  * all coordinators return with old or empty disks. No answer may lack a confirmed change.
  */
+@Tag("slow")
 class ChangeMarkFaultsTest {
   private static final int STEP_COUNT = 80;
 

@@ -113,6 +113,7 @@ final class ClusterScenario {
   }
 
   private void runStep(double faultRate) {
+    cluster.acceptLostChanges();
     if (random.nextDouble() < faultRate) {
       faults.injectFault();
     }
@@ -131,6 +132,7 @@ final class ClusterScenario {
     faults.healAll();
     cluster.waitUntilRecovered();
     cluster.simulation.runFor(Duration.ofSeconds(30));
+    cluster.acceptLostChanges();
     IntStream.range(0, cluster.sites.size()).forEach(site -> client.insertBatch(site, "tea jam"));
     checkQuiescentSets();
     AnswerStream stream = client.runQuery("0.1", AllowLag.NONE);

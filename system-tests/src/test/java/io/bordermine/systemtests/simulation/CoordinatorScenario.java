@@ -54,6 +54,7 @@ final class CoordinatorScenario {
     workload.loadWindows(cluster.sites);
     client.queryCounts("0.5");
     for (int step = 0; step < STEP_COUNT; step++) {
+      cluster.acceptLostChanges();
       runStep();
       documents.sendReads();
       cluster.simulation.runFor(Duration.ofMillis(random.nextInt(6000)));
@@ -66,6 +67,7 @@ final class CoordinatorScenario {
             SimulatedCluster.TIMEOUT));
     cluster.waitUntilHealthy();
     cluster.simulation.runFor(Duration.ofSeconds(30));
+    cluster.acceptLostChanges();
     client.queryCounts("0.5");
     workload.checkNoInternalErrors();
     client.checkHistory();
@@ -90,6 +92,7 @@ final class CoordinatorScenario {
   }
 
   private void sendQuery(Set<String> sites) {
+    cluster.acceptLostChanges();
     client.sendQuery(
         cluster.getLeader().getEngine(),
         new QueryEngine.Query(

@@ -41,6 +41,7 @@ class MembershipFaultsTest {
     Simulation simulation = cluster.simulation;
     RandomGenerator random = simulation.getRandom();
     for (int step = 0; step < 150; step++) {
+      cluster.acceptLostChanges();
       Site site = faults.chooseElement(cluster.sites);
       MembershipService membership = cluster.getLeader().getMembership();
       switch (random.nextInt(20)) {
@@ -82,6 +83,7 @@ class MembershipFaultsTest {
       client.insertBatch(index, "tea jam");
     }
     cluster.waitUntilHealthy();
+    cluster.acceptLostChanges();
     client.queryCounts("0.1");
     client.checkHistory();
     return cluster.sites.stream().mapToLong(site -> site.getAssignment().getEpoch()).sum();

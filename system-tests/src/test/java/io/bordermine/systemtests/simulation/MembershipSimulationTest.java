@@ -72,10 +72,12 @@ class MembershipSimulationTest {
 
   /** Replaces the first primary by a spare that the survivor cannot reach. */
   private void assignUnreachableSpare() {
+    keepSpareEmpty();
     client.insertBatch(0, "tea");
-    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
     replaceNode(firstPrimary);
     simulation.runFor(Duration.ofSeconds(3));
+    simulation.getNetwork().clearFaults();
+    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
   }
 
   /** A spare that followed the log would repair a corrupt batch. */
@@ -195,7 +197,9 @@ class MembershipSimulationTest {
     cluster.waitUntilHealthy();
     client.insertBatch(2, "jam");
     restartWithOldDisk(coordinator, snapshot);
-    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    callService(service -> service.confirmCut(false));
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
   }
 
@@ -242,9 +246,9 @@ class MembershipSimulationTest {
 
   @Test
   void survivorThatLosesItsDiskDoesNotPairWithTheEmptySpare() {
+    keepSpareEmpty();
     client.insertBatch(0, "tea");
     firstPrimary.machine.crash();
-    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
     simulation.waitUntil(() -> site.getAssignment().getEpoch() == 2, MINUTE);
     restartWithEmptyDisk(firstReplica.machine);
     simulation.getNetwork().clearFaults();

@@ -137,6 +137,7 @@ final class RecordingClient {
 
   /** Continues the stream {@code previous} at another threshold, as a topK search does. */
   AnswerStream continueQuery(AnswerStream previous, QueryEngine.Query request) {
+    history.hasContinuedStreams = true;
     QueryEngine engine = cluster.getLeader().getEngine();
     AnswerStream stream = new AnswerStream(engine, request);
     stream.subscription = engine.continueQuery(previous.subscription, request, stream);

@@ -9,6 +9,7 @@ import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.RaftModel;
 import io.bordermine.coordinator.state.SettingsService;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
@@ -257,6 +258,20 @@ final class SimulatedCluster {
     return coordinators
         + ", unhealthy sites: "
         + sites.stream().filter(site -> !site.isHealthy()).toList();
+  }
+
+  /**
+   * Accepts the changes that a single coordinator has lost, as {@code confirm-cut} does, without
+   * confirming any site. Its configuration has already repeated each lost addition.
+   */
+  void acceptLostChanges() {
+    Coordinator leader = getLeader();
+    if (raft == null
+        && leader.machine.isRunning()
+        && leader.listWarnings().toString().contains(LossNotice.REFUSAL)) {
+      var _ = leader.getStore().getDocuments().deleteDocument(LossNotice.DOCUMENT_NAME);
+      simulation.runFor(Duration.ofMillis(100));
+    }
   }
 
   Coordinator getLeader() {

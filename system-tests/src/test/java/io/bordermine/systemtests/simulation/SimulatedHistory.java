@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * histories, each of which is checked against its own log of the restored site.
  */
 final class SimulatedHistory {
+  /** Only a stream that lowers its threshold may have a bound equal to its {@code minCount}. */
+  boolean hasContinuedStreams;
+
   static final LocalDate START_DATE = LocalDate.ofInstant(SimulatedNode.START_TIME, ZoneOffset.UTC);
 
   final RecordedBatches batches = new RecordedBatches();
@@ -192,6 +195,7 @@ final class SimulatedHistory {
         long unlistedBound = answer.line().unlistedUpperBound();
         assertTrue(
             unlistedBound > answer.line().minCount()
+                || (hasContinuedStreams && unlistedBound == answer.line().minCount())
                 || unlistedBound < query.threshold().getMinCount(expected),
             () ->
                 "%s appears complete, but its scope has %d baskets"

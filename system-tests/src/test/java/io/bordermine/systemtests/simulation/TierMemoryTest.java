@@ -36,6 +36,7 @@ class TierMemoryTest extends SimulatedClusterTest {
   private static final String SALE = createBundle(15).replace('i', 's');
 
   private long peakItemsetCount;
+  private String lastError = "";
 
   private void startSites(int siteCount, long memoryBytes, String baskets) {
     startCluster(
@@ -75,7 +76,7 @@ class TierMemoryTest extends SimulatedClusterTest {
     return outcome;
   }
 
-  private static QueryEngine.Listener createListener(CompletableFuture<String> outcome) {
+  private QueryEngine.Listener createListener(CompletableFuture<String> outcome) {
     return new QueryEngine.Listener() {
       @Override
       public void onAnswer(Answer answer) {
@@ -84,6 +85,7 @@ class TierMemoryTest extends SimulatedClusterTest {
 
       @Override
       public void onError(BordermineException error) {
+        lastError = error.toString();
         outcome.complete(error.getCode().name());
       }
     };
@@ -125,18 +127,9 @@ class TierMemoryTest extends SimulatedClusterTest {
   }
 
   /** Each site names candidates of its own, whose number no plan foretells. */
-  @Test
-  void stepWhoseExcessesOutgrowTheMemoryIsAbandonedAcrossFailovers() {
-    SeededRuns.runSeeds(
-        4,
-        seed -> {
-          var test = new TierMemoryTest();
-          test.refuseOversizedStep(seed);
-          return seed;
-        });
-  }
-
-  private void refuseOversizedStep(long seed) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void stepWhoseExcessesOutgrowTheMemoryIsAbandonedAcrossFailovers(long seed) {
     var settings =
         EngineSettings.create(false, 5_000_000, EngineSettings.DEFAULT_ALPHA)
             .withTuning(SimulatedTuning.createEngineTuning(1 << 20, 1000, 20_000, 1 << 24));
@@ -159,12 +152,8 @@ class TierMemoryTest extends SimulatedClusterTest {
       cluster.startIfStopped(leader);
       runSeconds(15);
     }
-    var stream =
-        client.runUntilConverged(
-            new Threshold.MinCount(1), QueryEngine.Scope.ALL, SimulatedCluster.TIMEOUT);
-    assertTrue(
-        String.valueOf(stream.error).contains("that are left for it"),
-        String.valueOf(stream.error));
+    assertEquals(ErrorCode.RESULT_TOO_LARGE.name(), awaitOutcome(sendQuery(1, Set.of())));
+    assertTrue(lastError.contains("that are left for it"), lastError);
     assertEquals(EXACT, awaitOutcome(sendQuery(100, Set.of())));
   }
 

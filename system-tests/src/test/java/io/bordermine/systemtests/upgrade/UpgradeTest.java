@@ -189,6 +189,7 @@ final class UpgradeTest {
       Files.move(cluster.getDataDirectory("coordinator-0"), directory.resolve("lost"));
       cluster.startProcesses();
       runCommand("restore", "--id=coordinator-0", directory.resolve("coordinator-backup"));
+      runCommand("cluster", "confirm-cut");
       assertDocumentsUnchanged(client);
       assertAnswerUnchanged(client);
     }

@@ -81,8 +81,8 @@ final class ReplayBudget {
                     file.write(unfinishedCount, ByteBuffer.allocate(1));
                   }
                 })
-            .handle((_, _) -> replay)
-            .thenCompose(started -> started)
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> replay)
             .thenCompose(_ ->
                 Tasks.runAsync(runtime.diskExecutor(), () -> runtime.disk().delete(FILE_NAME)));
   }

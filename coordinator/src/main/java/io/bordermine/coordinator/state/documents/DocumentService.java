@@ -75,9 +75,8 @@ public final class DocumentService implements DocumentStore {
 
   @Override
   public CompletableFuture<Void> confirmChanges() {
-    return CompletableFuture.supplyAsync(
-            () -> requireTerm.get().getConfirmations().confirmLastChange(""), runtime.loop())
-        .thenCompose(Function.identity());
+    return CompletableFuture.supplyAsync(requireTerm, runtime.loop())
+        .thenComposeAsync(term -> term.getConfirmations().confirmLastChange(""), runtime.loop());
   }
 
   /** Returns why this coordinator lacks something that was confirmed as saved. */

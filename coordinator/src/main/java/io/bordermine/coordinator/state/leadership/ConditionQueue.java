@@ -4,9 +4,8 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -14,8 +13,10 @@ import java.util.function.Supplier;
 /** Requests that wait for a condition, each with a timeout. Confined to the event loop. */
 final class ConditionQueue {
   private final EventLoop loop;
-  private final Map<CompletableFuture<Void>, BooleanSupplier> conditions = new LinkedHashMap<>();
+  private final List<Request> requests = new ArrayList<>();
   private String closeReason = "";
+
+  private record Request(BooleanSupplier condition, CompletableFuture<Void> result) {}
 
   ConditionQueue(EventLoop loop) {
     this.loop = loop;
@@ -34,16 +35,16 @@ final class ConditionQueue {
     if (condition.getAsBoolean()) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    conditions.put(result, condition);
+    var request = new Request(condition, new CompletableFuture<>());
+    requests.add(request);
     loop.schedule(
         timeout,
         () -> {
-          if (conditions.remove(result) != null) {
-            LeaderTerm.failRequest(result, describeTimeout.get());
+          if (requests.remove(request)) {
+            LeaderTerm.failRequest(request.result, describeTimeout.get());
           }
         });
-    return result;
+    return request.result;
   }
 
   EventLoop getLoop() {
@@ -51,20 +52,17 @@ final class ConditionQueue {
   }
 
   void checkConditions() {
-    List<CompletableFuture<Void>> satisfied =
-        conditions.entrySet().stream()
-            .filter(entry -> entry.getValue().getAsBoolean())
-            .map(Map.Entry::getKey)
-            .toList();
-    satisfied.forEach(conditions::remove);
-    satisfied.forEach(result -> result.complete(null));
+    List<Request> satisfied =
+        requests.stream().filter(request -> request.condition.getAsBoolean()).toList();
+    requests.removeAll(satisfied);
+    satisfied.forEach(request -> request.result.complete(null));
   }
 
   /** Fails all present and later requests with {@code message}. */
   void close(String message) {
     closeReason = message;
-    List<CompletableFuture<Void>> results = List.copyOf(conditions.keySet());
-    conditions.clear();
-    results.forEach(result -> LeaderTerm.failRequest(result, message));
+    List<Request> pending = List.copyOf(requests);
+    requests.clear();
+    pending.forEach(request -> LeaderTerm.failRequest(request.result, message));
   }
 }

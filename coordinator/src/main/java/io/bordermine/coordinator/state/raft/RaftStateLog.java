@@ -49,7 +49,6 @@ public final class RaftStateLog implements StateLog {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final long MIN_FREE_BYTES = 16 << 20;
   private static final int WRITE_PROBE_BYTES = 4 << 20;
-
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("raft-", 0).daemon().factory();
 
