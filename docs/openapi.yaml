@@ -425,6 +425,26 @@ paths:
           description: The new membership
           content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    get:
+      tags: [coordinator]
+      summary: Read the settings that the coordinators store
+      responses:
+        "200":
+          description: The settings
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [coordinator]
+      summary: Change the given settings (administrator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+      responses:
+        "200":
+          description: The settings after the change
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/membership/confirm-cut:
     post:
       tags: [coordinator]
@@ -790,6 +810,7 @@ components:
         cutAgeMs: {type: [integer, "null"]}
         scope: {$ref: "#/components/schemas/Scope"}
         catalogVersion: {type: integer, format: int64, description: Only with a level}
+        mixedValues: {type: object, additionalProperties: {type: string}, description: "The level's values that a filtered category contains in part, each with the category that it counts as"}
         membership:
           type: object
           properties:
@@ -1133,6 +1154,13 @@ components:
       properties:
         node: {type: string}
         replacement: {$ref: "#/components/schemas/Node"}
+    Settings:
+      type: object
+      additionalProperties: false
+      properties:
+        windowDays: {type: integer, minimum: 0, maximum: 36500, description: 0 if only clients expire batches}
+        timeZone: {type: string}
+        minDisclosedCount: {type: integer, minimum: 1, maximum: 1000000}
     Membership:
       type: object
       properties:

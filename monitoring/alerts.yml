@@ -49,7 +49,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.site }} stopped expiring batches because of a clock or an outdated cluster.json."
+          summary: "{{ $labels.site }} stopped expiring batches because of a clock."
       - alert: BatchesExpiredEarly
         expr: bordermine_retained_reinsertable_baskets > 0
         for: 15m

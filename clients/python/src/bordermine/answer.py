@@ -79,6 +79,8 @@ class Answer:
     basket_count_bounds: Interval | None = None
     #: Whether the rows of a comparison or of substitutes have bounds in place of counts.
     has_intervals: bool = False
+    #: The values of a level that a filtered category contains in part, and their categories.
+    mixed_values: dict[str, str] = field(default_factory=dict)
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
         """Download the itemsets, by default by descending count.
@@ -187,6 +189,7 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         basket_count_bounds=parse_basket_count_bounds(line),
         has_intervals=line.get("hasIntervals", False),
         stage_millis=line.get("stageMillis", {}),
+        mixed_values=line.get("mixedValues", {}),
     )
 
 

@@ -73,7 +73,7 @@ public final class IngestionService {
   }
 
   public ZoneId getTimeZone() {
-    return settings.timeZone();
+    return log.getWindow().timeZone();
   }
 
   public ReplicatedLog getLog() {
@@ -139,11 +139,11 @@ public final class IngestionService {
   private void checkWindow(int epochDay) {
     if (epochDay != RecordHeader.UNDATED) {
       window.resolveDate(LocalDate.ofEpochDay(epochDay));
-    } else if (settings.windowDays() > 0) {
+    } else if (log.getWindow().windowDays() > 0) {
       throw new BordermineException(
           ErrorCode.OUTSIDE_WINDOW,
           "site %s has a window of %d days, so the input needs a date; pass --date, or name its date column"
-              .formatted(settings.getSite(), settings.windowDays()));
+              .formatted(settings.getSite(), log.getWindow().windowDays()));
     }
   }
 

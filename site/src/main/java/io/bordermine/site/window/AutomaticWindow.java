@@ -8,6 +8,7 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.WindowSettings;
 import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.RetentionPlan;
@@ -32,7 +33,6 @@ public final class AutomaticWindow {
   private final ReplicatedLog log;
   private final ClockMonitor clock;
   private final Retention retention;
-  private final SettingsAgreement agreement;
   private Cancellable timer = () -> {};
   private CompletableFuture<?> pendingExpiries = CompletableFuture.allOf();
   private boolean clockRequested;
@@ -47,7 +47,6 @@ public final class AutomaticWindow {
     loop = runtime.loop();
     retention = new Retention(runtime, log);
     clock = new ClockMonitor(runtime, settings.sharedMemory(), log.getClocks());
-    agreement = new SettingsAgreement(settings, log.getClocks());
   }
 
   public void start() {
@@ -59,7 +58,7 @@ public final class AutomaticWindow {
     timer.cancel();
   }
 
-  /** Returns whether the clocks or unequal settings have stopped expiry. Any thread may call it. */
+  /** Returns whether the clocks have stopped expiry. Any thread may call it. */
   public boolean isSuspended() {
     return suspended;
   }
@@ -87,9 +86,9 @@ public final class AutomaticWindow {
    * Returns the window's first epoch day by the median clock, which one wrong clock cannot move.
    */
   public int getFirstReinsertableDay() {
-    return settings.windowDays() == 0
+    return log.getWindow().windowDays() == 0
         ? Integer.MIN_VALUE
-        : Math.toIntExact(agreement.computeFirstDay(log.getClocks().computeMedianMillis()));
+        : Math.toIntExact(computeFirstDay(log.getClocks().computeMedianMillis()));
   }
 
   /** Refuses a load, whose keys span dates, while the window lacks some that it could regain. */
@@ -109,7 +108,7 @@ public final class AutomaticWindow {
 
   /** Accepts the site's wall clock after a jump, and returns its reading. */
   public Instant confirmClock() {
-    if (settings.windowDays() == 0) {
+    if (log.getWindow().windowDays() == 0) {
       throw Validation.createError("site " + settings.getSite() + " has no automatic window");
     }
     requireLoadedClock();
@@ -123,8 +122,8 @@ public final class AutomaticWindow {
   public int resolveDate(@Nullable LocalDate date) {
     ClockMonitor.Estimate now = clock.estimateCurrentTime();
     if (date == null) {
-      LocalDate today = agreement.resolveDate(now.maxMillis());
-      LocalDate earliestDate = agreement.resolveDate(now.minMillis());
+      LocalDate today = log.getWindow().toDate(now.maxMillis());
+      LocalDate earliestDate = log.getWindow().toDate(now.minMillis());
       if (!earliestDate.equals(today)) {
         throw new BordermineException(
             ErrorCode.UNAVAILABLE,
@@ -136,8 +135,8 @@ public final class AutomaticWindow {
     }
     long firstDay = getFirstDay();
     // A client in a time zone further east is up to one day ahead.
-    long lastDay = agreement.computeLatestDay(now.maxMillis()) + 1;
-    if (settings.windowDays() > 0
+    long lastDay = log.getWindow().toDate(now.maxMillis()).toEpochDay() + 1;
+    if (log.getWindow().windowDays() > 0
         && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
       requireLoadedClock();
       throw new BordermineException(
@@ -145,7 +144,7 @@ public final class AutomaticWindow {
           "date %s is outside the %d-day window of site %s, which accepts %s to %s"
               .formatted(
                   date,
-                  settings.windowDays(),
+                  log.getWindow().windowDays(),
                   settings.getSite(),
                   LocalDate.ofEpochDay(firstDay),
                   LocalDate.ofEpochDay(lastDay)));
@@ -153,9 +152,14 @@ public final class AutomaticWindow {
     return Math.toIntExact(date.toEpochDay());
   }
 
-  /** Returns the first day that is inside the window by any of the clocks and settings. */
+  /** Returns the first day that is inside the window by any of the clocks. */
   private long getFirstDay() {
-    return agreement.computeFirstDay(clock.getEarliestMillis());
+    return computeFirstDay(clock.getEarliestMillis());
+  }
+
+  private long computeFirstDay(long timeMillis) {
+    WindowSettings window = log.getWindow();
+    return window.toDate(timeMillis).toEpochDay() - window.windowDays();
   }
 
   private void requireLoadedClock() {
@@ -167,7 +171,7 @@ public final class AutomaticWindow {
 
   private void loadClock() {
     SitePosition committed = log.getState().committed();
-    if (committed != null && !clockRequested && settings.windowDays() > 0) {
+    if (committed != null && !clockRequested && log.getWindow().windowDays() > 0) {
       clockRequested = true;
       long lastWriteMillis =
           committed.sequence() == 0
@@ -179,14 +183,14 @@ public final class AutomaticWindow {
 
   private void runPeriodicCheck() {
     timer = loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
-    retention.advanceTime(settings.windowDays());
+    retention.advanceTime(log.getWindow().windowDays());
     checkWindow();
   }
 
   private void checkWindow() {
-    if (settings.windowDays() == 0) {
+    if (log.getWindow().windowDays() == 0) {
       clock.followCoordinator();
-      reportProblem(agreement.findProblem());
+      reportProblem("");
     } else {
       loadClock();
       if (clockLoaded) {
@@ -214,11 +218,11 @@ public final class AutomaticWindow {
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
     clock.adoptExpiryTime(log.getIndex().findLastExpiryMillis(), log.isPrimary());
-    String problem = clock.findProblem();
-    reportProblem(problem.isEmpty() ? agreement.findProblem() : problem);
+    reportProblem(clock.findProblem());
     if (!log.isPrimary()
         || suspended
-        || !agreement.hasReplicaSettings()
+        || !log.isWindowConfirmed()
+        || log.getWindow().windowDays() == 0
         || !clock.hasCoordinatorTime()
         || !pendingExpiries.isDone()) {
       return;

@@ -8,6 +8,8 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.RaftModel;
+import io.bordermine.coordinator.state.SettingsService;
+import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
@@ -258,6 +260,20 @@ final class SimulatedCluster {
         + sites.stream().filter(site -> !site.isHealthy()).toList();
   }
 
+  /**
+   * Accepts the changes that a single coordinator has lost, as {@code confirm-cut} does, without
+   * confirming any site. Its configuration has already repeated each lost addition.
+   */
+  void acceptLostChanges() {
+    Coordinator leader = getLeader();
+    if (raft == null
+        && leader.machine.isRunning()
+        && leader.listWarnings().toString().contains(LossNotice.REFUSAL)) {
+      var _ = leader.getStore().getDocuments().deleteDocument(LossNotice.DOCUMENT_NAME);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
   Coordinator getLeader() {
     String leaderId = raft == null ? "" : raft.findLeader().orElse("");
     return coordinators.stream()
@@ -375,6 +391,14 @@ final class SimulatedCluster {
 
     MembershipService getMembership() {
       return requireNonNull(services).membership();
+    }
+
+    SettingsService getSettings() {
+      return requireNonNull(services).settings();
+    }
+
+    List<String> listWarnings() {
+      return requireNonNull(services).listWarnings();
     }
 
     CoordinatorStore getStore() {
