@@ -4,6 +4,7 @@ import datetime
 import json
 import socket
 import subprocess
+import tempfile
 import threading
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -210,6 +211,15 @@ def test_frame_gives_the_counts_of_ingest(
     elif not is_refused:
         client.insert_receipts(frame.assign(Item=converted_items or frame["Item"]), **options)
     assert fetch_counts(client) == expected
+
+
+def test_ingest_reads_an_unlinked_file(client: Client, cluster_directory: Path) -> None:
+    with tempfile.TemporaryFile() as file:
+        file.write(b"Receipt,Item\n1,tea\n2,tea\n")
+        file.seek(0)
+        command = [ROOT / "bin/bordermine", "ingest", "/dev/stdin", "--site=site-000"]
+        subprocess.run([*command, f"--cluster={cluster_directory}"], stdin=file, timeout=900)
+    assert fetch_counts(client) == {"tea": 2}
 
 
 def test_concurrent_sites_reuse_their_connections() -> None:

@@ -5,8 +5,8 @@ import io.bordermine.systemtests.loading.model.Command;
 import io.bordermine.systemtests.loading.model.Command.Adoption;
 import io.bordermine.systemtests.loading.model.Command.Dating;
 import io.bordermine.systemtests.loading.model.Command.Expiry;
-import io.bordermine.systemtests.loading.model.Command.Key;
 import io.bordermine.systemtests.loading.model.Command.Load;
+import io.bordermine.systemtests.loading.model.Command.LoadKey;
 import io.bordermine.systemtests.loading.model.Command.TillWrite;
 import io.bordermine.systemtests.loading.model.DateRange;
 import io.bordermine.systemtests.loading.model.DayRule;
@@ -150,7 +150,7 @@ final class CommandGenerator {
     boolean usesTimes = !isUndated && !baskets.isEmpty() && occurs(25);
     DayRule rule = usesTimes && occurs(60) ? (occurs(80) ? usualRule : selectOne(DAY_RULES)) : null;
     var dating = new Dating(usesTimes, rule, rule != null && occurs(15));
-    Key key = generateKey(operation, Basket.groupByPartition(baskets).size() == 1);
+    LoadKey key = generateKey(operation, Basket.groupByPartition(baskets).size() == 1);
     return new Load(operation, loadedSites, baskets, fields, key, namedRange, dating, false);
   }
 
@@ -224,17 +224,17 @@ final class CommandGenerator {
     return selectOne(expiries);
   }
 
-  private Key generateKey(Operation operation, boolean isOnePartition) {
+  private LoadKey generateKey(Operation operation, boolean isOnePartition) {
     return switch (operation) {
-      case CREATE, OVERWRITE -> Key.NONE;
+      case CREATE, OVERWRITE -> LoadKey.NONE;
       case INSERT, UPSERT ->
           occurs(30)
-              ? new Key(selectOne(List.of("night", "correction", selectSource())), null, false)
-              : new Key(null, null, occurs(15));
+              ? new LoadKey(selectOne(List.of("night", "correction", selectSource())), null, false)
+              : new LoadKey(null, null, occurs(15));
       case APPEND ->
           isOnePartition && occurs(40)
-              ? new Key(null, "batch-" + random.nextInt(3), occurs(30))
-              : new Key(selectSource(), null, false);
+              ? new LoadKey(null, "batch-" + random.nextInt(3), occurs(30))
+              : new LoadKey(selectSource(), null, false);
     };
   }
 

@@ -6,8 +6,8 @@ import static io.bordermine.systemtests.loading.CommandGenerator.USUAL_ITEMS;
 
 import io.bordermine.systemtests.loading.model.Basket;
 import io.bordermine.systemtests.loading.model.Command.Dating;
-import io.bordermine.systemtests.loading.model.Command.Key;
 import io.bordermine.systemtests.loading.model.Command.Load;
+import io.bordermine.systemtests.loading.model.Command.LoadKey;
 import io.bordermine.systemtests.loading.model.Operation;
 import io.bordermine.systemtests.loading.model.SiteModel;
 import io.bordermine.systemtests.upgrade.ReleaseArchive;
@@ -70,7 +70,7 @@ final class ReleaseSites {
         List.of(site),
         baskets,
         fields,
-        new Key(source, null, false),
+        new LoadKey(source, null, false),
         null,
         Dating.BY_DATE,
         false);

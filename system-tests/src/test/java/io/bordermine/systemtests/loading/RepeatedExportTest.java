@@ -11,8 +11,8 @@ import io.bordermine.systemtests.loading.drivers.Layout;
 import io.bordermine.systemtests.loading.drivers.PythonWorkers;
 import io.bordermine.systemtests.loading.model.Basket;
 import io.bordermine.systemtests.loading.model.Command.Dating;
-import io.bordermine.systemtests.loading.model.Command.Key;
 import io.bordermine.systemtests.loading.model.Command.Load;
+import io.bordermine.systemtests.loading.model.Command.LoadKey;
 import io.bordermine.systemtests.loading.model.DateRange;
 import io.bordermine.systemtests.loading.model.DayRule;
 import io.bordermine.systemtests.loading.model.Operation;
@@ -22,7 +22,6 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Scenarios of the model in which release 0.4.0 lost or doubled receipts. */
+@Tag("slow")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class RepeatedExportTest {
   private static final Layout PLAIN = new Layout(0, false, false, false, false, false, Map.of());
@@ -84,8 +85,8 @@ final class RepeatedExportTest {
     List<Basket> previous = createReceipts(DATE.minusDays(1), TILL_AND_RECEIPT);
     runLoad(
         Operation.INSERT, previous.subList(0, 3), TILL_AND_RECEIPT, null, Dating.BY_DATE, PLAIN);
-    List<Basket> export = new ArrayList<>(createReceipts(DATE, TILL_AND_RECEIPT));
-    export.add(previous.getLast());
+    var sale = new Basket(site, DATE, List.of("3", "1"), List.of("tea"));
+    List<Basket> export = List.of(sale, previous.getLast());
     runLoad(Operation.OVERWRITE, export, TILL_AND_RECEIPT, null, Dating.BY_DATE, PLAIN);
     runLoad(
         Operation.OVERWRITE,
@@ -153,7 +154,7 @@ final class RepeatedExportTest {
       throws Exception {
     scenario.runCall(
         new Call(
-            new Load(operation, List.of(site), baskets, fields, Key.NONE, range, dating, false),
+            new Load(operation, List.of(site), baskets, fields, LoadKey.NONE, range, dating, false),
             driver,
             layout));
   }

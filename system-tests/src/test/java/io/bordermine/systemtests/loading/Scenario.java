@@ -88,9 +88,11 @@ final class Scenario {
   void runWithCrash(Call call, int writeCount) throws Exception {
     history.add("killed after " + writeCount + " writes: " + call);
     eventListener.accept("client killed");
+    long startNanos = System.nanoTime();
     try (var proxy = new CrashProxy(clusterFile, writeCount)) {
       call.driver.runCommand(call.command, call.layout, proxy.getClusterFile());
     }
+    recoverFromSkippedCheck(call, startNanos);
     if (call.command instanceof Load load && load.isAtomic()) {
       Map<String, List<Long>> actual = cluster.countItemsets(sites, null);
       for (String site : sites) {
@@ -152,7 +154,7 @@ final class Scenario {
     int faultVersion = cluster.getFaultVersion();
     long startNanos = System.nanoTime();
     Outcome outcome = call.driver.runCommand(command, call.layout, clusterFile);
-    boolean isSlow = System.nanoTime() - startNanos >= CHECK_TIMEOUT.toNanos();
+
     boolean hadFault = faultVersion % 2 == 1 || faultVersion != cluster.getFaultVersion();
     history.add("  -> " + outcome + (hadFault ? " during a fault" : ""));
 
@@ -175,10 +177,8 @@ final class Scenario {
     if (hadFault) {
       eventListener.accept("command during a fault");
     }
-    if (outcome.refusal() != null && (isSlow || (hadFault && !isFirstRun)) && !hasCounts(null)) {
-      eventListener.accept("refusal after a skipped check");
-      runCall(
-          new Call(new Expiry(sites, null, null, null, false), call.driver, call.layout), false);
+    if (outcome.refusal() != null) {
+      recoverFromSkippedCheck(call, startNanos);
     }
     assertCounts(null);
     if (outcome.refusal() == null
@@ -186,6 +186,18 @@ final class Scenario {
         && !load.baskets().isEmpty()
         && load.baskets().getFirst().date() instanceof LocalDate date) {
       assertDates(Stream.of(new DateRange(date, date)));
+    }
+  }
+
+  /** Empties both sites if a refused command of several requests may have written a part. */
+  private void recoverFromSkippedCheck(Call call, long startNanos) throws Exception {
+    if (System.nanoTime() - startNanos >= CHECK_TIMEOUT.toNanos()
+        && (call.command.sites().size() > 1
+            || (call.command instanceof Load load && !load.isAtomic()))
+        && !models.getFirst().predictOutcome(call.command).refusals().isEmpty()) {
+      eventListener.accept("reset after a slow refusal");
+      runCall(
+          new Call(new Expiry(sites, null, null, null, false), call.driver, call.layout), false);
     }
   }
 
@@ -231,11 +243,6 @@ final class Scenario {
                     sites.stream().map(first::listBaskets).toList(),
                     range == null ? "all dates" : range,
                     actual.values()));
-  }
-
-  private boolean hasCounts(@Nullable DateRange range) {
-    Map<String, List<Long>> actual = cluster.countItemsets(sites, range);
-    return models.stream().anyMatch(model -> hasCounts(model, range, actual));
   }
 
   private boolean hasCounts(

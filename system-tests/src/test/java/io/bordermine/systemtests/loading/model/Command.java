@@ -21,7 +21,7 @@ public sealed interface Command {
       List<String> sites,
       List<Basket> baskets,
       List<String> idFields,
-      Key key,
+      LoadKey key,
       @Nullable DateRange range,
       Dating dating,
       boolean isSpread)
@@ -75,8 +75,8 @@ public sealed interface Command {
       implements Command {}
 
   /** The name of a load, and its statement that it repeats no baskets of another kind. */
-  record Key(@Nullable String source, @Nullable String batchId, boolean statesAdditional) {
-    public static final Key NONE = new Key(null, null, false);
+  record LoadKey(@Nullable String source, @Nullable String batchId, boolean statesAdditional) {
+    public static final LoadKey NONE = new LoadKey(null, null, false);
 
     public boolean isAdditional() {
       return statesAdditional || source != null;

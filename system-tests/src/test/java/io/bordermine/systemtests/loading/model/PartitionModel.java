@@ -31,10 +31,15 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
     return writes.stream().anyMatch(write -> write.isOverwrite);
   }
 
+  Stream<Write> streamIdWrites() {
+    return streamCurrentWrites().filter(write -> write.hasContent() && !write.idFields.isEmpty());
+  }
+
+  /** Compares {@code fields} with those of the first write, which a till's addition keeps. */
   boolean hasOtherIdFields(List<String> fields) {
-    return streamCurrentWrites()
-        .filter(write -> write.hasContent() && !write.idFields.isEmpty() && write.kind != null)
-        .filter(write -> !(write.isAddition && write.idFields.equals(UNNAMED_FIELD)))
+    List<Write> confirmed = streamIdWrites().filter(write -> write.kind != null).toList();
+    return confirmed.stream()
+        .filter(write -> write.idFields.size() == confirmed.getFirst().idFields.size())
         .map(write -> write.idFields)
         .anyMatch(stored ->
             stored.contains("id") || fields.contains("id")

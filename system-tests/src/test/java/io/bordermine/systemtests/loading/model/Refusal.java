@@ -8,6 +8,7 @@ public enum Refusal {
   OTHER_SNAPSHOT("replace.dates|expire"),
   OTHER_KIND("additional|source|replace.dates"),
   OTHER_ID_FIELDS("id.fields"),
+  MIXED_IDS("different numbers of values"),
   OTHER_CLAIM("spread"),
   OTHER_DAY_RULE("change.day.rule"),
   SOURCE_IN_USE("source"),
@@ -15,7 +16,7 @@ public enum Refusal {
   OVERWRITTEN_DATE("additional"),
   UNDATED_BESIDE_DATED("undated|without a date"),
   UNCONFIRMED_DATE("adopt"),
-  DATE_NOT_NAMED("date"),
+  DATE_NOT_NAMED("is dated|outside|needs|fromDate|date="),
   SHARED_RECEIPTS("force"),
   UNKNOWN_BATCH("batch");
 

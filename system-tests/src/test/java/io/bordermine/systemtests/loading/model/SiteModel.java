@@ -2,8 +2,8 @@ package io.bordermine.systemtests.loading.model;
 
 import io.bordermine.systemtests.loading.model.Command.Adoption;
 import io.bordermine.systemtests.loading.model.Command.Expiry;
-import io.bordermine.systemtests.loading.model.Command.Key;
 import io.bordermine.systemtests.loading.model.Command.Load;
+import io.bordermine.systemtests.loading.model.Command.LoadKey;
 import io.bordermine.systemtests.loading.model.Command.TillWrite;
 import io.bordermine.systemtests.loading.model.Write.Kind;
 import java.time.LocalDate;
@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,10 @@ public final class SiteModel {
   }
 
   @Nullable DayRule getDayRule() {
-    return writes.isEmpty() ? null : writes.getLast().dayRule;
+    return writes.stream()
+        .flatMap(write -> Stream.ofNullable(write.dayRule))
+        .reduce((_, last) -> last)
+        .orElse(null);
   }
 
   /** Adds the batch that an earlier release has made of {@code load}. */
@@ -110,7 +114,8 @@ public final class SiteModel {
     if (dates.isEmpty() || isStoredSource(load, sales)) {
       return Counts.ofPresent(sales.size());
     }
-    if (isStoredOverwrite(load, dates, sales)) {
+    if ((statedRule == null || statedRule.equals(storedRule))
+        && isStoredOverwrite(load, dates, sales)) {
       // With another spelling of its ids, the site may write the equal content again.
       return load.idFields().isEmpty() ? Counts.ofPresent(sales.size()) : null;
     }
@@ -260,10 +265,9 @@ public final class SiteModel {
     var write =
         new Write(
             request.date(),
-            new Key(null, request.batchId(), request.isAdditional()),
+            new LoadKey(null, request.batchId(), request.isAdditional()),
             hasIds ? Kind.RECEIPTS : kindWithoutIds);
     write.idFields = hasIds ? PartitionModel.UNNAMED_FIELD : List.of();
-    write.dayRule = getDayRule();
     if (request.date().equals(ARRIVAL_DATE)) {
       write.lastBlockedDate = ARRIVAL_DATE;
     }
@@ -278,8 +282,7 @@ public final class SiteModel {
       }
       return partition.appendBaskets(write, baskets);
     }
-    write.isAddition = partition.hasOtherIdFields(write.idFields);
-    if (write.isAddition && !request.isAdditional()) {
+    if (partition.hasOtherIdFields(write.idFields) && !request.isAdditional()) {
       refusals.add(Refusal.OTHER_ID_FIELDS);
     }
     return partition.writeReceipts(write, baskets, request.operation() == Operation.UPSERT, true);
@@ -333,6 +336,14 @@ public final class SiteModel {
           && !write.isOverwritten
           && write.idFields.size() != adoption.idFields().size()) {
         refusals.add(Refusal.OTHER_ID_FIELDS);
+      }
+      if (getPartition(write.date)
+              .streamIdWrites()
+              .map(other -> other.idFields.size())
+              .distinct()
+              .count()
+          > 1) {
+        refusals.add(Refusal.MIXED_IDS);
       }
     }
   }

@@ -18,7 +18,7 @@ final class Write {
   }
 
   final @Nullable LocalDate date;
-  final Command.Key key;
+  final Command.LoadKey key;
   final List<Version> versions = new ArrayList<>();
 
   /** The ids of the receipts that the command brought, but did not store. */
@@ -37,14 +37,14 @@ final class Write {
   /** The last date for which this write blocks files, while its own date is unconfirmed. */
   @Nullable LocalDate lastBlockedDate;
 
-  /** Whether it states {@code additional} beside another kind or other id fields. */
+  /** Whether it states {@code additional} beside another kind. */
   boolean isAddition;
 
   boolean isOverwrite;
   boolean isOverwritten;
   boolean isExpired;
 
-  Write(@Nullable LocalDate date, Command.Key key, @Nullable Kind kind) {
+  Write(@Nullable LocalDate date, Command.LoadKey key, @Nullable Kind kind) {
     this.date = date;
     this.key = key;
     this.kind = kind;
