@@ -224,7 +224,8 @@ final class SecurityTest {
       return Set.of("monitoring", "analyst");
     }
     if (process.equals(SITE_PROCESS)) {
-      return path.matches("/v1/sites/site-000/(batches(/.*)?|log|(receipts|overlaps)/lookup)")
+      return path.matches(
+              "/v1/sites/site-000/(batches(/.*)?|log|loads/check|day-rule|partitions|adoptions)")
           ? Set.of("ingestion-site-000")
           : Set.of();
     }
