@@ -11,7 +11,6 @@ import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.reader.BasketReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -63,13 +62,17 @@ public final class IngestCommand implements Runnable {
     options.validateOptions();
     Validation.checkRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
     try (BordermineClient client = connection.createSiteClient(options.site);
-        Arena arena = Arena.ofShared()) {
+        var spool = new InputSpool(keepsIds(), options.batchId != null)) {
       checkDistinctFiles();
       var requests = new SiteRequests(client, connection.getRetryTimeout(), parallelism);
-      sendLoads(requests, planLoads(requests, arena));
+      sendLoads(requests, planLoads(requests, spool));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean keepsIds() {
+    return !options.spread && !input.hasSeparateTables();
   }
 
   /** Baskets without ids would count once for each path that leads to their file. */
@@ -99,7 +102,7 @@ public final class IngestCommand implements Runnable {
     }
   }
 
-  private SortedMap<String, SiteLoad> planLoads(SiteRequests requests, Arena arena)
+  private SortedMap<String, SiteLoad> planLoads(SiteRequests requests, InputSpool spool)
       throws IOException {
     List<String> sites = connection.getSettings().siteUrls().keySet().stream().sorted().toList();
     var siteSelector = new SiteSelector(options.site, Set.copyOf(sites));
@@ -113,11 +116,9 @@ public final class IngestCommand implements Runnable {
                     options.spread ? sites.getFirst() : siteSelector.selectSite(cell)),
             options.dates.getFromDate(),
             options.dates.getToDate());
-    boolean keepsIds = !options.spread && !input.hasSeparateTables();
     int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
-    try (ExecutorService parsers = Executors.newCachedThreadPool();
-        var spool = new InputSpool(keepsIds, options.batchId != null)) {
-      var collector = new InputCollector(options, keepsIds, siteSelector, spool);
+    try (ExecutorService parsers = Executors.newCachedThreadPool()) {
+      var collector = new InputCollector(options, keepsIds(), siteSelector, spool);
       var context = new ScanContext(parsers, parserThreads, () -> false);
       for (BasketReader reader : input.createReaders(files, itemFormatting, context)) {
         try (var _ = new ProgressLine(() -> formatProgress(reader))) {
@@ -125,7 +126,7 @@ public final class IngestCommand implements Runnable {
         }
         reader.getReport().forEach(System.err::println);
       }
-      return new LoadPlanner(options, sites, spool.finishInput(arena), dayRules)
+      return new LoadPlanner(options, sites, spool.finishInput(), dayRules)
           .planLoads(collector, input.hasSeparateTables());
     }
   }

@@ -37,6 +37,7 @@ final class InputSpool implements Closeable {
   private static final byte BYTE_ORDER_MARK_START = (byte) 0xEF;
   private static final int BUFFER_BYTES = 1 << 18;
 
+  private final Arena arena = Arena.ofShared();
   private final SpillFile lines = new SpillFile();
   private final SpillFile rows = new SpillFile();
   private final ByteBuffer rowBuffer =
@@ -48,6 +49,9 @@ final class InputSpool implements Closeable {
   private byte[] buffer = new byte[0];
   private int bufferSize;
   private long flushedBytes;
+  private long itemHashSum;
+  private long idHashSum;
+  private boolean hasIds;
   private int basketCount;
   private int firstJsonBasket;
 
@@ -97,16 +101,17 @@ final class InputSpool implements Closeable {
     endBasket(0, ReceiptKeys.of(ids, IdFields.UNSTATED).keys()[0]);
   }
 
-  /** Returns the input, which is valid until {@code arena} is closed. */
-  SpooledInput finishInput(Arena arena) throws IOException {
+  /** Returns the input, which is valid until this spool is closed. */
+  SpooledInput finishInput() throws IOException {
     flushBuffers();
     return new SpooledInput(
-        lines.mapContent(arena), rows.mapContent(arena), firstJsonBasket, voids, exchanges);
+        lines, rows.mapContent(arena), firstJsonBasket, hasIds, voids, exchanges);
   }
 
   @Override
   public void close() throws IOException {
-    try (lines) {
+    try (arena;
+        lines) {
       rows.close();
     }
   }
@@ -117,7 +122,10 @@ final class InputSpool implements Closeable {
           ErrorCode.LIMIT_EXCEEDED,
           "the input exceeds the limit of " + MAX_BASKET_COUNT + " baskets; split it");
     }
-    rowBuffer.putLong(flushedBytes + bufferSize).putLong(itemHash).putLong(idHash);
+    itemHashSum += itemHash;
+    idHashSum += idHash;
+    hasIds |= idHash != BasketHashes.NO_ID;
+    rowBuffer.putLong(flushedBytes + bufferSize).putLong(itemHashSum).putLong(idHashSum);
     if (bufferSize >= BUFFER_BYTES || !rowBuffer.hasRemaining()) {
       flushBuffers();
     }

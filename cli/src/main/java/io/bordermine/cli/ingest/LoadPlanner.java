@@ -27,7 +27,8 @@ record LoadPlanner(
   SortedMap<String, SiteLoad> planLoads(InputCollector input, boolean separateTables) {
     List<Partition> partitions = new ArrayList<>(input.listPartitions());
     Map<String, Long> repeatCounts = new HashMap<>();
-    for (Partition partition : separateTables ? List.<Partition>of() : partitions) {
+    for (Partition partition :
+        separateTables || !spool.hasIds() ? List.<Partition>of() : partitions) {
       long repeatCount = RepeatedReceipts.removeRepeats(spool, partition);
       repeatCounts.merge(getRuleSite(partition.site()), repeatCount, Long::sum);
     }

@@ -3,9 +3,14 @@ package io.bordermine.cli.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.client.RequestBody;
+import io.bordermine.formats.SpillFile;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,14 +20,21 @@ import java.util.List;
  * The baskets of a command, by index. Thread-safe.
  *
  * @param lines the line of each basket in a request's body
- * @param rows for each basket, the cells {@link #LINE_END}, {@link #ITEM_HASH} and {@link #ID_HASH}
+ * @param rows for each basket, each column's sum over that basket and the earlier ones
  * @param firstJsonBasket the lines before it are plain text, which sites parse faster
+ * @param hasIds whether any basket has an {@link #ID_HASH}, even if no line has its id
  * @param voids the receipts without items
  * @param exchanges the baskets that also have an item whose lines sum below zero
  */
 record SpooledInput(
-    MemorySegment lines, MemorySegment rows, int firstJsonBasket, BitSet voids, BitSet exchanges) {
-  static final int LINE_END = 0;
+    SpillFile lines,
+    MemorySegment rows,
+    int firstJsonBasket,
+    boolean hasIds,
+    BitSet voids,
+    BitSet exchanges) {
+  // The columns of a row.
+  static final int LINE_BYTES = 0;
   static final int ITEM_HASH = 1;
   static final int ID_HASH = 2;
   static final int COLUMN_COUNT = 3;
@@ -34,16 +46,16 @@ record SpooledInput(
       ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
   long getCell(int column, int basket) {
-    return rows.getAtIndex(CELL, (long) COLUMN_COUNT * basket + column);
+    return sumRange(column, basket, basket + 1);
   }
 
   /** Returns the hash that a site compares, which ignores the order of baskets and of items. */
   long computeContentHash(IntList baskets) {
-    return baskets.intStream().mapToLong(basket -> getCell(ITEM_HASH, basket)).sum();
+    return sumColumn(ITEM_HASH, baskets);
   }
 
   long countBytes(IntList baskets) {
-    return baskets.intStream().mapToLong(this::getLineLength).sum();
+    return sumColumn(LINE_BYTES, baskets);
   }
 
   /** Divides {@code partition} into batches that have one encoding and fit a site's limits. */
@@ -52,7 +64,7 @@ record SpooledInput(
     List<Partition> batches = new ArrayList<>();
     long byteCount = 0;
     for (int start = 0, end = 1; start < baskets.size(); end++) {
-      byteCount += getLineLength(baskets.getInt(end - 1));
+      byteCount += getCell(LINE_BYTES, baskets.getInt(end - 1));
       if (end == baskets.size()
           || end - start == MAX_BATCH_BASKETS
           || byteCount >= MAX_BATCH_BYTES
@@ -68,16 +80,16 @@ record SpooledInput(
   /** Requires that all {@code baskets} have one encoding. */
   RequestBody encodeBody(IntList baskets) {
     byte[] body = new byte[Math.toIntExact(countBytes(baskets))];
-    int size = 0;
-    for (int start = 0, end = 1; start < baskets.size(); end++) {
-      int last = baskets.getInt(end - 1);
-      if (end == baskets.size() || baskets.getInt(end) != last + 1) {
-        long offset = getLineStart(baskets.getInt(start));
-        int length = (int) (getCell(LINE_END, last) - offset);
-        MemorySegment.copy(lines, ValueLayout.JAVA_BYTE, offset, body, size, length);
-        size += length;
-        start = end;
+    ByteBuffer output = ByteBuffer.wrap(body);
+    // A mapping for each request keeps the sent lines out of the resident memory.
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment content = lines.mapContent(arena);
+      for (Range range : findRanges(baskets)) {
+        long length = sumRange(LINE_BYTES, range.start, range.end);
+        output.put(content.asSlice(sumPrefix(LINE_BYTES, range.start), length).asByteBuffer());
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return !baskets.isEmpty() && isJson(baskets.getInt(0))
         ? RequestBody.ofNdjson(body)
@@ -92,11 +104,32 @@ record SpooledInput(
     return basket >= firstJsonBasket;
   }
 
-  private long getLineStart(int basket) {
-    return basket == 0 ? 0 : getCell(LINE_END, basket - 1);
+  private long sumColumn(int column, IntList baskets) {
+    return findRanges(baskets).stream()
+        .mapToLong(range -> sumRange(column, range.start, range.end))
+        .sum();
   }
 
-  private long getLineLength(int basket) {
-    return getCell(LINE_END, basket) - getLineStart(basket);
+  private long sumRange(int column, int start, int end) {
+    return sumPrefix(column, end) - sumPrefix(column, start);
+  }
+
+  private long sumPrefix(int column, int basketCount) {
+    return basketCount == 0 ? 0 : rows.getAtIndex(CELL, COLUMN_COUNT * (basketCount - 1L) + column);
+  }
+
+  /** Consecutive baskets, from {@code start} to before {@code end}. */
+  private record Range(int start, int end) {}
+
+  private static List<Range> findRanges(IntList baskets) {
+    List<Range> ranges = new ArrayList<>();
+    for (int start = 0, end = 1; start < baskets.size(); end++) {
+      int last = baskets.getInt(end - 1);
+      if (end == baskets.size() || baskets.getInt(end) != last + 1) {
+        ranges.add(new Range(baskets.getInt(start), last + 1));
+        start = end;
+      }
+    }
+    return ranges;
   }
 }
