@@ -23,6 +23,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Drift summaries](decisions/drift-summaries.md)
 - [The generator](decisions/generator.md)
 - [Sites advance independently in plan version](decisions/independent-plan-versions.md)
+- [An `ingest` that names its keys](decisions/ingest-command.md)
 - [Repeating an ingestion without counting twice](decisions/ingest-resumption.md)
 - [Detecting the layout of a file](decisions/input-detection.md)
 - [A strict grammar in place of guessing](decisions/input-grammar.md)

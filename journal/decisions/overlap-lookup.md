@@ -1,5 +1,7 @@
 # Finding a part of a batch
 
+[Explicit keys](ingest-command.md) have replaced this design.
+
 **Problem.** `ingest` knew only the sum of each batch's basket hashes. That finds whole batches, and each fix added one more way to combine them. A part of a batch, an edited copy or a small source
 still counted twice: [W7](../bugs/loading/w7-upgrade-counts-again.md), [W54](../bugs/loading/w54-interleaved-small-files.md), [W55](../bugs/loading/w55-listed-files-of-one-batch.md), [W64](../bugs/loading/w64-advised-replacement.md) and
 [W67](../bugs/loading/w67-small-source-of-directory.md). We had called several of these undecidable. The listing cannot decide them, but the site has the baskets.

@@ -95,6 +95,8 @@ final class OverwriteTest extends CommandFixture {
     runCommand("ingest 2.dat --source=second" + DATED);
     runCommand("ingest fixed.dat --replace-dates" + DATED);
     assertRefused("differ", "ingest 1.dat" + DATED);
+    writeFile("fixed.dat", formatBaskets(0, 250));
+    assertRefused("differ", "ingest fixed.dat" + DATED);
     assertUnchanged("0 already present, 200 skipped", "ingest 2.dat --source=second" + DATED);
     assertOutput("200 baskets inserted", "ingest 2.dat --source=again" + DATED);
     assertBaskets(formatBaskets(0, 199) + formatBaskets(200, 400));
