@@ -34,13 +34,14 @@ So the user states the key, and a false statement counts twice.
 
 | Input | Run | 0.4.0 | Now |
 |---|---|---|---|
-| 90 dates with ids, CSV | First | 75 s, 78 s CPU, 9.6 GB | 60 s, 61 s CPU, 9.6 GB |
-| | Repeated | 53 s, 58 s CPU, 8.5 GB | 64 s, 66 s CPU, 9.9 GB |
+| 90 dates with ids, CSV | First | 67 s, 70 s CPU, 9.4 GB | 65 s, 67 s CPU, 8.8 GB |
+| | Repeated | 55 s, 60 s CPU, 8.3 GB | 75 s, 78 s CPU, 8.9 GB |
 | No ids, one site | First | 6.8 s, 9.3 s CPU, 2.2 GB | 6.7 s, 7.4 s CPU, 1.3 GB |
 | | Repeated | 4.0 s, 5.9 s CPU, 0.7 GB | 3.1 s, 4.7 s CPU, 0.9 GB |
 | No ids, `--spread` | First | 6.4 s, 9.5 s CPU, 2.2 GB | 6.5 s, 9.3 s CPU, 1.3 GB |
 
-The rows with ids precede the smaller mapping. Reading that CSV alone takes 60 s and 8.5 GB, so the reader is the next thing to improve. A repeat with ids costs more than before, because it uploads a dry run where 0.4.0 matched the hashes of whole batches.
+Each figure is one run. An earlier pair with ids took 75 s against 60 s, and 53 s against 64 s when repeated. Reading that CSV alone takes 60 s and 8.5 GB, so the reader is the next thing to improve. A repeat with ids costs more than before, because it uploads a dry run where 0.4.0 matched the hashes of whole batches.
+Matching them in the client again would take the decision away from the site; a hash of a partition's receipts in the check would not, and is unbuilt.
 Without ids the spool holds plain text, which 0.4.0 converted from JSON for each request.
 
 Five nightly files of 83,334 receipts and 100 late ones took a median of 5.8 s at a site with 7.5M receipts, and 7.6 s at one that began empty. `ReceiptLoadingTest` asserts that a new date needs the same two requests at both.
