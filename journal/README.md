@@ -17,15 +17,18 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Replacing a site copy](decisions/copy-replacement.md)
 - [The count codec](decisions/count-codec.md)
 - [The counting kernel](decisions/counting-kernel.md)
+- [No clock destroys data](decisions/retention.md)
 - [Credentials](decisions/credentials.md)
 - [Rows that are stored when they are read](decisions/deferred-rows.md)
 - [Drift summaries](decisions/drift-summaries.md)
 - [The generator](decisions/generator.md)
 - [Sites advance independently in plan version](decisions/independent-plan-versions.md)
+- [An `ingest` that names its keys](decisions/ingest-command.md)
 - [Repeating an ingestion without counting twice](decisions/ingest-resumption.md)
 - [Detecting the layout of a file](decisions/input-detection.md)
 - [A strict grammar in place of guessing](decisions/input-grammar.md)
 - [The leader's work follows the change](decisions/leader-work.md)
+- [Loading by partition](decisions/loading-by-partition.md)
 - [A model test of loading](decisions/loading-model-test.md)
 - [A log whose size follows the window](decisions/log-age.md)
 - [Lowering a threshold](decisions/lowering.md)
@@ -50,6 +53,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Delivering and retaining results](decisions/result-delivery.md)
 - [Rules on approximate results](decisions/rule-intervals.md)
 - [Filters, rules and top-k on a mined result](decisions/rules-and-filters.md)
+- [The schema decides whether a table is read](decisions/schema-decides-reading.md)
 - [One resolution of scope, cut and listing](decisions/scope-resolution.md)
 - [Subtracting scopes](decisions/scope-subtraction.md)
 - [Scopes, comparisons and saved results in the API](decisions/scopes-and-comparisons.md)

@@ -43,3 +43,26 @@ columns = {
 pq.write_table(pa.table(columns), "types.parquet")
 nested = {"items": [["egg", "ham"]], "header": [{"store": "east"}], "quantities": [[1, -1]]}
 pq.write_table(pa.table(nested), "nested.parquet")
+local = lines.head(2).assign(timestamp=pd.to_datetime(["2025-06-02 00:45", "2025-06-02 01:15"]))
+local.to_parquet("int96-local.parquet", use_deprecated_int96_timestamps=True)
+local.to_parquet("int96-unknown.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+ids = {
+    "bill": [7],
+    "at": pa.array([datetime.datetime(2025, 6, 1, 9, 30)], pa.timestamp("us")),
+    "elapsed": pa.array([datetime.timedelta(hours=9)]),
+    "key": pa.array([b"\x00\xff"], pa.binary(2)),
+    "sku": ["egg"],
+}
+pq.write_table(pa.table(ids), "ids.parquet")
+typed = pd.DataFrame(
+    {
+        "bill": [1, 1, 1, 1],
+        "sku": ["egg", "egg", "egg", "ham"],
+        "qty": pd.Series([30.1, 20.2, -50.3, 1], dtype="float32"),
+        "days": pd.PeriodIndex(["2025-06-01"] * 4, freq="D"),
+        "seconds": pd.PeriodIndex(["2025-06-01 02:00:00"] * 4, freq="s"),
+        "timestamp": pd.to_timedelta(["12h"] * 4),
+    }
+)
+typed.to_parquet("pandas-types.parquet")
+pq.write_table(pa.table({name: pa.array([], pa.string()) for name in lines}), "empty.parquet")

@@ -14,8 +14,10 @@ import io.bordermine.cli.client.SubstitutesCommand;
 import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.cluster.NodeCommand;
+import io.bordermine.cli.ingest.AdoptCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
+import io.bordermine.cli.ingest.RetainedCommand;
 import io.bordermine.cli.mine.MineCommand;
 import io.bordermine.cli.workload.DemoCommand;
 import io.bordermine.cli.workload.GenerateCommand;
@@ -42,6 +44,8 @@ final class RootCommand {
       List.of(
           IngestCommand.class,
           ExpireCommand.class,
+          AdoptCommand.class,
+          RetainedCommand.class,
           QueryCommand.class,
           RulesCommand.class,
           CompareCommand.class,

@@ -8,6 +8,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.formats.reader.BasketReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,14 +26,30 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.function.Executable;
 
 /** Reads files into a form that is easy to compare. */
-final class TestFiles {
+public final class TestFiles {
+  /** The items from index 7 on need quotes in CSV. */
+  public static final List<String> ITEMS =
+      List.of(
+          "tea",
+          "4011",
+          "04011",
+          "green tea",
+          "é",
+          "🍵",
+          "nan",
+          "a,b",
+          "5\" nail",
+          "x\ny",
+          "#",
+          "\\");
+
   private TestFiles() {}
 
   static InputSettings createSettings(@Nullable InputFormat format, @Nullable Integer headerRows) {
     return createSettings(format, null, headerRows, Map.of(), null, null);
   }
 
-  static InputSettings createSettings(
+  public static InputSettings createSettings(
       @Nullable InputFormat format,
       @Nullable Character separator,
       @Nullable Integer headerRows,
@@ -54,7 +71,8 @@ final class TestFiles {
         null,
         false,
         InputSettings.ItemFormatting.REMOVE,
-        new InputSettings.Dates(dateOrder, null, null, null, null, null));
+        InputSettings.DEFAULT.quantities(),
+        new InputSettings.Dates(dateOrder, null, null, null));
   }
 
   static List<Set<String>> readBaskets(Path file, InputSettings settings) {
@@ -73,7 +91,7 @@ final class TestFiles {
     return text.toString();
   }
 
-  static List<Set<String>> decodeBaskets(BasketBatch batch) {
+  public static List<Set<String>> decodeBaskets(BasketBatch batch) {
     List<Set<String>> baskets = new ArrayList<>();
     for (int basket = 0; basket < batch.getBasketCount(); basket++) {
       baskets.add(
@@ -92,7 +110,7 @@ final class TestFiles {
     return bytes.toByteArray();
   }
 
-  static void assertRejected(String expectedText, Executable action) {
+  public static void assertRejected(String expectedText, Executable action) {
     BordermineException error = assertThrows(BordermineException.class, action);
     assertEquals(ErrorCode.INVALID_ARGUMENT, error.getCode());
     assertTrue(String.valueOf(error.getMessage()).contains(expectedText), error.getMessage());

@@ -148,6 +148,23 @@ final class SecurityTest {
   }
 
   @Test
+  void tokenOfOneSiteLoadsNoPartOfAFileWithTwo() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("two-stores.csv"),
+            "store,date,receipt,item\nsite-000,2099-03-01,1,tea\nsite-001,2099-03-01,1,jam\n");
+    Commands.runBordermine(
+            "ingest",
+            file,
+            "--cluster=" + directory.resolve("cluster.json"),
+            "--token-file=" + directory.resolve("tokens/ingestion-site-000.token"))
+        .assertFailure(1, "PERMISSION_DENIED: site site-001");
+    try (BordermineClient client = createAdministratorClient(directory)) {
+      assertEquals(List.of(), client.listBatches("site-000", Map.of("fromDate", "2099-03-01")));
+    }
+  }
+
+  @Test
   void everyNodeServiceRefusesCertificateOfAnotherSite() throws Exception {
     String otherSite = "site-001-primary";
     String replica = "site-000-replica";
@@ -207,7 +224,9 @@ final class SecurityTest {
       return Set.of("monitoring", "analyst");
     }
     if (process.equals(SITE_PROCESS)) {
-      return path.matches("/v1/sites/site-000/(batches(/.*)?|log|(receipts|overlaps)/lookup)")
+      return path.matches(
+                  "/v1/sites/site-000/(batches(/.*)?|log|loads/check|day-rule|partitions|adoptions)")
+              || (method.equals("GET") && path.equals("/v1/sites/site-000/retained"))
           ? Set.of("ingestion-site-000")
           : Set.of();
     }

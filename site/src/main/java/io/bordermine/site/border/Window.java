@@ -8,6 +8,7 @@ import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
+import io.bordermine.site.log.RecordHeader;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -77,10 +78,13 @@ final class Window {
     long last = Math.max(fromSequence, toSequence);
     for (long sequence = Math.min(fromSequence, toSequence) + 1; sequence <= last; sequence++) {
       CommittedLog.Operation operation = getOperation(sequence);
-      if (operation.isInsert()) {
-        inserted.add(sequence);
-      } else if (!inserted.remove(operation.batchKey())) {
-        expired.add(operation.batchKey());
+      long key = operation.batchKey();
+      if (operation.entersWindow()) {
+        if (operation.isInsert() || !expired.remove(key)) {
+          inserted.add(key);
+        }
+      } else if (key != CommittedLog.Operation.NO_BATCH && !inserted.remove(key)) {
+        expired.add(key);
       }
       for (CommittedLog.Revision revision : operation.revisions()) {
         if (!inserted.remove(revision.oldKey())) {
@@ -240,7 +244,7 @@ final class Window {
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {
     long firstDay = scope.fromDate().toEpochDay();
-    long lastDay = scope.toDate().toEpochDay();
+    long lastDay = Math.min(scope.toDate().toEpochDay(), RecordHeader.UNDATED - 1);
     LongStream keys = batches.streamKeys();
     if (scope.limitsDates()) {
       keys =

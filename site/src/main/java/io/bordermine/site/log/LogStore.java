@@ -4,6 +4,9 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.BatchCodec;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.GenerationFiles.Generation;
 import io.bordermine.site.log.SegmentFormat.Frame;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -234,13 +237,14 @@ public final class LogStore implements Closeable {
   }
 
   /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */
-  @Nullable BasketHashes readHashes(long insertSequence) throws IOException {
+  public @Nullable BasketHashes readHashes(long insertSequence, IdFields idFields)
+      throws IOException {
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null ? null : BasketHashes.of(BatchCodec.decodeBatch(payload));
+    return payload == null ? null : BasketHashes.of(BatchCodec.decodeBatch(payload), idFields);
   }
 
-  BasketHashes requireHashes(long insertSequence) throws IOException {
-    BasketHashes hashes = readHashes(insertSequence);
+  public BasketHashes requireHashes(long insertSequence, IdFields idFields) throws IOException {
+    BasketHashes hashes = readHashes(insertSequence, idFields);
     if (hashes == null) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE,

@@ -2,7 +2,10 @@ package io.bordermine.site.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
+import io.bordermine.site.log.wire.RecordFields;
+import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -13,7 +16,8 @@ import java.nio.ByteBuffer;
  *
  * @param position the position after the operation
  * @param insertSequence the sequence that inserted the batch
- * @param epochDay the batch's date, in days since 1970-01-01
+ * @param epochDay the batch's date, in days since 1970-01-01, or {@link #UNDATED}
+ * @param fields the default instance in a record of a release before 0.5.0
  */
 public record RecordHeader(
     SitePosition position,
@@ -22,8 +26,15 @@ public record RecordHeader(
     Stamp stamp,
     int epochDay,
     BatchSummary summary,
-    String batchId) {
+    String batchId,
+    RecordFields fields) {
+  /** The day of the undated partition. No automatic window reaches it. */
+  public static final int UNDATED = Integer.MAX_VALUE;
+
   private static final int FIXED_SIZE = 8 * Long.BYTES + 4 * Integer.BYTES;
+
+  /** Precedes the size and the bytes of the fields. The batch id's UTF-8 cannot contain it. */
+  private static final byte FIELDS_MARKER = (byte) 0xFC;
 
   /**
    * What the primary adds to an operation.
@@ -33,12 +44,24 @@ public record RecordHeader(
   public record Stamp(long timeMillis, long nonce) {}
 
   public static RecordHeader createInsert(
-      SitePosition previous, Stamp stamp, String batchId, int epochDay, BatchSummary summary) {
-    return createHeader(previous, previous.sequence() + 1, stamp, epochDay, summary, batchId);
+      SitePosition previous,
+      Stamp stamp,
+      String batchId,
+      int epochDay,
+      BatchSummary summary,
+      RecordFields fields) {
+    return createHeader(
+        previous, previous.sequence() + 1, stamp, epochDay, summary, batchId, fields);
   }
 
   /** Returns the header that expires this insert, which has {@code basketCount} baskets left. */
   public RecordHeader createExpiry(SitePosition previous, Stamp expiryStamp, int basketCount) {
+    return createTransition(previous, expiryStamp, basketCount, RecordFields.getDefaultInstance());
+  }
+
+  /** Like {@link #createExpiry}, with the {@link Transition} that {@code expiryFields} name. */
+  public RecordHeader createTransition(
+      SitePosition previous, Stamp expiryStamp, int basketCount, RecordFields expiryFields) {
     var expired =
         new BatchSummary(
             basketCount,
@@ -46,7 +69,8 @@ public record RecordHeader(
             summary.payloadSize(),
             summary.payloadCrc(),
             ReceiptSummary.NONE);
-    return createHeader(previous, insertSequence, expiryStamp, epochDay, expired, batchId);
+    return createHeader(
+        previous, insertSequence, expiryStamp, epochDay, expired, batchId, expiryFields);
   }
 
   private static RecordHeader createHeader(
@@ -55,18 +79,27 @@ public record RecordHeader(
       Stamp stamp,
       int epochDay,
       BatchSummary summary,
-      String batchId) {
+      String batchId,
+      RecordFields fields) {
     long sequence = previous.sequence() + 1;
     boolean isInsert = insertSequence == sequence;
-    long inserted = previous.insertedBaskets() + (isInsert ? summary.getChangedCount() : 0);
+    boolean entersWindow = isInsert || fields.getTransition() == Transition.TRANSITION_REINSERT;
+    long inserted = previous.insertedBaskets() + (entersWindow ? summary.getChangedCount() : 0);
     long expired =
         previous.expiredBaskets()
-            + (isInsert && summary.receipts().relocation() == null
+            + (entersWindow && summary.receipts().relocation() == null
                 ? summary.receipts().getReplacedCount() + summary.receipts().getRemovedCount()
                 : summary.basketCount());
     var position = new SitePosition(sequence, 0, inserted, expired);
     return new RecordHeader(
-            position, previous.chainHash(), insertSequence, stamp, epochDay, summary, batchId)
+            position,
+            previous.chainHash(),
+            insertSequence,
+            stamp,
+            epochDay,
+            summary,
+            batchId,
+            fields)
         .withChainHash();
   }
 
@@ -76,7 +109,7 @@ public record RecordHeader(
         new SitePosition(
             getSequence(), hash, position.insertedBaskets(), position.expiredBaskets());
     return new RecordHeader(
-        hashed, previousHash, insertSequence, stamp, epochDay, summary, batchId);
+        hashed, previousHash, insertSequence, stamp, epochDay, summary, batchId, fields);
   }
 
   public long getSequence() {
@@ -92,7 +125,19 @@ public record RecordHeader(
   /** Returns the insert whose batch this record expires or relocates, or 0. */
   public long getEndedSequence() {
     Relocation relocation = summary.receipts().relocation();
-    return relocation != null ? relocation.previousSequence() : isInsert() ? 0 : insertSequence;
+    if (relocation != null) {
+      return relocation.previousSequence();
+    }
+    return entersWindow() || getTransition() == Transition.TRANSITION_RETAIN ? 0 : insertSequence;
+  }
+
+  public Transition getTransition() {
+    return fields.getTransition();
+  }
+
+  /** Returns whether this is an insert or a reinsertion. */
+  public boolean entersWindow() {
+    return isInsert() || getTransition() == Transition.TRANSITION_REINSERT;
   }
 
   public RecordId getId() {
@@ -110,7 +155,9 @@ public record RecordHeader(
   public byte[] toBytes() {
     byte[] id = batchId.getBytes(UTF_8);
     ReceiptSummary receipts = summary.receipts();
-    int size = FIXED_SIZE + id.length + receipts.getEncodedSize();
+    byte[] encodedFields = fields.toByteArray();
+    int fieldsSize = encodedFields.length == 0 ? 0 : 1 + Short.BYTES + encodedFields.length;
+    int size = FIXED_SIZE + id.length + fieldsSize + receipts.getEncodedSize();
     ByteBuffer output = ByteBuffer.allocate(size);
     output
         .putLong(position.sequence())
@@ -126,6 +173,9 @@ public record RecordHeader(
         .putInt(summary.payloadSize())
         .putInt(summary.payloadCrc())
         .put(id);
+    if (fieldsSize > 0) {
+      output.put(FIELDS_MARKER).putShort((short) encodedFields.length).put(encodedFields);
+    }
     receipts.writeTo(output);
     return output.array();
   }
@@ -136,8 +186,8 @@ public record RecordHeader(
       header =
           parseVerified(
               ByteBuffer.wrap(bytes, offset, length), Checksums.computeHash(bytes, offset, length));
-    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
-      throw new IOException("record header of " + length + " bytes is truncated", e);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new IOException("record header of " + length + " bytes is truncated or malformed", e);
     }
     if (header.insertSequence < 1
         || header.insertSequence > header.getSequence()
@@ -145,6 +195,19 @@ public record RecordHeader(
       throw new IOException("malformed record header at sequence " + header.getSequence());
     }
     return header;
+  }
+
+  private static RecordFields parseFields(ByteBuffer input) {
+    if (!input.hasRemaining() || input.get(input.position()) != FIELDS_MARKER) {
+      return RecordFields.getDefaultInstance();
+    }
+    byte[] bytes = new byte[Short.toUnsignedInt(input.position(input.position() + 1).getShort())];
+    input.get(bytes);
+    try {
+      return RecordFields.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(e);
+    }
   }
 
   /** Reads all of the heap buffer {@code input} as a header whose {@code chainHash} is known. */
@@ -160,14 +223,17 @@ public record RecordHeader(
     int payloadCrc = input.getInt();
     int idStart = input.position();
     int idEnd = idStart;
-    while (idEnd < input.limit() && !ReceiptSummary.isMarker(input.get(idEnd))) {
+    while (idEnd < input.limit()
+        && input.get(idEnd) != FIELDS_MARKER
+        && !ReceiptSummary.isMarker(input.get(idEnd))) {
       idEnd++;
     }
-    var receipts = ReceiptSummary.parseFrom(input.position(idEnd));
+    RecordFields fields = parseFields(input.position(idEnd));
+    var receipts = ReceiptSummary.parseFrom(input);
     var summary = new BatchSummary(basketCount, contentHash, payloadSize, payloadCrc, receipts);
     String batchId =
         new String(input.array(), input.arrayOffset() + idStart, idEnd - idStart, UTF_8);
     return new RecordHeader(
-        position, previousHash, insertSequence, stamp, epochDay, summary, batchId);
+        position, previousHash, insertSequence, stamp, epochDay, summary, batchId, fields);
   }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -128,6 +129,7 @@ class BatchReaderTest {
 
   private EncodedBatch readText(InputStream stream, long contentLength)
       throws InterruptedException {
-    return reader.readBatch(new BatchReader.Body(stream, contentLength, "text/plain", ""));
+    return reader.readBatch(
+        new BatchReader.Body(stream, contentLength, "text/plain", ""), IdFields.UNSTATED);
   }
 }

@@ -17,7 +17,7 @@ import io.bordermine.server.HttpServer;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
+import io.bordermine.site.partitions.InsertOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -117,53 +117,82 @@ class SiteRoutesTest {
   }
 
   @Test
-  void lookupOfOverlapsIgnoresAbsentBatchesAndRejectsMalformedBodies() throws Exception {
-    putText("expired", "1\n");
-    sendRequest(primary, "DELETE", "/batches/expired");
-    assertReply(200, "\"overlaps\":[]", postOverlapLookup("0123456789abcdef\nexpired\nunknown"));
-    assertReply(400, "batch ids", postOverlapLookup(""));
-    assertReply(400, "batch ids", postOverlapLookup("\nbatch".repeat(1001)));
-    assertReply(400, "hexadecimal", postOverlapLookup("0123\nbatch"));
-    assertReply(400, "hexadecimal", postOverlapLookup("0123456789abcdeg\nbatch"));
+  void checksListsAndExpiresPartitions() throws Exception {
+    String receipt = "{\"id\":[\"03\",7],\"items\":[\"tea\"]}";
+    assertReply(
+        200,
+        "{\"timeZone\":null,\"dayStart\":\"00:00\",\"stored\":false}",
+        sendRequest(primary, "GET", "/day-rule"));
+    putJson(
+        "a?operation=insert&idFields=till,bon&date=2026-03-02&timeZone=Asia/Tokyo&dayStart=04:00",
+        receipt);
+    assertReply(
+        200,
+        "\"Asia/Tokyo\",\"dayStart\":\"04:00\",\"stored\":true",
+        sendRequest(primary, "GET", "/day-rule"));
+    assertReply(
+        200,
+        "{\"date\":\"2026-03-02\",\"kind\":\"receipts\",\"basketCount\":1,\"batchCount\":1,\"idFields\":[\"till\",\"bon\"]",
+        sendRequest(primary, "GET", "/partitions"));
+    String input = "{'partitions':[{'date':'2026-03-02','basketCount':1}]}";
+    assertReply(200, "\"action\":\"compare\"", postCheck("insert&idFields=bon,till", input));
+    assertReply(409, "as receipts", postCheck("create", input));
+    for (String body :
+        List.of(
+            "",
+            "[",
+            "{'partitions':[{}]}",
+            input.replace("1}", "1,'contentHash':{}}"),
+            input.replace("02'", "32'"))) {
+      assertReply(400, "INVALID_ARGUMENT", postCheck("create", body));
+    }
+    for (String query :
+        List.of("", "?fromDate=2026-03-02", "?allDates=true&toDate=2026-03-02", "?source=")) {
+      assertReply(400, "INVALID_ARGUMENT", sendRequest(primary, "DELETE", "/partitions" + query));
+    }
+    assertReply(
+        200,
+        "{\"sequence\":2,\"basketCount\":1,\"batchCount\":1}",
+        sendRequest(primary, "DELETE", "/partitions?allDates=true"));
+    putText("b?operation=create&date=none", "tea");
+    assertReply(200, "\"date\":null", sendRequest(replica, "GET", "/batches"));
   }
 
   @Test
-  void conditionalInsertIsRefusedAfterAnUnlistedBatch() throws Exception {
-    putText("load.1-mine", "1\n");
-    putText("till", "2\n");
-    String condition = "?ifNoneAfter=0&prefix=load.&except=-mine";
-    assertReply(200, "\"sequence\":3", putText("load.2-mine" + condition, "3\n"));
-    assertReply(412, "batch till", putText("other?ifNoneAfter=1&except=-mine", "4\n"));
-    putText("load.1-theirs", "5\n");
-    assertReply(412, "batch load.1-theirs", putText("load.3-mine" + condition, "6\n"));
-    assertReply(200, "\"duplicate\":true", putText("load.2-mine" + condition, "3\n"));
-    assertReply(200, "\"sequence\":5", putText("load.3-mine?ifNoneAfter=4", "6\n"));
-    assertReply(400, "ifNoneAfter", putText("other?prefix=load.", "7\n"));
+  void refusesContradictoryParametersOfALoad() throws Exception {
+    for (String query :
+        List.of(
+            "merge&date=none",
+            "create",
+            "create&date=none&replace=true",
+            "create&date=none&source=s",
+            "create&date=none&idFields=id",
+            "insert&date=none",
+            "insert&date=none&stage=true",
+            "insert&date=none&idFields=a,A",
+            "claim&date=none&claim=a",
+            "create&date=none&timeZone=UTC",
+            "overwrite&date=2026-03-02",
+            "overwrite&date=2026-03-02&fromDate=2026-03-02",
+            "overwrite&date=2026-03-02&fromDate=2000-01-01&toDate=2026-03-02")) {
+      assertReply(400, "INVALID_ARGUMENT", putText("a?operation=" + query, "tea"));
+    }
+    assertEquals("", sendRequest(primary, "GET", "/log").body());
   }
 
-  @Test
-  void conditionCountsOnlyTheBatchesThatMatchAPattern() throws Exception {
-    putText("load.till.81", "1\n");
-    String condition = "?ifNoneAfter=0&pattern=other.*&pattern=";
-    assertReply(412, "batch load.till.81", putText("a" + condition + "load.*.8%3F", "2\n"));
-    assertReply(200, "\"sequence\":2", putText("a" + condition + "load.*.0%3F", "2\n"));
-    assertReply(200, "\"sequence\":3", putText("b" + condition + "load.till.*.81", "2\n"));
-    assertReply(400, "exactly one", putText("c" + condition + "*.*", "2\n"));
-    assertReply(400, "ifNoneAfter", putText("c?pattern=*", "2\n"));
+  private HttpResponse<String> postCheck(String operation, String body) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(primary.resolvePath("/loads/check?operation=" + operation))
+            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
   }
 
   @Test
   void primaryWithoutItsReplicaServesOnlyPlainListings() throws Exception {
     putText("a", "1\n");
     services.removeLast().close().join();
-    assertReply(503, "REPLICA_UNAVAILABLE", postOverlapLookup("0123456789abcdef\na"));
-    assertReply(
-        503,
-        "REPLICA_UNAVAILABLE",
-        sendRequest(
-            HttpRequest.newBuilder(primary.resolvePath("/receipts/lookup"))
-                .header("Content-Type", "text/plain")
-                .POST(HttpRequest.BodyPublishers.noBody())));
+    for (String path : List.of("/partitions", "/day-rule")) {
+      assertReply(503, "REPLICA_UNAVAILABLE", sendRequest(primary, "GET", path));
+    }
     assertReply(503, "REPLICA_UNAVAILABLE", sendRequest(primary, "POST", "/clock/confirm"));
     for (String path : List.of("/log", "/batches", "/batches/a")) {
       assertReply(200, "\"sequence\":1", sendRequest(primary, "GET", path));
@@ -391,12 +420,6 @@ class SiteRoutesTest {
       bodies.add(sendRequest(primary, "GET", path).body());
     }
     return bodies;
-  }
-
-  private HttpResponse<String> postOverlapLookup(String body) throws Exception {
-    return sendRequest(
-        HttpRequest.newBuilder(primary.resolvePath("/overlaps/lookup"))
-            .POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
   private HttpResponse<String> putText(String target, String text) throws Exception {

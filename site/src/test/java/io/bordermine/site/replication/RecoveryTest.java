@@ -16,8 +16,9 @@ import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -572,7 +573,8 @@ class RecoveryTest {
               .mapToLong(file -> file.getValue().length)
               .sum();
       assertEquals(fileBytes, node.getLog().getDiskBytes());
-      long frameHeaderBytes = 116L * headers.size();
+      // An insert of a till has 7 bytes of tagged fields.
+      long frameHeaderBytes = 116L * headers.size() + 7L * batchCount;
       assertTrue(fileBytes - frameHeaderBytes < insertedBytes / 8, "disk usage is " + fileBytes);
 
       node.restartWith(SimulatedDisk::wipe);

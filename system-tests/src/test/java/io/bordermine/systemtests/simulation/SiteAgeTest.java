@@ -8,12 +8,12 @@ import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.simulation.SimulatedDisk;
-import io.bordermine.site.log.BatchContent;
+import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.InsertOptions;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.replication.WriteRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -112,9 +112,9 @@ class SiteAgeTest {
       LogIndex index = site.primary().getIngestion().getLog().getIndex();
       peakRecordCount =
           Math.max(peakRecordCount, index.getTail().sequence() - index.getBase().getSequence());
-      Duration skew = Duration.ofHours(12L * stepCount++);
-      site.getCopies().forEach(copy -> copy.machine.setClockSkew(skew));
-      cluster.getLeader().machine.setClockSkew(skew);
+      Duration elapsed = Duration.ofHours(stepCount++ == 0 ? 0 : 12);
+      site.getCopies().forEach(copy -> copy.machine.advanceClocks(elapsed));
+      cluster.getLeader().machine.advanceClocks(elapsed);
       cluster.simulation.runFor(Duration.ofSeconds(12));
       IntStream.range(0, BATCHES_PER_STEP)
           .forEach(_ -> insertReceipts("batch", ++batchCount, "", InsertOptions.Mode.ADD));

@@ -1,0 +1,262 @@
+package io.bordermine.site.batch;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The payload of an insert: basket lengths, name lengths, names, item symbols and any receipt ids.
+ * Integers are split into byte planes, and each plane is its own Zstandard frame with its own
+ * entropy table.
+ *
+ * <p>Names are stored in order of first occurrence. Symbol 0 therefore means "the next name", and
+ * symbol {@code n} repeats name {@code n - 1}. In a small batch nearly half the symbols are 0.
+ */
+public final class BatchCodec {
+  private static final int MAX_ID_BYTES = 255;
+
+  private static final int COUNTS_SIZE = 4 * Integer.BYTES;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  /** The level's value for large inputs. Shorter matches in codes cost both time and space. */
+  private static final int MIN_MATCH_BYTES = 7;
+
+  private static final ContextPool<ZstdCompressCtx> COMPRESSORS =
+      new ContextPool<>(
+          () -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES));
+  private static final ContextPool<ZstdDecompressCtx> DECOMPRESSORS =
+      new ContextPool<>(ZstdDecompressCtx::new);
+
+  private BatchCodec() {}
+
+  /** Throws {@code LIMIT_EXCEEDED} unless a receipt id of {@code byteCount} bytes can be stored. */
+  public static void checkIdSize(int byteCount) {
+    if (byteCount > MAX_ID_BYTES) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a basket id has %d bytes, but the limit is %d".formatted(byteCount, MAX_ID_BYTES));
+    }
+  }
+
+  public static byte[] encodeBatch(BatchContent content) {
+    BasketBatch batch = content.baskets();
+    int[] offsets = batch.offsets();
+    int[] basketLengths = computeLengths(offsets);
+    int[] symbols = Arrays.copyOfRange(batch.items(), offsets[0], offsets[basketLengths.length]);
+    PackedNames names = replaceCodesBySymbols(symbols, batch.packedNames());
+
+    List<byte[]> parts = new ArrayList<>();
+    ByteBuffer counts = ByteBuffer.allocate(COUNTS_SIZE);
+    counts.putInt(basketLengths.length).putInt(names.size());
+    parts.add(counts.putInt(names.getBytes().length).putInt(symbols.length).array());
+    ZstdCompressCtx compressor = COMPRESSORS.acquireContext();
+    try {
+      addIntegers(basketLengths, compressor, parts);
+      addIntegers(computeLengths(names.getOffsets()), compressor, parts);
+      addFrame(names.getBytes(), compressor, parts);
+      addIntegers(symbols, compressor, parts);
+      if (content.ids() != null) {
+        addIds(content.ids(), compressor, parts);
+      }
+      if (content.absentIds().size() > 0) {
+        parts.add(ByteBuffer.allocate(Integer.BYTES).putInt(content.absentIds().size()).array());
+        addIds(content.absentIds(), compressor, parts);
+      }
+    } finally {
+      COMPRESSORS.releaseContext(compressor);
+    }
+    ByteBuffer payload = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(payload::put);
+    return payload.array();
+  }
+
+  private static int[] computeLengths(int[] offsets) {
+    int[] lengths = new int[offsets.length - 1];
+    for (int index = 0; index < lengths.length; index++) {
+      lengths[index] = offsets[index + 1] - offsets[index];
+    }
+    return lengths;
+  }
+
+  private static int[] computeOffsets(int[] lengths, int minLength, int total) throws IOException {
+    int[] offsets = new int[lengths.length + 1];
+    for (int index = 0; index < lengths.length; index++) {
+      checkFormat(
+          lengths[index] >= minLength && lengths[index] <= total - offsets[index], "length");
+      offsets[index + 1] = offsets[index] + lengths[index];
+    }
+    return offsets;
+  }
+
+  /** Returns the names that {@code items} use, in order of first occurrence. */
+  private static PackedNames replaceCodesBySymbols(int[] items, PackedNames names) {
+    int[] symbolByCode = new int[names.size()];
+    int[] usedCodes = new int[names.size() + 1];
+    int usedCount = 0;
+    int renumberedBits = 0;
+    for (int index = 0; index < items.length; index++) {
+      int code = items[index];
+      int symbol = symbolByCode[code];
+      // Branch-free, because first occurrences are unpredictable.
+      int firstOccurrenceMask = (symbol - 1) >> 31;
+      items[index] = symbol;
+      usedCodes[usedCount] = code;
+      renumberedBits |= (code ^ usedCount) & firstOccurrenceMask;
+      usedCount -= firstOccurrenceMask;
+      symbolByCode[code] = symbol | (usedCount & firstOccurrenceMask);
+    }
+    // The parsers already number names in this order.
+    return renumberedBits == 0 && usedCount == names.size()
+        ? names
+        : names.selectNames(Arrays.copyOf(usedCodes, usedCount));
+  }
+
+  /** Decodes a payload, or throws if it is malformed. */
+  public static BatchContent decodeBatch(byte[] payload) throws IOException {
+    return decodeBatch(payload, true);
+  }
+
+  /** Counting needs no ids. */
+  public static BatchContent decodeBatch(byte[] payload, boolean withIds) throws IOException {
+    ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
+    try {
+      ByteBuffer input = ByteBuffer.wrap(payload);
+      int basketCount = input.getInt();
+      int nameCount = input.getInt();
+      int nameByteCount = input.getInt();
+      int itemCount = input.getInt();
+      int[] basketLengths = readIntegers(input, basketCount, decompressor);
+      int[] nameLengths = readIntegers(input, nameCount, decompressor);
+      byte[] nameBytes = readFrame(input, nameByteCount, decompressor);
+      int[] items = readIntegers(input, itemCount, decompressor);
+
+      int[] offsets = computeOffsets(basketLengths, 1, itemCount);
+      var names = new PackedNames(nameBytes, computeOffsets(nameLengths, 0, nameByteCount));
+      int nextCode = 0;
+      for (int index = 0; index < itemCount; index++) {
+        int symbol = items[index];
+        checkFormat(symbol >= 0 && symbol <= nextCode, "item symbol");
+        int firstOccurrenceMask = (symbol - 1) >> 31;
+        nextCode -= firstOccurrenceMask;
+        items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);
+      }
+      checkFormat(nextCode == nameCount, "name count");
+      var baskets = new BasketBatch(names, offsets, items);
+      PackedNames ids =
+          withIds && input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
+      return withIds && input.hasRemaining()
+          ? new BatchContent(baskets, ids, readIds(input, input.getInt(), decompressor))
+          : new BatchContent(baskets, ids);
+    } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IOException("malformed batch payload of " + payload.length + " bytes", e);
+    } finally {
+      DECOMPRESSORS.releaseContext(decompressor);
+    }
+  }
+
+  /** Front coding: an id shares most of its bytes with the previous one. */
+  private static void addIds(PackedNames ids, ZstdCompressCtx compressor, List<byte[]> parts) {
+    byte[] bytes = ids.getBytes();
+    int[] offsets = ids.getOffsets();
+    byte[] lengths = new byte[2 * ids.size()];
+    ByteBuffer suffixes = ByteBuffer.allocate(offsets[ids.size()]);
+    for (int basket = 0, previous = 0; basket < ids.size(); previous = offsets[basket++]) {
+      int start = offsets[basket];
+      int length = offsets[basket + 1] - start;
+      checkIdSize(length);
+      int mismatch = Arrays.mismatch(bytes, previous, start, bytes, start, start + length);
+      int prefixLength = mismatch < 0 ? length : mismatch;
+      lengths[2 * basket] = (byte) prefixLength;
+      lengths[2 * basket + 1] = (byte) (length - prefixLength);
+      suffixes.put(bytes, start + prefixLength, length - prefixLength);
+    }
+    addFrame(lengths, compressor, parts);
+    addFrame(Arrays.copyOf(suffixes.array(), suffixes.position()), compressor, parts);
+  }
+
+  private static PackedNames readIds(ByteBuffer input, int count, ZstdDecompressCtx decompressor)
+      throws IOException {
+    byte[] lengths = readFrame(input, 2 * count, decompressor);
+    int[] offsets = new int[count + 1];
+    int suffixByteCount = 0;
+    for (int basket = 0; basket < count; basket++) {
+      int suffixLength = lengths[2 * basket + 1] & 0xFF;
+      offsets[basket + 1] = offsets[basket] + (lengths[2 * basket] & 0xFF) + suffixLength;
+      suffixByteCount += suffixLength;
+    }
+    ByteBuffer suffixes = ByteBuffer.wrap(readFrame(input, suffixByteCount, decompressor));
+    byte[] bytes = new byte[offsets[count]];
+    for (int basket = 0, previous = 0; basket < count; previous = offsets[basket++]) {
+      int prefixLength = lengths[2 * basket] & 0xFF;
+      System.arraycopy(bytes, previous, bytes, offsets[basket], prefixLength);
+      suffixes.get(bytes, offsets[basket] + prefixLength, lengths[2 * basket + 1] & 0xFF);
+    }
+    return new PackedNames(bytes, offsets);
+  }
+
+  private static void addIntegers(int[] values, ZstdCompressCtx compressor, List<byte[]> parts) {
+    int usedBits = 1;
+    for (int value : values) {
+      usedBits |= value;
+    }
+    int planeCount = Integer.BYTES - Integer.numberOfLeadingZeros(usedBits) / Byte.SIZE;
+    parts.add(new byte[] {(byte) planeCount});
+    byte[] plane = new byte[values.length];
+    for (int shift = 0; shift < planeCount * Byte.SIZE; shift += Byte.SIZE) {
+      for (int index = 0; index < values.length; index++) {
+        plane[index] = (byte) (values[index] >>> shift);
+      }
+      addFrame(plane, compressor, parts);
+    }
+  }
+
+  private static int[] readIntegers(ByteBuffer input, int count, ZstdDecompressCtx decompressor)
+      throws IOException {
+    int planeCount = input.get();
+    checkFormat(planeCount >= 1 && planeCount <= Integer.BYTES, "plane count");
+    List<byte[]> planes = new ArrayList<>();
+    while (planes.size() < planeCount) {
+      planes.add(readFrame(input, count, decompressor));
+    }
+    int[] values = new int[count];
+    for (byte[] plane : planes.reversed()) {
+      for (int index = 0; index < count; index++) {
+        values[index] = (values[index] << Byte.SIZE) | (plane[index] & 0xFF);
+      }
+    }
+    return values;
+  }
+
+  private static void addFrame(byte[] content, ZstdCompressCtx compressor, List<byte[]> parts) {
+    byte[] frame = compressor.compress(content);
+    parts.add(ByteBuffer.allocate(Integer.BYTES).putInt(frame.length).array());
+    parts.add(frame);
+  }
+
+  private static byte[] readFrame(ByteBuffer input, int contentSize, ZstdDecompressCtx decompressor)
+      throws IOException {
+    int frameSize = input.getInt();
+    checkFormat(frameSize > 0 && frameSize <= input.remaining(), "frame size");
+    byte[] frame = new byte[frameSize];
+    input.get(frame);
+    checkFormat(contentSize >= 0 && Zstd.getFrameContentSize(frame) == contentSize, "content size");
+    return decompressor.decompress(frame, contentSize);
+  }
+
+  private static void checkFormat(boolean valid, String field) throws IOException {
+    if (!valid) {
+      throw new IOException("malformed batch payload: invalid " + field);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.bordermine.site.batch;
+
+import io.bordermine.counting.PackedNames;
+
+/**
+ * The hashes by which a partition finds receipts: those of the normalized values of each id, in the
+ * order of their fields' names.
+ *
+ * @param keys {@link BasketHashes#NO_ID} for a basket without an id
+ * @param paddings the bytes that the normalization has removed from each id, modulo 256; empty if
+ *     it has changed none
+ * @param valueCount the values of each id; 0 without ids, and {@link #UNEQUAL_COUNTS} if they
+ *     differ
+ */
+public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
+  public static final int UNEQUAL_COUNTS = -1;
+
+  /** Separates the values of an id. */
+  public static final char SEPARATOR = '\u001F';
+
+  static final ReceiptKeys NONE = new ReceiptKeys(new long[0], new byte[0], 0);
+
+  public static ReceiptKeys of(PackedNames ids, IdFields fields) {
+    return of(ids, BasketHashes.hashIds(ids), fields);
+  }
+
+  /** Shares {@code idHashes} if all ids are normalized and in order already. */
+  static ReceiptKeys of(PackedNames ids, long[] idHashes, IdFields fields) {
+    byte[] bytes = ids.getBytes();
+    int[] offsets = ids.getOffsets();
+    var normalization = new IdNormalization(fields);
+    long[] keys = idHashes;
+    byte[] paddings = new byte[0];
+    int commonCount = 0;
+    for (int index = 0; index < ids.size(); index++) {
+      int start = offsets[index];
+      int end = offsets[index + 1];
+      if (start == end) {
+        continue;
+      }
+      if (normalization.normalizeId(bytes, start, end)) {
+        if (paddings.length == 0) {
+          keys = idHashes.clone();
+          paddings = new byte[keys.length];
+        }
+        keys[index] = normalization.computeHash();
+        paddings[index] = (byte) (end - start - normalization.getSize());
+      }
+      commonCount = combineCounts(commonCount, normalization.getValueCount());
+    }
+    return new ReceiptKeys(keys, paddings, commonCount);
+  }
+
+  /** Returns the {@link #valueCount} of the ids of two lists together. */
+  public static int combineCounts(int first, int second) {
+    return first == 0 || first == second ? second : second == 0 ? first : UNEQUAL_COUNTS;
+  }
+
+  /** Tells apart most ids that have one key. */
+  public int getPadding(int index) {
+    return paddings.length == 0 ? 0 : Byte.toUnsignedInt(paddings[index]);
+  }
+}
