@@ -266,6 +266,8 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       // TCP can connect a socket to itself when nothing listens on a local ephemeral port.
       throw new ProtocolException("expected exactly one side to request a service");
     }
+    int version = hello.selectVersion();
+    LOGGER.debug("using protocol version {} with {}", version, channel.remoteAddress());
     helloReceived = true;
     network.endHandshake(channel);
     security.identifyPeer(hello.revocationHash());

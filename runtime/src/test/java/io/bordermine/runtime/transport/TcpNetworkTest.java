@@ -130,7 +130,30 @@ final class TcpNetworkTest {
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 1}));
       assertContains(
-          "protocol version is 1 (release 0.1.0), expected 4; upgrade all nodes",
+          "protocol version is 1 (release 0.1.0), expected 5; follow the upgrade order",
+          new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  @Test
+  void usesTheHighestCommonProtocolVersion() throws Exception {
+    var later = new Hello(CLUSTER_ID, "service", 0, Hello.MAX_VERSION, Hello.MAX_VERSION + 2);
+    assertEquals(Hello.MAX_VERSION, later.selectVersion());
+    try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
+      byte[] withLaterField = ByteBufUtil.getBytes(later.encode().writeLong(1));
+      socket.getOutputStream().write(createFrame(FrameType.HELLO, withLaterField));
+      socket.getOutputStream().write(createFrame(FrameType.MESSAGE, new byte[3]));
+      assertEquals(3, fixture.takeAccepted().takeMessage().length);
+    }
+  }
+
+  @Test
+  void refusesDisjointRangeOfProtocolVersions() throws Exception {
+    byte[] hello = ByteBufUtil.getBytes(new Hello(CLUSTER_ID, "service", 0, 90, 92).encode());
+    try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
+      socket.getOutputStream().write(createFrame(FrameType.HELLO, hello));
+      assertContains(
+          "protocol version is 90 to 92, expected 5",
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
   }
