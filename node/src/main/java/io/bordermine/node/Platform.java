@@ -25,6 +25,9 @@ public interface Platform {
   /** Opens such files for this process's copy of {@code site}. */
   Optional<Disk> openSiteMemory(SiteConfiguration site);
 
+  /** Returns the id by which the other nodes of {@code site} know this process; never 0. */
+  long getMemberId(SiteConfiguration site);
+
   /** Returns an id of this machine that survives a reboot; 0 if it has none. */
   long getMachineId();
 

@@ -38,6 +38,8 @@ public final class NodeProcess {
     ProcessConfiguration process = cluster.getProcess(processId);
     List<String> sites = cluster.listHostedSiteIds(processId);
     Path dataDirectory = file.resolveSibling(process.dataDirectory());
+    long memberId =
+        process.role() == Role.SITE ? MemberIdentity.readMemberId(cluster, file, dataDirectory) : 0;
     PidFile.acquireLock(file.resolveSibling(process.pidFile()));
     PidFile.acquireLock(dataDirectory.resolve("lock"));
     DirectoryIdentity.claimDirectory(
@@ -58,7 +60,8 @@ public final class NodeProcess {
                 file.resolveSibling(cluster.caFile()).resolveSibling(""), process, sites, metrics);
     TcpNetwork network = createNetwork(cluster.clusterId(), credentials);
     ProcessExecutors executors = startExecutors(process.role(), sites.size());
-    var platform = new SystemPlatform(cluster.clusterId(), dataDirectory, executors, network);
+    var platform =
+        new SystemPlatform(cluster.clusterId(), dataDirectory, memberId, executors, network);
     var tuning = NodeTuning.createForHeap(cluster.settings(), Runtime.getRuntime().maxMemory());
     var context = new NodeContext(cluster, processId, platform, tuning, metrics);
     RoleEndpoints endpoints =

@@ -18,9 +18,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** The threads, sockets and files of this process. */
+/** The threads, sockets and files of this process. Only a site process has a {@code memberId}. */
 record SystemPlatform(
-    String clusterId, Path dataDirectory, ProcessExecutors executors, TcpNetwork network)
+    String clusterId,
+    Path dataDirectory,
+    long memberId,
+    ProcessExecutors executors,
+    TcpNetwork network)
     implements Platform {
   @Override
   public NodeRuntime createRuntime(String component) throws IOException {
@@ -65,5 +69,10 @@ record SystemPlatform(
   @Override
   public long getMachineId() {
     return MachineIdentity.readMachineId();
+  }
+
+  @Override
+  public long getMemberId(SiteConfiguration site) {
+    return memberId;
   }
 }

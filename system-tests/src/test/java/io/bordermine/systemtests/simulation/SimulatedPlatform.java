@@ -50,4 +50,14 @@ record SimulatedPlatform(SimulatedNode machine, NodeRuntime runtime, @Nullable R
   public long getMachineId() {
     return machine.getMachineId();
   }
+
+  @Override
+  public long getMemberId(SiteConfiguration site) {
+    return computeMemberId(machine);
+  }
+
+  static long computeMemberId(SimulatedNode machine) {
+    return machine.getMachineId() << Integer.SIZE
+        | Integer.toUnsignedLong(machine.getHost().hashCode());
+  }
 }
