@@ -40,7 +40,7 @@ public final class SiteNode {
     return ingestion;
   }
 
-  /** Returns why the copy has not caught up, or "" if it serves or is an unassigned spare. */
+  /** Returns why the copy has not caught up, or "" if it serves or is a spare that is ready. */
   public String getNotReadyReason() {
     CommittedLog.State state = ingestion.getLog().getState();
     return state.committed() != null || ingestion.getLog().isSpare()

@@ -5,7 +5,6 @@ import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Address;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.border.BorderService;
@@ -43,17 +42,16 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
   }
 
   public static SiteSettings createSettings(
-      ClusterConfiguration cluster, String processId, SiteConfiguration site, LogSettings log) {
-    SiteAssignment assignment =
-        SiteAssignment.newBuilder()
-            .setSite(site.id())
-            .setPrimary(cluster.createEndpoint(site.primary()))
-            .setReplica(cluster.createEndpoint(site.replica()))
-            .build();
+      ClusterConfiguration cluster,
+      String processId,
+      SiteConfiguration site,
+      long memberId,
+      LogSettings log) {
     return new SiteSettings(
+        site.id(),
+        memberId,
         cluster.createEndpoint(processId),
-        assignment,
-        site.spares().stream().map(cluster::createEndpoint).toList(),
+        site.getProcessIds().stream().map(cluster::createEndpoint).toList(),
         Objects.requireNonNullElse(cluster.settings().windowDays(), 0),
         cluster.settings().getZoneId(),
         log,
@@ -75,7 +73,12 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
       throws IOException {
     return new SiteNode(
         context.platform().createSiteRuntime(site),
-        createSettings(context.cluster(), context.processId(), site, context.tuning().log())
+        createSettings(
+                context.cluster(),
+                context.processId(),
+                site,
+                context.platform().getMemberId(site),
+                context.tuning().log())
             .withSharedMemory(context.platform().openSiteMemory(site).orElse(null)),
         new BorderService.Settings(
             site.id(),

@@ -23,6 +23,7 @@ public final class SimulatedNode {
   private long machineId = 1;
   private Duration clockSkew = Duration.ZERO;
   private Duration uptimeSkew = Duration.ZERO;
+  private Duration syncDuration = Duration.ZERO;
   private Duration maxWorkerDelay = Duration.ofMillis(10);
 
   SimulatedNode(Simulation simulation, String host) {
@@ -72,7 +73,7 @@ public final class SimulatedNode {
         started,
         simulation.getNetwork().attachProcess(started),
         disk.mount(started::isRunning),
-        task -> started.executeWithin(MAX_DISK_DELAY, task),
+        task -> started.executeWithin(MAX_DISK_DELAY, () -> started.runDiskTask(task)),
         workers,
         workers,
         1,
@@ -133,6 +134,15 @@ public final class SimulatedNode {
   /** Sets the longest delay before a task on either worker pool runs. */
   public void setMaxWorkerDelay(Duration delay) {
     maxWorkerDelay = delay;
+  }
+
+  /** Sets how long each sync blocks a task of the disk executor. */
+  public void setSyncDuration(Duration duration) {
+    syncDuration = duration;
+  }
+
+  Duration getSyncDuration() {
+    return syncDuration;
   }
 
   public long getCurrentTimeMillis() {

@@ -21,6 +21,9 @@ final class SimulatedProcess implements EventLoop {
   private final long clockOrigin;
   private boolean paused;
 
+  /** The disk's sync count at the start of the running disk task, or -1. */
+  private long initialSyncCount = -1;
+
   record Listener(EventLoop loop, Function<Connection, Connection.Handler> acceptor) {}
 
   SimulatedProcess(Simulation simulation, SimulatedNode node) {
@@ -31,7 +34,7 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public long nanoTime() {
-    return clockOrigin + simulation.getNanoTime();
+    return clockOrigin + getTaskTime();
   }
 
   @Override
@@ -46,7 +49,7 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    executeAt(simulation.getNanoTime(), task);
+    executeAt(getTaskTime(), task);
   }
 
   @Override
@@ -54,6 +57,21 @@ final class SimulatedProcess implements EventLoop {
     Timer timer = new Timer(task);
     executeAt(simulation.getNanoTime() + Math.max(0, delay.toNanos()), timer);
     return timer;
+  }
+
+  void runDiskTask(Runnable task) {
+    initialSyncCount = node.getDisk().getSyncCount();
+    try {
+      task.run();
+    } finally {
+      initialSyncCount = -1;
+    }
+  }
+
+  /** A disk task runs at once, but sees and delivers its result after the time of its syncs. */
+  private long getTaskTime() {
+    long syncCount = initialSyncCount < 0 ? 0 : node.getDisk().getSyncCount() - initialSyncCount;
+    return simulation.getNanoTime() + syncCount * node.getSyncDuration().toNanos();
   }
 
   void executeWithin(Duration maxDelay, Runnable task) {

@@ -7,6 +7,7 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.WindowSettings;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one copy's log that may be served to coordinators. All methods are thread-safe. */
@@ -29,6 +30,19 @@ public interface CommittedLog {
    *     the copy stops serving and reports why
    */
   boolean confirmPosition(SitePosition position, boolean published);
+
+  /**
+   * Tells {@code callback} whether the committed position then includes every write that was
+   * acknowledged before this call. Both run on the site's event loop.
+   */
+  default void confirmRead(Consumer<Boolean> callback) {
+    callback.accept(true);
+  }
+
+  /** Returns the first epoch after the site's last restore, or 0. */
+  default long getHistoryEpoch() {
+    return 0;
+  }
 
   /**
    * Returns the last sequence whose operation has been dropped, or 0. Every batch up to it expired
@@ -90,13 +104,10 @@ public interface CommittedLog {
   /** Supplies the leading coordinator's window settings. Call it on the site's event loop. */
   default void observeCoordinatorWindow(WindowSettings window) {}
 
-  /**
-   * Adopts the coordinators' assignment unless its epoch is lower. Call it on the site's event
-   * loop.
-   */
+  /** Passes on what the leading coordinator knows of the site. Call it on the site's event loop. */
   void assign(SiteAssignment assignment);
 
-  /** Adds to a heartbeat what the coordinators need to assign the site's copies. */
+  /** Adds to a heartbeat the node's epoch, role and waits. */
   default void describeAssignment(CopyStatus.Builder status) {}
 
   /**

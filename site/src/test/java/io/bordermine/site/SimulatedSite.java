@@ -9,8 +9,14 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.EndedMembership;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
@@ -26,7 +32,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,7 +53,8 @@ public final class SimulatedSite {
   public final Node replica;
   public final Node spare;
   private final int windowDays;
-  private boolean spareConfigured = true;
+  private List<Node> configuredNodes;
+  private SiteDirective directive;
 
   /** Applies to nodes that start later. */
   public boolean hasSharedMemory;
@@ -53,8 +63,8 @@ public final class SimulatedSite {
 
   public LogSettings logSettings = SMALL_LOG;
 
-  /** What a coordinator sends to each starting node; null while none is reachable. */
-  public @Nullable SiteAssignment startAssignment;
+  /** Whether each starting node receives the last directive. */
+  public boolean coordinatorReachable = true;
 
   public SimulatedSite(long seed, int windowDays) {
     this.windowDays = windowDays;
@@ -62,30 +72,127 @@ public final class SimulatedSite {
     primary = new Node(simulation.addNode("primary"));
     replica = new Node(simulation.addNode("replica"));
     spare = new Node(simulation.addNode("spare"));
+    configuredNodes = List.of(primary, replica, spare);
+    directive = TestDirectives.createSeed(listEndpoints());
   }
 
   /** Returns a site without a spare whose copies have reconciled. */
   public static SimulatedSite startPair(int windowDays) {
     SimulatedSite site = new SimulatedSite(1, windowDays);
-    site.spareConfigured = false;
-    site.startAssignment = createAssignment(0, site.primary, site.replica);
+    site.configuredNodes = List.of(site.primary, site.replica);
+    site.directive = TestDirectives.createSeed(site.listEndpoints());
     site.primary.start();
     site.replica.start();
     site.waitUntilWritable();
     return site;
   }
 
-  public static SiteAssignment createAssignment(long epoch, Node primary, Node replica) {
-    return SiteAssignment.newBuilder()
-        .setSite(SITE)
-        .setEpoch(epoch)
-        .setPrimary(primary.getEndpoint())
-        .setReplica(replica.getEndpoint())
-        .build();
+  /** Returns a site whose three nodes vote. */
+  public static SimulatedSite startWithSpare(int windowDays) {
+    SimulatedSite site = new SimulatedSite(1, windowDays);
+    site.startNodes();
+    return site;
+  }
+
+  public void startNodes() {
+    configuredNodes.forEach(Node::start);
+    waitUntil(spare.getLog()::isSpare);
+    waitUntilPair(primary, replica);
+  }
+
+  /** Adds the spare to a site from {@link #startPair}, without starting it. */
+  public void configureSpare() {
+    configuredNodes = List.of(primary, replica, spare);
+    sendDirective(directive.toBuilder().addNodes(spare.getEndpoint()));
+  }
+
+  private List<NodeEndpoint> listEndpoints() {
+    return configuredNodes.stream().map(Node::getEndpoint).toList();
+  }
+
+  public SiteDirective getDirective() {
+    return directive;
+  }
+
+  public void sendDirective(SiteDirective.Builder next) {
+    directive = next.build();
+    configuredNodes.forEach(Node::sendDirective);
+  }
+
+  /** Makes the last epoch of {@code node} the one that the coordinator knows. */
+  public void recordEpoch(Node node) {
+    sendDirective(directive.toBuilder().setKnownEpoch(node.getLog().getEpoch()));
+  }
+
+  /** Acts as {@code replace-node} for a running copy. */
+  public void handOverCopy(Node node) {
+    SiteEpoch epoch = node.getLog().getEpoch();
+    sendDirective(
+        directive.toBuilder().setKnownEpoch(epoch).setHandoverMemberId(node.getMember().getId()));
+    waitUntil(() -> !node.isServing());
+    waitUntilWritable();
+  }
+
+  /** Acts as {@code replace-node} for a lost machine. */
+  public void endMembership(SiteMember lost, @Nullable Node replacement) {
+    EndedMembership.Builder ended =
+        EndedMembership.newBuilder().setMember(lost).setMaxEpoch(getMaxEpochNumber());
+    if (replacement != null) {
+      ended.setReplacement(replacement.getMember());
+    }
+    sendDirective(directive.toBuilder().addEndedMemberships(ended));
+  }
+
+  /** Acts as {@code restore-site}. */
+  public void restoreSite(Node first, Node second) {
+    sendDirective(
+        directive.toBuilder()
+            .clearKnownPosition()
+            .clearEndedMemberships()
+            .setKnownEpoch(
+                SiteEpoch.newBuilder()
+                    .setNumber(getMaxEpochNumber())
+                    .setHistoryId(directive.getKnownEpoch().getHistoryId() + (1L << 48))
+                    .addMembers(first.getMember())
+                    .addMembers(second.getMember())));
+    waitUntil(
+        () -> first.getLog().getEpoch().getHistoryId() == directive.getKnownEpoch().getHistoryId());
+    waitUntilPair(first, second);
+  }
+
+  private long getMaxEpochNumber() {
+    return configuredNodes.stream()
+        .filter(node -> node.service != null)
+        .mapToLong(node -> node.getLog().getEpoch().getNumber())
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the node that has {@code role} in the highest epoch. */
+  public Optional<Node> findNode(SiteRole role) {
+    return configuredNodes.stream()
+        .filter(node -> node.machine.isRunning() && node.getLog().getRole() == role)
+        .max(Comparator.comparingLong(node -> node.getLog().getEpoch().getNumber()));
+  }
+
+  /** Returns the current primary, or else the first. */
+  public Node getPrimary() {
+    return findNode(SiteRole.PRIMARY).orElse(primary);
+  }
+
+  public Node getReplica() {
+    return findNode(SiteRole.REPLICA).orElse(replica);
   }
 
   public void waitUntilWritable() {
-    waitUntil(() -> primary.isHealthy() && replica.isHealthy());
+    waitUntil(() -> getPrimary().isHealthy() && getReplica().isHealthy());
+  }
+
+  public void waitUntilPair(Node expectedPrimary, Node expectedReplica) {
+    waitUntil(() ->
+        getPrimary() == expectedPrimary
+            && getReplica() == expectedReplica
+            && expectedPrimary.isHealthy()
+            && expectedReplica.isHealthy());
   }
 
   public void waitUntil(BooleanSupplier condition) {
@@ -103,11 +210,11 @@ public final class SimulatedSite {
   }
 
   public WriteResult insertBatch(String batchId) {
-    return waitFor(primary.insertBatch(batchId));
+    return waitFor(getPrimary().insertBatch(batchId));
   }
 
   public WriteResult expireBatch(String batchId) {
-    return waitFor(primary.getService().expireBatch(batchId));
+    return waitFor(getPrimary().getService().expireBatch(batchId));
   }
 
   public void assertRefused(ErrorCode expected, CompletableFuture<?> future) {
@@ -129,23 +236,41 @@ public final class SimulatedSite {
     }
 
     public void start() {
-      SiteAssignment initial = createAssignment(0, primary, replica);
-      List<NodeEndpoint> spares = spareConfigured ? List.of(spare.getEndpoint()) : List.of();
       var settings =
-          new SiteSettings(getEndpoint(), initial, spares, windowDays, timeZone, logSettings);
+          new SiteSettings(
+              SITE,
+              getMember().getId(),
+              getEndpoint(),
+              listEndpoints(),
+              windowDays,
+              timeZone,
+              logSettings);
       runtime = machine.start();
       if (hasSharedMemory) {
         settings = settings.withSharedMemory(machine.mountSharedMemory());
       }
       service = new IngestionService(runtime, settings, new CompositeMeterRegistry());
       service.start();
-      if (startAssignment != null) {
-        sendAssignment(startAssignment);
+      if (coordinatorReachable) {
+        sendDirective();
       }
     }
 
-    public void sendAssignment(SiteAssignment assignment) {
-      runOnLoop(log -> log.assign(assignment));
+    public void sendDirective() {
+      SiteAssignment message = TestDirectives.createMessage(directive);
+      runOnLoop(log -> log.assign(message));
+    }
+
+    public CompletableFuture<Boolean> confirmRead() {
+      var confirmed = new CompletableFuture<Boolean>();
+      runOnLoop(log -> log.confirmRead(confirmed::complete));
+      return confirmed;
+    }
+
+    public CopyStatus getStatus() {
+      CopyStatus.Builder status = CopyStatus.newBuilder();
+      getLog().describeAssignment(status);
+      return status.build();
     }
 
     /** Kills the process, changes its disk and starts a new one. */
@@ -210,6 +335,13 @@ public final class SimulatedSite {
               TestBatches.toBaskets(batch));
         }
       }
+    }
+
+    public SiteMember getMember() {
+      return SiteMember.newBuilder()
+          .setId(Objects.hash(machine.getHost(), machine.getMachineId()))
+          .setNode(getEndpoint())
+          .build();
     }
 
     private NodeEndpoint getEndpoint() {

@@ -11,6 +11,7 @@ import io.bordermine.formats.BasketReader;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
@@ -20,12 +21,14 @@ import io.bordermine.site.SiteSettings;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.ingestion.SiteRoutes;
 import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.LogSettings;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -66,19 +69,24 @@ final class InProcessSites implements AutoCloseable {
       throws IOException, InterruptedException {
     Map<String, List<URI>> urls = new HashMap<>();
     for (String site : sites) {
-      SiteAssignment assignment =
-          SiteAssignment.newBuilder()
-              .setSite(site)
-              .setPrimary(hosts.getFirst().endpoint)
-              .setReplica(hosts.getLast().endpoint)
-              .build();
+      List<NodeEndpoint> nodes = hosts.stream().map(host -> host.endpoint).toList();
+      SiteDirective.Builder seed = SiteDirective.newBuilder();
+      nodes.forEach(node -> seed.getKnownEpochBuilder().addMembersBuilder().setNode(node));
+      SiteAssignment assignment = SiteAssignment.newBuilder().setDirective(seed).build();
       for (Host host : hosts.reversed()) {
         var disk = new FileDisk(directory.resolve(host.endpoint.getId(), site));
         var runtime = executors.createRuntime(host.network, disk);
         var service =
             new IngestionService(
                 runtime,
-                new SiteSettings(host.endpoint, assignment, windowDays),
+                new SiteSettings(
+                    site,
+                    hosts.indexOf(host) + 1,
+                    host.endpoint,
+                    nodes,
+                    windowDays,
+                    ZoneOffset.UTC,
+                    LogSettings.DEFAULT),
                 new CompositeMeterRegistry());
         host.routes.addSite(service);
         host.services.put(site, service);

@@ -31,7 +31,7 @@ public record NodeBackup(Path clusterFile, String processId, String siteId) {
       return new SiteBackup(
               network,
               loop,
-              SiteServices.createSettings(cluster, processId, site, LogSettings.DEFAULT))
+              SiteServices.createSettings(cluster, processId, site, 0, LogSettings.DEFAULT))
           .copyLog(source, target);
     }
   }

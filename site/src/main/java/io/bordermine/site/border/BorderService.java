@@ -48,7 +48,6 @@ public final class BorderService {
   /** The highest position that the state of {@link #runner} may depend on. */
   private SitePosition observedPosition = SitePosition.ORIGIN;
 
-  private long reportedPeerProcessId;
   private boolean heartbeatScheduled;
   private boolean maintenanceScheduled;
   private boolean closed;
@@ -162,20 +161,10 @@ public final class BorderService {
       runtime.loop().execute(this::resumePolls);
     }
     scheduleMaintenance();
-    if (hasUnreportedPeer()) {
-      // The report of a superseded process must leave before the new pair acknowledges a write.
-      uplink.sendHeartbeat();
-    }
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;
       runtime.loop().schedule(HEARTBEAT_DELAY, this::sendScheduledHeartbeat);
     }
-  }
-
-  private boolean hasUnreportedPeer() {
-    CopyStatus.Builder status = CopyStatus.newBuilder();
-    log.describeAssignment(status);
-    return status.getPeerProcessId() != reportedPeerProcessId;
   }
 
   private void resumePolls() {
@@ -215,6 +204,25 @@ public final class BorderService {
   }
 
   private void handleRequest(Uplink.Link link, Request request) {
+    if (!request.hasProbe() || log.getState().committed() == null) {
+      executeRequest(link, request);
+      return;
+    }
+    log.confirmRead(confirmed -> {
+      if (confirmed) {
+        executeRequest(link, request);
+      } else {
+        requests.sendRefusal(
+            link,
+            request,
+            new RefusalException(
+                RefusalReason.UNAVAILABLE,
+                "no second node of the site confirms this copy's epoch"));
+      }
+    });
+  }
+
+  private void executeRequest(Uplink.Link link, Request request) {
     try {
       SiteRange range = confirmRange(request);
       if (request.hasProbe()) {
@@ -240,7 +248,7 @@ public final class BorderService {
     requireCommittedPosition();
     // A delayed probe of an earlier epoch may name a position that a restore has since discarded.
     confirmPosition(
-        range.getFrom(), request.hasProbe() && range.getEpoch() >= log.getState().epoch());
+        range.getFrom(), request.hasProbe() && range.getEpoch() >= log.getHistoryEpoch());
     confirmPosition(range.getTo(), false);
     SitePosition committed = requireCommittedPosition();
     if (request.hasProbe()) {
@@ -324,7 +332,6 @@ public final class BorderService {
         status.setCommitted(Positions.encode(state.committed()));
       }
       log.describeAssignment(status);
-      reportedPeerProcessId = status.getPeerProcessId();
       return Heartbeat.newBuilder().addCopies(status).build();
     }
   }

@@ -62,7 +62,7 @@ public final class IngestionService {
 
   /** Returns the base URL of the site's primary, or "" if that is this node or is not yet known. */
   public String getRedirectUrl() {
-    return log.isPrimary() ? "" : log.getAssignment().getPrimary().getUrl();
+    return log.isPrimary() ? "" : log.getPrimaryUrl();
   }
 
   /** Inserts a batch. A null {@code date} means today. */

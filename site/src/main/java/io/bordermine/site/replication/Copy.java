@@ -2,6 +2,7 @@ package io.bordermine.site.replication;
 
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
@@ -27,7 +28,7 @@ record Copy(
 
   /** Returns the last epoch in which this node's log was part of the site's history. */
   long getHistoryEpoch() {
-    return SpareRecords.getHistoryEpoch(store.getGeneration());
+    return Epochs.getReconciledEpoch(store.getGeneration());
   }
 
   RecordTransfer createTransfer() {

@@ -7,9 +7,7 @@ import io.bordermine.site.log.LogIndex;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,16 +15,11 @@ import org.slf4j.LoggerFactory;
 final class CopyState {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyState.class);
 
-  static final String LOST_PEER_REMEDY =
-      "this restarted copy cannot rule out an old disk: start the other copy or, if its machine is lost, name it in `cluster replace-node`";
-
   /** The sources of problems, most severe first. */
   enum Source {
-    MEMBERSHIP,
-    /** The log lacks a published position. The copy neither serves nor replicates. */
-    PUBLISHED_POSITION,
+    EPOCH_DISK,
+    EPOCH,
     REPLICATION,
-    PEER,
     DISK,
     CORRUPTION,
     WINDOW
@@ -39,8 +32,7 @@ final class CopyState {
   private boolean reconciled;
   private long epoch;
   private volatile CopyHealth stage = CopyHealth.STARTING;
-  private @Nullable CopyHealth peerSilence;
-  private boolean peerDiskFailed;
+  private boolean waiting;
   private volatile CopyHealth health = CopyHealth.STARTING;
   private volatile String followedNode = "";
   private volatile State published = new State(null, 0, 0, "recovering the log");
@@ -83,35 +75,21 @@ final class CopyState {
     setProblem(Source.REPLICATION, problem);
   }
 
-  /** Records the health that the other copy's silence implies; null while it answers. */
-  void setPeerSilence(@Nullable CopyHealth silence) {
-    boolean changed = peerSilence != silence;
-    peerSilence = silence;
-    setProblem(
-        Source.PEER, silence == CopyHealth.PEER_UNREACHABLE && !reconciled ? LOST_PEER_REMEDY : "");
-    if (changed && health == CopyHealth.DISK_FAILED) {
-      // That health hides the change from the published state.
-      notifyListeners();
-    }
+  CopyHealth getStage() {
+    return stage;
   }
 
-  boolean isPeerSilent() {
-    return peerSilence != null;
+  /** Returns whether the site can start no epoch. */
+  boolean isWaiting() {
+    return waiting;
   }
 
-  boolean hasPeerDiskFailed() {
-    return peerDiskFailed;
-  }
-
-  void setPeerDiskFailed(boolean failed) {
-    if (peerDiskFailed != failed) {
-      peerDiskFailed = failed;
-      notifyListeners();
-    }
+  boolean hasDiskProblem() {
+    return problems.containsKey(Source.DISK);
   }
 
   void clearDiskProblem() {
-    if (problems.containsKey(Source.DISK)) {
+    if (hasDiskProblem()) {
       setProblem(Source.DISK, "");
     }
   }
@@ -130,24 +108,20 @@ final class CopyState {
     publishState();
   }
 
-  /** Records whether this process has verified that its log holds every committed record. */
-  void setReconciled(boolean reconciled) {
-    this.reconciled = reconciled;
-    publishState();
-  }
-
-  void startEpoch(long newEpoch) {
-    epoch = newEpoch;
-    // The disk has just stored the assignment.
-    problems.remove(Source.DISK);
-    setProblem(Source.PUBLISHED_POSITION, "");
+  /** {@code isReconciled} tells whether the log has held every committed record in the epoch. */
+  void setEpoch(long number, boolean isReconciled, boolean isWaiting) {
+    if (epoch != number || reconciled != isReconciled || waiting != isWaiting) {
+      epoch = number;
+      reconciled = isReconciled;
+      waiting = isWaiting;
+      publishState();
+    }
   }
 
   /** Takes a snapshot of the index and the problems, and calls the listeners if it has changed. */
   void publishState() {
     updateCorruption();
-    boolean serving = reconciled && !problems.containsKey(Source.PUBLISHED_POSITION);
-    SitePosition committed = serving ? index.getPosition(index.getCommitted().sequence()) : null;
+    SitePosition committed = reconciled ? index.getPosition(index.getCommitted().sequence()) : null;
     String problem = String.join("; ", problems.values().stream().distinct().toList());
     State state = new State(committed, index.getTail().sequence(), epoch, problem);
     if (!problem.equals(published.problem())) {
@@ -166,12 +140,10 @@ final class CopyState {
   }
 
   private CopyHealth computeHealth() {
-    if (problems.containsKey(Source.PUBLISHED_POSITION)) {
-      return CopyHealth.STOPPED;
+    if (hasDiskProblem() || problems.containsKey(Source.EPOCH_DISK)) {
+      return CopyHealth.DISK_FAILED;
     }
-    return problems.containsKey(Source.DISK)
-        ? CopyHealth.DISK_FAILED
-        : Objects.requireNonNullElse(peerSilence, stage);
+    return waiting && stage != CopyHealth.STARTING ? CopyHealth.PEER_UNREACHABLE : stage;
   }
 
   private void updateCorruption() {

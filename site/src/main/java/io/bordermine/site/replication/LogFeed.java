@@ -2,7 +2,7 @@ package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.Positions;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.CommittedLog.State;
@@ -22,7 +22,7 @@ import java.util.Set;
  */
 final class LogFeed implements Cancellable {
   private final Copy copy;
-  private final SiteAssignment assignment;
+  private final SiteEpoch epoch;
   private final Runnable onMissingRecord;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
@@ -32,8 +32,8 @@ final class LogFeed implements Cancellable {
   /**
    * {@code onMissingRecord} runs on the event loop when a spare has a record that this copy lacks.
    */
-  LogFeed(Copy copy, SiteAssignment assignment, Runnable onMissingRecord) {
-    this.assignment = assignment;
+  LogFeed(Copy copy, SiteEpoch epoch, Runnable onMissingRecord) {
+    this.epoch = epoch;
     this.onMissingRecord = onMissingRecord;
     this.copy = copy;
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
@@ -51,7 +51,7 @@ final class LogFeed implements Cancellable {
 
   /** Runs in the disk queue. */
   private FollowReply executeRequest(FollowRequest request) throws IOException {
-    boolean sameEpoch = request.getEpoch() == assignment.getEpoch();
+    boolean sameEpoch = request.getEpochId() == epoch.getId();
     boolean acceptsRecords = sameEpoch && copy.spareRecords().isRequested();
     Transfer received =
         acceptsRecords
@@ -67,7 +67,7 @@ final class LogFeed implements Cancellable {
         new SpareRecords.SpareLog(request.getNode(), committed, request.getHistoryEpoch());
     State state = copy.state().getPublished();
     long firstSequence = 0;
-    if (sameEpoch && copy.spareRecords().addLog(spareLog, assignment)) {
+    if (sameEpoch && copy.spareRecords().addLog(spareLog, epoch)) {
       if (state.committed() != null) {
         copy.runtime().loop().execute(onMissingRecord);
       }

@@ -4,9 +4,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.wire.FollowReply;
@@ -14,13 +15,12 @@ import io.bordermine.site.replication.wire.FollowRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A spare's role: copies the committed records from whichever copy it can reach, so that little
- * remains to copy when it becomes the replica. No write waits for it. It returns the records that
- * both copies have lost.
+ * The role of every node outside the pair: copies the committed records from whichever copy it can
+ * reach, so that little remains to copy when it becomes the replica. No write waits for it. It
+ * returns the records that both copies have lost.
  */
 final class LogFollower implements Cancellable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -28,22 +28,24 @@ final class LogFollower implements Cancellable {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
 
   private final Copy copy;
-  private final SiteAssignment assignment;
+  private final SiteEpoch epoch;
+  private final boolean holdsEarlierHistory;
   private final Supplier<RecordId> publishedRecord;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private Cancellable timer = () -> {};
   private @Nullable Session session;
 
-  LogFollower(Copy copy, SiteAssignment assignment, Supplier<RecordId> publishedRecord) {
+  LogFollower(Copy copy, SiteEpoch epoch, SiteEpoch stored, Supplier<RecordId> publishedRecord) {
     this.publishedRecord = publishedRecord;
     this.copy = copy;
-    this.assignment = assignment;
+    this.epoch = epoch;
+    holdsEarlierHistory = stored.getHistoryId() < epoch.getHistoryId();
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
     transfers = copy.createTransfer();
     copy.state().setFollowedNode("");
     // The replica has less work than the primary.
-    openSession(assignment.getReplica());
+    openSession(Epochs.getReplica(epoch).getNode());
   }
 
   @Override
@@ -72,12 +74,6 @@ final class LogFollower implements Cancellable {
     if (reply.getConflict()) {
       copy.runWrite(copy.store()::archiveRecords);
     }
-    long epochGeneration = assignment.getEpoch() << Integer.SIZE;
-    if (reply.hasCommittedSequence() && copy.store().getGeneration() < epochGeneration) {
-      // A serving copy has linked this log to its own, so an earlier accepted loss does not cover
-      // it.
-      copy.runWrite(() -> copy.store().startGeneration(epochGeneration));
-    }
     transfers.applyTransfer(reply.getTransfer());
     if (reply.getTransfer().getRecordsCount() > 0) {
       // Stores the committed record, which after a restart can expose a copy's old disk.
@@ -85,7 +81,6 @@ final class LogFollower implements Cancellable {
     }
     LogIndex index = copy.getIndex();
     // A former copy's disk may not mark its last records as committed.
-    index.advanceCommitted(Reconciler.getMinRecord(assignment));
     index.advanceCommitted(publishedRecord.get());
     RecordId committed = index.getCommitted();
     // A former primary's records beyond the committed one may be no part of the site's history.
@@ -93,11 +88,11 @@ final class LogFollower implements Cancellable {
         index.isComplete() ? index.getPosition(committed.sequence()) : index.getTail();
     return FollowRequest.newBuilder()
         .setNumber(reply.getNumber() + 1)
-        .setEpoch(assignment.getEpoch())
+        .setEpochId(epoch.getId())
         .setStart(Positions.encode(start))
         .setCommittedSequence(committed.sequence())
         .setCommittedHash(committed.chainHash())
-        .setHistoryEpoch(copy.getHistoryEpoch())
+        .setHistoryEpoch(getHistoryEpoch())
         .setNode(copy.settings().node().getId())
         .setTransfer(
             transfers.readTransfer(
@@ -105,15 +100,18 @@ final class LogFollower implements Cancellable {
         .build();
   }
 
+  private long getHistoryEpoch() {
+    return holdsEarlierHistory ? 0 : copy.getHistoryEpoch();
+  }
+
   /** Returns the first sequence that the copies lack and that this log can supply, or 0. */
   private long findMissingSequence(FollowReply reply) {
     LogIndex index = copy.getIndex();
     RecordId copyTail = RecordId.of(Positions.decode(reply.getMissingAfter()));
+    RecordId required = publishedRecord.get();
     boolean isCurrentHistory =
-        !SpareRecords.isAbandoned(copy.getHistoryEpoch(), assignment)
-            || Stream.of(Reconciler.getMinRecord(assignment), publishedRecord.get())
-                .anyMatch(required ->
-                    required.sequence() > copyTail.sequence() && index.containsRecord(required));
+        !SpareRecords.isAbandoned(getHistoryEpoch(), epoch)
+            || (required.sequence() > copyTail.sequence() && index.containsRecord(required));
     return reply.hasMissingAfter() && isCurrentHistory && index.containsRecord(copyTail)
         ? copyTail.sequence() + 1
         : 0;
@@ -205,10 +203,8 @@ final class LogFollower implements Cancellable {
     private void switchSource() {
       if (session == this) {
         cancel();
-        NodeEndpoint next =
-            source.equals(assignment.getReplica())
-                ? assignment.getPrimary()
-                : assignment.getReplica();
+        NodeEndpoint replica = Epochs.getReplica(epoch).getNode();
+        NodeEndpoint next = source.equals(replica) ? Epochs.getPrimary(epoch).getNode() : replica;
         setTimer(caughtUp ? Duration.ZERO : POLL_INTERVAL, () -> openSession(next));
       }
     }

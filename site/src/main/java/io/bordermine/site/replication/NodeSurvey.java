@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Asks the nodes of a site for their state, without a coordinator. Confined to {@code loop}. */
+/** Asks the nodes of a site what they have committed, for a backup. Confined to {@code loop}. */
 final class NodeSurvey {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -49,13 +49,6 @@ final class NodeSurvey {
    * no report is older than this call.
    */
   CompletableFuture<List<NodeReport>> collectReports(Collection<NodeEndpoint> nodes) {
-    return collectReplies(nodes)
-        .thenApply(reports ->
-            reports.stream().filter(report -> report.getRecoveringNode().isEmpty()).toList());
-  }
-
-  /** Like {@link #collectReports}, but includes the nodes that are still reading their logs. */
-  CompletableFuture<List<NodeReport>> collectReplies(Collection<NodeEndpoint> nodes) {
     var reports = nodes.stream().map(this::requestReport).toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> reports.stream().flatMap(report -> report.join().stream()).toList());
@@ -83,8 +76,7 @@ final class NodeSurvey {
       Optional<NodeReport> report =
           parseReport(message)
               .filter(parsed ->
-                  List.of(parsed.getNode(), parsed.getRecoveringNode()).contains(node.getId())
-                      && peers.isAuthorized(connection));
+                  parsed.getNode().equals(node.getId()) && peers.isAuthorized(connection));
       timer.cancel();
       connection.close();
       return report;

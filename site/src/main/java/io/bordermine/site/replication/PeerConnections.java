@@ -12,6 +12,7 @@ import java.util.function.Function;
 final class PeerConnections {
   static final String REPLICATION = "replication";
   static final String FOLLOW = "follow";
+  static final String EPOCH = "epoch";
   static final String SURVEY = "survey";
 
   /** Messages above this size, about one chunk, are flow-controlled and report their progress. */

@@ -3,10 +3,11 @@ package io.bordermine.site.replication;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.wire.Exchange;
 import io.bordermine.site.replication.wire.ReplicationReply;
@@ -14,12 +15,12 @@ import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The primary's side of replication during one epoch: one connection to the replica at a time. */
-final class PrimaryRole implements Cancellable {
+/** The primary's side of replication with one replica process: one connection at a time. */
+final class PrimaryRole implements Duties.PairRole {
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
   private static final int MIN_BYTES_PER_MILLISECOND = 1000;
@@ -27,36 +28,31 @@ final class PrimaryRole implements Cancellable {
   private static final long MAX_RETRY_MILLIS = 400;
 
   private final Copy copy;
-  private final ProcessIds processIds;
   private final PeerConnections peers;
   private final EventLoop loop;
   private final WriteQueue writes;
-  private final SiteAssignment assignment;
   private final NodeEndpoint replica;
-  private final Supplier<RecordId> publishedRecord;
-  private final BooleanSupplier sparesSurveyed;
-  private final PeerMonitor peerMonitor;
+  private final Supplier<RecordId> knownRecord;
+  private final Duties.Listener listener;
+  private volatile SiteEpoch epoch;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
 
   PrimaryRole(
       Copy copy,
-      ProcessIds processIds,
       WriteQueue writes,
-      SiteAssignment assignment,
-      Supplier<RecordId> publishedRecord,
-      BooleanSupplier sparesSurveyed) {
-    this.sparesSurveyed = sparesSurveyed;
+      SiteEpoch epoch,
+      Supplier<RecordId> knownRecord,
+      Duties.Listener listener) {
     this.copy = copy;
-    this.processIds = processIds;
-    peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     this.writes = writes;
-    this.assignment = assignment;
-    replica = assignment.getReplica();
+    this.epoch = epoch;
+    this.knownRecord = knownRecord;
+    this.listener = listener;
+    peers = new PeerConnections(copy, PeerConnections.REPLICATION);
+    replica = Epochs.getReplica(epoch).getNode();
     loop = copy.runtime().loop();
-    this.publishedRecord = publishedRecord;
-    peerMonitor = new PeerMonitor(copy);
     copy.state().setStage(CopyHealth.CONNECTING, "connecting to replica " + replica.getId());
     openSession();
   }
@@ -64,14 +60,20 @@ final class PrimaryRole implements Cancellable {
   @Override
   public void cancel() {
     closeSession("replication stopped");
-    peerMonitor.cancel();
-    copy.state().setPeerDiskFailed(false);
+  }
+
+  @Override
+  public void startEpoch(SiteEpoch next) {
+    epoch = next;
+    if (session != null) {
+      session.resumeExchange();
+    }
   }
 
   private void openSession() {
     Session opened = new Session();
     session = opened;
-    opened.sendRequest(ReplicationRequest.newBuilder().setProcessId(processIds.getOwnId()));
+    opened.sendRequest(ReplicationRequest.newBuilder().setEpochId(epoch.getId()));
   }
 
   private void closeSession(String problem) {
@@ -90,14 +92,16 @@ final class PrimaryRole implements Cancellable {
   }
 
   private final class Session implements Connection.Handler {
-    private final Reconciler reconciler =
-        new Reconciler(copy, assignment, publishedRecord, sparesSurveyed);
+    private final Reconciler reconciler = new Reconciler(copy, () -> epoch, knownRecord);
     private final Exchange.Builder exchange =
         Exchange.newBuilder().setPrimaryIncarnation(copy.runtime().random().nextLong());
     private final Connection connection;
     private boolean awaitingReply;
     private Duration replyTimeout = REPLY_TIMEOUT;
     private boolean reconciled;
+
+    /** The last {@code reconciled_epoch_id} that has been sent. */
+    private long announcedEpochId;
 
     /** The last reply, while there is nothing to send before the next heartbeat. */
     private @Nullable ReplicationReply idleReply;
@@ -125,7 +129,6 @@ final class PrimaryRole implements Cancellable {
     @Override
     public void onBulkProgress() {
       if (session == this && awaitingReply) {
-        peerMonitor.recordContact();
         restartReplyTimer();
       }
     }
@@ -142,17 +145,16 @@ final class PrimaryRole implements Cancellable {
       if (!awaitingReply || !reply.getExchange().equals(exchange.build())) {
         return;
       }
+      if (reply.getInProgress()) {
+        restartReplyTimer();
+        return;
+      }
       awaitingReply = false;
       timer.cancel();
-      copy.state().setPeerDiskFailed(reply.getDiskFailed());
       if (!reply.getError().isEmpty()) {
-        if (reply.getOtherPrimary()) {
-          copy.state().setReconciled(false);
-        }
         failSession(reply.getError());
         return;
       }
-      peerMonitor.recordContact();
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
       copy.clocks().recordWindow(ClockReadings.Source.REPLICA, reply.getWindowSettings());
       RecordId replicaTail = Reconciler.getTail(reply);
@@ -163,12 +165,13 @@ final class PrimaryRole implements Cancellable {
       if (needsDisk(reply)) {
         submitReply(reply, false);
       } else if (session == this) {
-        continueExchange(reply, ReplicationRequest.newBuilder().setReconciled(true), false);
+        continueExchange(
+            reply, ReplicationRequest.newBuilder().setReconciledEpochId(announcedEpochId), false);
       }
     }
 
     private boolean needsDisk(ReplicationReply reply) {
-      return !reconciled
+      return reconciler.getReconciledEpochId() != epoch.getId()
           || copy.store().hasUnstoredCommit()
           || !Reconciler.getTail(reply).equals(RecordId.of(copy.getIndex().getTail()))
           || reply.getTransfer().getSerializedSize() > 0
@@ -211,21 +214,24 @@ final class PrimaryRole implements Cancellable {
           transfer.getRecordsCount()
               + transfer.getRepairsCount()
               + reply.getTransfer().getRepairsCount();
-      if (reconciled && recordCount == 0 && !heartbeatDue && !writes.needsExchange()) {
+      boolean epochSettled = announcedEpochId == epoch.getId();
+      if (epochSettled && recordCount == 0 && !heartbeatDue && !writes.needsExchange()) {
         idleReply = reply;
-        setTimer(PeerMonitor.HEARTBEAT_INTERVAL, this::resumeExchange);
+        setTimer(HEARTBEAT_INTERVAL, this::resumeExchange);
       } else {
         sendRequest(request);
       }
-      if (!reconciled && request.getReconciled()) {
+      announcedEpochId = request.getReconciledEpochId();
+      if (!reconciled && announcedEpochId != 0) {
         reconciled = true;
-        processIds.recordPeer(reply.getProcessId(), assignment.getEpoch());
         retryMillis = MIN_RETRY_MILLIS;
         writes.resumeWrites(reply.getTailSequence(), this::resumeExchange);
-        copy.state().setReconciled(true);
       }
       if (reconciled) {
-        copy.state().setStage(CopyHealth.REPLICATING, "");
+        listener.onReconciled(announcedEpochId);
+        if (session == this) {
+          copy.state().setStage(CopyHealth.REPLICATING, "");
+        }
       } else {
         copy.state().setStage(CopyHealth.CONNECTING, "reconciling with replica " + replica.getId());
       }
@@ -242,20 +248,16 @@ final class PrimaryRole implements Cancellable {
 
     /** Drops the corrupt record as a recovery would. The replica may have served it already. */
     private void discardTail(RecordTransfer.UncommittedCorruptionException corruption) {
-      copy.state().setReconciled(false);
       failSession(String.valueOf(corruption.getMessage()));
       copy.queue()
           .submitAction(
               () -> copy.getIndex().truncateChain(corruption.sequence - 1), () -> {}, _ -> {});
+      listener.onLogInvalid();
     }
 
     private void sendRequest(ReplicationRequest.Builder request) {
       exchange.setNumber(exchange.getNumber() + 1);
-      request
-          .setExchange(exchange)
-          .setEpoch(assignment.getEpoch())
-          .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
-          .setPrimaryNode(copy.settings().node().getId());
+      request.setExchange(exchange);
       byte[] message = request.build().toByteArray();
       PeerConnections.sendMessage(connection, message);
       writes.startExchange();

@@ -1,6 +1,7 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordId;
@@ -8,52 +9,41 @@ import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Decides the primary's next request on one connection. Runs in the disk queue.
  *
- * <p>Where the logs differ, the replica's wins unless its disk is old. Once they are equal, the
- * replica and then the primary persist a generation above both of theirs, so only a replica that
- * has lost data can have the lower one. A generation's upper 32 bits are at least its epoch, so
- * that it also exceeds those of former copies after the site has been restored.
+ * <p>Where the logs differ, the one with the higher generation wins, and otherwise the replica's.
+ * Once they are equal, the replica and then the primary persist a generation above both of theirs,
+ * whose upper 32 bits are the epoch's number.
  */
 final class Reconciler {
   private final Copy copy;
   private final LogStore store;
   private final LogIndex index;
   private final RecordTransfer transfers;
-  private final SiteAssignment assignment;
-  private final BooleanSupplier sparesSurveyed;
-  private final Supplier<RecordId> publishedRecord;
-  private final long epochGeneration;
+  private final Supplier<SiteEpoch> currentEpoch;
+  private final Supplier<RecordId> knownRecord;
   private long fetchSequence;
   private long resentCount;
   private long newGeneration;
-  private boolean reconciled;
 
-  Reconciler(
-      Copy copy,
-      SiteAssignment assignment,
-      Supplier<RecordId> publishedRecord,
-      BooleanSupplier sparesSurveyed) {
+  /** The last epoch whose generation both copies have stored on this connection, or 0. */
+  private volatile long reconciledEpochId;
+
+  Reconciler(Copy copy, Supplier<SiteEpoch> currentEpoch, Supplier<RecordId> knownRecord) {
     this.copy = copy;
-    this.publishedRecord = publishedRecord;
-    this.assignment = assignment;
-    this.sparesSurveyed = sparesSurveyed;
-    epochGeneration = assignment.getEpoch() << Integer.SIZE;
+    this.currentEpoch = currentEpoch;
+    this.knownRecord = knownRecord;
     store = copy.store();
     index = copy.getIndex();
     transfers = copy.createTransfer();
   }
 
-  static RecordId getMinRecord(SiteAssignment assignment) {
-    return new RecordId(assignment.getMinSequence(), assignment.getMinChainHash());
-  }
-
-  static String describeLostPublication(Copy copy, RecordId published) {
-    return SpareRecords.describeLoss(copy.getIndex(), copy.settings().getSite(), published);
+  /** Any thread may call it. */
+  long getReconciledEpochId() {
+    return reconciledEpochId;
   }
 
   static RecordId getTail(ReplicationReply reply) {
@@ -64,7 +54,7 @@ final class Reconciler {
     return new RecordId(reply.getCommittedSequence(), reply.getCommittedHash());
   }
 
-  /** Sends the log from its start, because the first stale sequence is unknown. */
+  /** Sends all that follows the replica's intact committed records. */
   private ReplicationRequest.Builder resendLog(ReplicationReply reply) throws IOException {
     Transfer resent = transfers.readTransfer(reply.getTransfer(), resentCount + 1);
     resentCount = RecordTransfer.getNextSequence(resent, resentCount + 1) - 1;
@@ -72,7 +62,12 @@ final class Reconciler {
   }
 
   ReplicationRequest.Builder planRequest(ReplicationReply reply) throws IOException {
-    if (holdsAbandonedHistory(reply)) {
+    SiteEpoch epoch = currentEpoch.get();
+    boolean reconciled = reconciledEpochId != 0;
+    if (!reply.getIncomplete()) {
+      resentCount = Math.max(resentCount, reply.getCommittedSequence());
+    }
+    if (holdsAbandonedHistory(reply, epoch)) {
       return ReplicationRequest.newBuilder().setArchiveLog(true);
     }
     Transfer received = reply.getTransfer();
@@ -85,7 +80,13 @@ final class Reconciler {
       fetchSequence = 0;
       pushSequence = replicaTail.sequence() + 1;
       if (!reconciled && replicaTail.sequence() == index.getTail().sequence()) {
-        advanceGeneration(reply);
+        copy.spareRecords().setRequested(true);
+        requireCommittedRecords(reply, epoch);
+        copy.spareRecords().setRequested(false);
+        advanceGeneration(reply, epoch);
+      } else if (reconciled && reconciledEpochId != epoch.getId()) {
+        // The replica's log has every acknowledged write, so the writes need not pause.
+        advanceGeneration(reply, epoch);
       }
     } else if (reconciled) {
       throw new IOException("the replica confirmed unknown sequence " + replicaTail.sequence());
@@ -99,37 +100,31 @@ final class Reconciler {
     return ReplicationRequest.newBuilder()
         .setTransfer(transfers.readTransfer(received, pushSequence))
         .setFetchSequence(fetchSequence)
-        .setNewGeneration(reconciled ? 0 : newGeneration)
-        .setReconciled(reconciled);
+        .setNewGeneration(newGeneration)
+        .setReconciledEpochId(reconciledEpochId);
   }
 
-  /** Chooses the generation of two equal logs, or persists it once the replica has. */
-  private void advanceGeneration(ReplicationReply reply) throws IOException {
-    copy.spareRecords().setRequested(true);
-    requireCommittedRecords(reply);
-    copy.spareRecords().setRequested(false);
-    if (newGeneration == 0) {
+  /** Chooses the epoch's generation, or persists it once the replica has. */
+  private void advanceGeneration(ReplicationReply reply, SiteEpoch epoch) throws IOException {
+    long minGeneration = Epochs.getMinGeneration(epoch);
+    if (newGeneration < minGeneration || reply.getGeneration() != newGeneration) {
       newGeneration =
-          Math.max(epochGeneration, Math.max(store.getGeneration(), reply.getGeneration())) + 1;
+          Math.max(minGeneration + 1, Math.max(store.getGeneration(), reply.getGeneration()) + 1);
     } else {
       copy.runWrite(() -> store.startGeneration(newGeneration));
-      reconciled = true;
+      newGeneration = 0;
+      reconciledEpochId = epoch.getId();
     }
   }
 
   /** Throws if the two equal logs lack a committed record, or may lack one that a spare holds. */
-  private void requireCommittedRecords(ReplicationReply reply) throws IOException {
+  private void requireCommittedRecords(ReplicationReply reply, SiteEpoch epoch) throws IOException {
     requireRecord(index.getCommitted());
     requireRecord(getCommitted(reply));
-    requireRecord(getMinRecord(assignment));
-    RecordId published = publishedRecord.get();
-    boolean surveyed = sparesSurveyed.getAsBoolean();
-    copy.spareRecords().requireRecords(assignment);
+    RecordId published = knownRecord.get();
+    copy.spareRecords().requireRecords(epoch, copy.settings().getSite());
     if (!index.containsRecord(published)) {
-      throw new IOException(describeLostPublication(copy, published));
-    }
-    if (!copy.isServing() && !reply.getServing() && !surveyed) {
-      throw new IOException("both copies have restarted, and wait for the spares' reports");
+      throw new IOException(SpareRecords.describeLoss(index, copy.settings().getSite(), published));
     }
     if (!copy.isServing() && !reply.getServing() && isTailAmbiguous(reply)) {
       throw new IOException(
@@ -146,8 +141,8 @@ final class Reconciler {
   }
 
   /** A serving primary holds every committed record of the history that a new replica joins. */
-  private boolean holdsAbandonedHistory(ReplicationReply reply) {
-    return SpareRecords.isAbandoned(SpareRecords.getHistoryEpoch(reply.getGeneration()), assignment)
+  private boolean holdsAbandonedHistory(ReplicationReply reply, SiteEpoch epoch) {
+    return SpareRecords.isAbandoned(Epochs.getReconciledEpoch(reply.getGeneration()), epoch)
         && copy.isServing()
         && !index.containsRecord(getCommitted(reply));
   }

@@ -2,9 +2,10 @@ package io.bordermine.site.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.protocol.wire.CopyHealth;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.replication.wire.Exchange;
@@ -13,36 +14,51 @@ import io.bordermine.site.replication.wire.ReplicationRequest;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The replica's side of replication during one epoch. A new connection fences all earlier ones. */
-final class ReplicaRole implements Cancellable {
+/**
+ * The replica's side of replication with one primary process. A new connection fences all earlier
+ * ones.
+ */
+final class ReplicaRole implements Duties.PairRole {
   private final Copy copy;
-  private final ProcessIds processIds;
   private final PeerConnections peers;
-  private final SiteAssignment assignment;
   private final RecordTransfer transfers;
-  private final Cancellable listener;
-  private final PeerMonitor peerMonitor;
+  private final Cancellable acceptor;
+  private final Duties.Listener listener;
+  private volatile SiteEpoch epoch;
+  private Cancellable timer = () -> {};
   private @Nullable Session session;
   private boolean cancelled;
 
-  ReplicaRole(Copy copy, ProcessIds processIds, SiteAssignment assignment) {
+  ReplicaRole(Copy copy, SiteEpoch epoch, Duties.Listener listener) {
     this.copy = copy;
-    this.processIds = processIds;
+    this.epoch = epoch;
+    this.listener = listener;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
-    this.assignment = assignment;
     transfers = copy.createTransfer();
-    peerMonitor = new PeerMonitor(copy);
-    listener = peers.acceptConnections(Session::new);
+    acceptor = peers.acceptConnections(Session::new);
     closeSession();
+    reportProgress();
   }
 
   @Override
   public void cancel() {
     cancelled = true;
-    listener.cancel();
+    acceptor.cancel();
+    timer.cancel();
     closeSession();
-    peerMonitor.cancel();
-    copy.state().setPeerDiskFailed(false);
+  }
+
+  @Override
+  public void startEpoch(SiteEpoch next) {
+    epoch = next;
+  }
+
+  /** Lets the primary tell a slow disk from a lost message. */
+  private void reportProgress() {
+    if (session != null && session.runningExchange != null) {
+      session.sendReply(session.runningExchange, ReplicationReply.newBuilder().setInProgress(true));
+    }
+    timer = copy.runtime().loop().schedule(PrimaryRole.HEARTBEAT_INTERVAL, this::reportProgress);
   }
 
   private void closeSession() {
@@ -51,7 +67,9 @@ final class ReplicaRole implements Cancellable {
       session = null;
     }
     copy.state()
-        .setStage(CopyHealth.CONNECTING, "waiting for primary " + assignment.getPrimary().getId());
+        .setStage(
+            CopyHealth.CONNECTING,
+            "waiting for primary " + Epochs.getPrimary(epoch).getNode().getId());
   }
 
   /** Runs in the disk queue. */
@@ -64,13 +82,9 @@ final class ReplicaRole implements Cancellable {
       throw new IOException("the records do not follow sequence " + index.getTail().sequence());
     }
     copy.storeCommitted();
-    if (index.isComplete() && !index.containsRecord(Reconciler.getMinRecord(assignment))) {
-      // The log predates the last replacement, so its uncommitted records must not win.
-      index.truncateChain(index.getCommitted().sequence());
-    }
     RecordId tail = RecordId.of(index.getTail());
     if (request.getNewGeneration() != 0) {
-      copy.spareRecords().requireRecords(assignment);
+      copy.spareRecords().requireRecords(epoch, copy.settings().getSite());
       index.advanceCommitted(tail);
       copy.runWrite(() -> copy.store().startGeneration(request.getNewGeneration()));
     }
@@ -89,7 +103,7 @@ final class ReplicaRole implements Cancellable {
   private final class Session implements Connection.Handler {
     private final Connection connection;
     private final Exchange.Builder expected = Exchange.newBuilder().setNumber(1);
-    private long primaryProcessId;
+    private @Nullable Exchange runningExchange;
 
     Session(Connection connection) {
       this.connection = connection;
@@ -106,19 +120,10 @@ final class ReplicaRole implements Cancellable {
         if (expected.getNumber() == 1 && request.getExchange().getNumber() == 1) {
           handleFirstRequest(request);
         } else if (session == this && request.getExchange().equals(expected.build())) {
-          peerMonitor.recordContact();
-          copy.state().setPeerDiskFailed(request.getDiskFailed());
           handleRequest(request);
         }
       } catch (InvalidProtocolBufferException e) {
         connection.close();
-      }
-    }
-
-    @Override
-    public void onBulkProgress() {
-      if (session == this) {
-        peerMonitor.recordContact();
       }
     }
 
@@ -130,29 +135,8 @@ final class ReplicaRole implements Cancellable {
     }
 
     private void handleFirstRequest(ReplicationRequest request) {
-      if (request.getEpoch() != assignment.getEpoch()
-          || !request.getPrimaryNode().equals(assignment.getPrimary().getId())) {
-        sendError(
-            request.getExchange(),
-            "it expects primary %s at epoch %d, not %s at epoch %d"
-                .formatted(
-                    assignment.getPrimary().getId(),
-                    assignment.getEpoch(),
-                    request.getPrimaryNode(),
-                    request.getEpoch()));
-        return;
-      }
-      primaryProcessId = request.getProcessId();
-      // A session that has had only its first request may be a dead process's delayed message.
-      if (session != null
-          && session.primaryProcessId != primaryProcessId
-          && session.expected.getNumber() > 2
-          && !peerMonitor.isSilent()) {
-        sendReply(
-            request.getExchange(),
-            ReplicationReply.newBuilder()
-                .setOtherPrimary(true)
-                .setError("another process replicates as node " + request.getPrimaryNode()));
+      if (request.getEpochId() != epoch.getId()) {
+        sendError(request.getExchange(), "it is in another epoch, " + epoch.getNumber());
         return;
       }
       closeSession();
@@ -166,20 +150,25 @@ final class ReplicaRole implements Cancellable {
     private void handleRequest(ReplicationRequest request) {
       Exchange exchange = expected.build();
       expected.setNumber(exchange.getNumber() + 1);
+      runningExchange = exchange;
       copy.queue()
           .submitTask(
               () -> executeRequest(request),
               reply -> {
-                if (session == this && request.getReconciled()) {
-                  processIds.recordPeer(primaryProcessId, assignment.getEpoch());
-                  copy.state().setReconciled(true);
-                  copy.state().setStage(CopyHealth.REPLICATING, "");
-                } else {
-                  copy.state().publishState();
+                runningExchange = null;
+                copy.state().publishState();
+                if (session == this && request.getReconciledEpochId() != 0) {
+                  listener.onReconciled(request.getReconciledEpochId());
+                  if (session == this && !copy.state().isReplicating()) {
+                    copy.state().setStage(CopyHealth.REPLICATING, "");
+                  }
                 }
                 sendReply(exchange, reply);
               },
-              error -> sendError(exchange, error));
+              error -> {
+                runningExchange = null;
+                sendError(exchange, error);
+              });
     }
 
     private void sendError(Exchange exchange, String error) {
@@ -189,8 +178,6 @@ final class ReplicaRole implements Cancellable {
     private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
       reply
           .setExchange(exchange)
-          .setProcessId(processIds.getOwnId())
-          .setDiskFailed(copy.state().getHealth() == CopyHealth.DISK_FAILED)
           .setWindowSettings(copy.settings().encodeWindow())
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());

@@ -2,14 +2,20 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.NodeAddresses;
+import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.protocol.wire.WindowSettings;
+import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
@@ -17,25 +23,38 @@ import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.log.Revision;
 import io.bordermine.site.replication.CopyState.Source;
+import io.bordermine.site.replication.wire.NodeReport;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a site's log, in whichever role it has. */
 public final class ReplicatedLog implements CommittedLog {
+  private static final Duration FIRST_LEADERSHIP_REPORT_DURATION = Duration.ofHours(1);
+
   private final Copy copy;
   private final LogIndex index;
   private final WriteQueue writes;
-  private final RoleController roles;
+  private final EpochDriver epochs;
+  private final LeadershipRecord leadership;
+  private final ChangeMarkFile changeMark;
+  private final Optional<CommitWitness> witness;
   private final LogMaintenance maintenance;
-  private final DiskProbe diskProbe;
+  private Cancellable surveyListener = () -> {};
+  private volatile boolean startedEmpty;
+  private boolean heardLeader;
+  private long firstLeadershipId;
 
   public ReplicatedLog(NodeRuntime runtime, SiteSettings settings) {
-    LogStore store = new LogStore(runtime.disk(), settings.getSite(), settings.log());
+    var disk = new TimedDisk(runtime.disk(), runtime.loop());
+    LogStore store = new LogStore(disk, settings.getSite(), settings.log());
     index = store.getIndex();
     CopyState state = new CopyState(settings.getSite(), index);
     copy =
@@ -48,23 +67,62 @@ public final class ReplicatedLog implements CommittedLog {
             new ClockReadings(runtime.loop()),
             new SpareRecords(index));
     writes = new WriteQueue(copy);
-    roles = new RoleController(copy, writes);
+    epochs = new EpochDriver(copy, disk, writes);
     maintenance = new LogMaintenance(copy, writes);
-    diskProbe = new DiskProbe(copy);
-    state.addListener(diskProbe::startIfNeeded);
+    leadership =
+        new LeadershipRecord(
+            runtime.disk(), settings.sharedMemory(), copy.queue(), state::notifyListeners);
+    changeMark = new ChangeMarkFile(copy);
+    witness =
+        Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
+    witness.ifPresent(present -> state.addListener(present::recordCommit));
+    state.addListener(new DiskProbe(copy)::startIfNeeded);
+    state.addListener(epochs::checkCondition);
   }
 
   /** Starts recovery and then replication. Call it on the event loop. */
   public void start() {
-    roles.startRecovery();
+    leadership.startRecovery();
+    surveyListener =
+        new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), copy.settings().getSite())
+            .answerRequests(this::createReport);
+    epochs.start(this::recoverLog);
     maintenance.scheduleCheck();
+  }
+
+  private void recoverLog() throws IOException {
+    changeMark.recoverMark();
+    copy.store().recoverIndex();
+    if (copy.store().hasNeverReconciled()) {
+      // This disk has never accepted a write, so its records were copied or restored.
+      index.advanceCommitted(RecordId.of(index.getTail()));
+    }
+    startedEmpty = copy.store().getGeneration() == 0 && index.getTail().sequence() == 0;
+    if (witness.isPresent()) {
+      witness.get().requireLastRecord();
+    }
+  }
+
+  private Optional<NodeReport> createReport() {
+    RecordId committed = index.getCommitted();
+    return Optional.of(
+            NodeReport.newBuilder()
+                .setNode(copy.settings().node().getId())
+                .setEpoch(getEpoch())
+                .setServing(copy.isServing())
+                .setHealth(copy.state().getHealth())
+                .setCommittedSequence(committed.sequence())
+                .setCommittedHash(committed.chainHash())
+                .setHistoryEpoch(copy.getHistoryEpoch())
+                .build())
+        .filter(_ -> !epochs.isRecovering());
   }
 
   /** Stops the copy, and runs {@code onClosed} after its last write. Call it on the event loop. */
   public void close(Runnable onClosed) {
-    roles.close();
+    epochs.close();
+    surveyListener.cancel();
     maintenance.cancel();
-    copy.state().setReconciled(false);
     copy.queue().submitAction(copy.store()::close, onClosed, _ -> onClosed.run());
   }
 
@@ -96,18 +154,27 @@ public final class ReplicatedLog implements CommittedLog {
     return copy.store().getDiskBytes();
   }
 
-  /** Returns the current assignment, which names no node until the log has been recovered. */
-  public SiteAssignment getAssignment() {
-    return roles.getAssignment();
+  /** Returns the epoch in which the copy serves, or else the stored one. */
+  public SiteEpoch getEpoch() {
+    return epochs.getEpoch();
+  }
+
+  public SiteRole getRole() {
+    return epochs.getRole();
   }
 
   public boolean isPrimary() {
-    return copy.settings().isLocal(getAssignment().getPrimary());
+    return epochs.getDuty().role() == SiteRole.PRIMARY;
   }
 
-  /** Returns whether this node is a spare of the site. */
+  /** Returns the base URL of the primary that this node replicates or follows, or "". */
+  public String getPrimaryUrl() {
+    return Epochs.getPrimary(epochs.getDuty().epoch()).getNode().getUrl();
+  }
+
+  /** Returns whether this node votes as the spare, or is a further spare that has caught up. */
   public boolean isSpare() {
-    return roles.isSpare();
+    return epochs.isSpareReady();
   }
 
   /** Returns whether this copy has a reconciled connection to the other, which writes need. */
@@ -143,11 +210,19 @@ public final class ReplicatedLog implements CommittedLog {
       return true;
     }
     if (published) {
-      copy.state()
-          .setProblem(Source.PUBLISHED_POSITION, Reconciler.describeLostPublication(copy, id));
-      roles.stopRole();
+      epochs.stopServing(Positions.encode(position));
     }
     return false;
+  }
+
+  @Override
+  public void confirmRead(Consumer<Boolean> callback) {
+    epochs.confirmRead(callback);
+  }
+
+  @Override
+  public long getHistoryEpoch() {
+    return getEpoch().getHistoryEpoch();
   }
 
   @Override
@@ -260,13 +335,33 @@ public final class ReplicatedLog implements CommittedLog {
 
   @Override
   public void describeAssignment(CopyStatus.Builder status) {
-    status.setDiskWritable(diskProbe.isWritable()).setDiskProbeFailed(diskProbe.hasFailed());
-    status.setHealth(copy.state().getHealth()).setFollowedNode(copy.state().getFollowedNode());
-    roles.describeAssignment(status.setCorrupt(!index.getMissingPayloads().isEmpty()));
+    epochs.describeEpoch(status);
+    leadership.describeLeadership(status);
+    changeMark.describeMark(status);
+    status
+        .setAddress(NodeAddresses.formatAddress(copy.settings().node()))
+        .setHealth(copy.state().getHealth())
+        .setFollowedNode(copy.state().getFollowedNode())
+        .setCorrupt(!index.getMissingPayloads().isEmpty())
+        .setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
+    if (!status.hasCommitted() && !epochs.isRecovering()) {
+      status.setKnownSequence(index.getTail().sequence());
+    }
   }
 
   @Override
   public void assign(SiteAssignment assignment) {
-    roles.announceAssignment(assignment);
+    if (assignment.getRememberLeadership()) {
+      leadership.storeLeadership(assignment);
+    }
+    changeMark.storeMark(assignment);
+    if (!heardLeader) {
+      heardLeader = true;
+      firstLeadershipId = assignment.getLeadershipId();
+      copy.runtime().loop().schedule(FIRST_LEADERSHIP_REPORT_DURATION, () -> firstLeadershipId = 0);
+    }
+    if (assignment.hasDirective()) {
+      epochs.applyDirective(assignment.getDirective());
+    }
   }
 }

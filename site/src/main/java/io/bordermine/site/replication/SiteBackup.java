@@ -5,11 +5,12 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.LogBackup;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -51,19 +53,17 @@ public final class SiteBackup {
 
   public Result copyLog(Path source, Path target) throws IOException, InterruptedException {
     LogBackup.checkDirectories(source, target);
-    List<NodeReport> reports = collectReports(settings.listConfiguredNodes());
-    SiteAssignment stored =
-        new AssignmentFile(new FileDisk(source)).readAssignment(settings.initialAssignment());
-    SiteAssignment latest =
+    List<NodeReport> reports = collectReports(settings.configuredNodes());
+    SiteEpoch stored = new EpochFiles(new FileDisk(source)).readEpoch(settings, 0);
+    SiteEpoch latest =
         reports.stream()
-            .map(NodeReport::getAssignment)
-            .reduce(
-                stored, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
+            .map(NodeReport::getEpoch)
+            .reduce(stored, BinaryOperator.maxBy(Epochs.ORDER));
     Optional<NodeReport> servingCopy =
         reports.stream()
             .filter(report -> isServingCopy(report, latest))
             .max(Comparator.comparingLong(NodeReport::getCommittedSequence));
-    if (servingCopy.isEmpty() && settings.isSpareIn(latest)) {
+    if (servingCopy.isEmpty() && isSpareIn(latest)) {
       throw createOutdatedError("is a spare, and no running copy confirms its log", latest);
     }
     List<RecordId> required = listCommittedRecords(reports, latest);
@@ -73,7 +73,7 @@ public final class SiteBackup {
     SitePosition tail =
         LogBackup.copyLog(
             settings.getSite(), source, target, index -> requireRecords(index, required, latest));
-    boolean allAnswered = reports.size() == settings.listConfiguredNodes().size();
+    boolean allAnswered = reports.size() == settings.configuredNodes().size();
     return new Result(
         tail,
         servingCopy
@@ -82,30 +82,33 @@ public final class SiteBackup {
   }
 
   /** Returns the records that any node knows to be committed, serving or not, the latest first. */
-  private static List<RecordId> listCommittedRecords(
-      List<NodeReport> reports, SiteAssignment assignment) {
+  private static List<RecordId> listCommittedRecords(List<NodeReport> reports, SiteEpoch epoch) {
     Stream<RecordId> reported =
         reports.stream()
             .filter(report ->
-                isServingCopy(report, assignment)
-                    || !SpareRecords.isAbandoned(report.getHistoryEpoch(), assignment))
+                isServingCopy(report, epoch)
+                    || !SpareRecords.isAbandoned(report.getHistoryEpoch(), epoch))
             .map(report -> new RecordId(report.getCommittedSequence(), report.getCommittedHash()));
-    return Stream.concat(reported, Stream.of(Reconciler.getMinRecord(assignment)))
-        .sorted(Comparator.comparingLong(RecordId::sequence).reversed())
-        .toList();
+    return reported.sorted(Comparator.comparingLong(RecordId::sequence).reversed()).toList();
   }
 
-  private static boolean isServingCopy(NodeReport report, SiteAssignment assignment) {
-    return report.getServing() && report.getAssignment().getEpoch() == assignment.getEpoch();
+  private boolean isSpareIn(SiteEpoch epoch) {
+    return epoch.getMembersCount() > 0
+        && Stream.of(Epochs.getPrimary(epoch), Epochs.getReplica(epoch))
+            .noneMatch(member -> member.getNode().getId().equals(settings.node().getId()));
   }
 
-  private void requireRecords(LogIndex index, List<RecordId> required, SiteAssignment assignment) {
+  private static boolean isServingCopy(NodeReport report, SiteEpoch epoch) {
+    return report.getServing() && report.getEpoch().getId() == epoch.getId();
+  }
+
+  private void requireRecords(LogIndex index, List<RecordId> required, SiteEpoch epoch) {
     for (RecordId record : required) {
       if (!index.containsRecord(record)) {
         throw createOutdatedError(
             "lacks committed sequence %d; its log ends at sequence %d"
                 .formatted(record.sequence(), index.getTail().sequence()),
-            assignment);
+            epoch);
       }
     }
   }
@@ -126,7 +129,7 @@ public final class SiteBackup {
         .join();
   }
 
-  private BordermineException createOutdatedError(String cause, SiteAssignment assignment) {
+  private BordermineException createOutdatedError(String cause, SiteEpoch epoch) {
     return new BordermineException(
         ErrorCode.REPLICA_UNAVAILABLE,
         "node %s %s; the copies of site %s are on nodes %s and %s, so back up one of them that is ready"
@@ -134,7 +137,7 @@ public final class SiteBackup {
                 settings.node().getId(),
                 cause,
                 settings.getSite(),
-                assignment.getPrimary().getId(),
-                assignment.getReplica().getId()));
+                Epochs.getPrimary(epoch).getNode().getId(),
+                Epochs.getReplica(epoch).getNode().getId()));
   }
 }

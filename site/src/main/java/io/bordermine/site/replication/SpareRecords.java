@@ -1,6 +1,6 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordId;
 import java.io.IOException;
@@ -8,8 +8,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,22 +31,17 @@ final class SpareRecords {
     this.index = index;
   }
 
-  /** Returns the epoch in the upper 32 bits of {@code generation}. */
-  static long getHistoryEpoch(long generation) {
-    return generation >>> Integer.SIZE;
-  }
-
-  static boolean isAbandoned(long historyEpoch, SiteAssignment assignment) {
-    return historyEpoch < assignment.getAcceptedLossEpoch();
+  static boolean isAbandoned(long historyEpoch, SiteEpoch epoch) {
+    return historyEpoch < epoch.getAcceptedLossEpoch();
   }
 
   /**
    * Records {@code log}, and returns whether this copy must have its last record but lacks it. A
    * shorter log does not replace a longer one, because a spare that is wiped undoes no loss.
    */
-  synchronized boolean addLog(SpareLog log, SiteAssignment assignment) {
-    removeResolvedLogs(assignment);
-    if (isResolved(log, assignment)) {
+  synchronized boolean addLog(SpareLog log, SiteEpoch epoch) {
+    removeResolvedLogs(epoch);
+    if (isResolved(log, epoch)) {
       return false;
     }
     logsByNode.merge(
@@ -63,33 +56,21 @@ final class SpareRecords {
     ownFormerLog = log;
   }
 
-  /** Returns the highest {@code historyEpoch} of the recorded logs, or 0. */
-  synchronized long getMaxHistoryEpoch() {
-    return logsByNode.values().stream()
-        .mapToLong(SpareLog::historyEpoch)
-        .reduce(ownFormerLog == null ? 0 : ownFormerLog.historyEpoch, Math::max);
-  }
-
-  /** Returns the sequence of each record that this copy lacks, by the node that reported it. */
-  synchronized Map<String, Long> getRequiredSequences(SiteAssignment assignment) {
-    return Stream.concat(logsByNode.values().stream(), Stream.ofNullable(ownFormerLog))
-        .filter(log -> !isResolved(log, assignment))
-        .collect(Collectors.toMap(SpareLog::node, log -> log.committed.sequence(), Math::max));
-  }
-
   /** Throws unless this copy has every committed record that it or a spare has reported. */
-  synchronized void requireRecords(SiteAssignment assignment) throws IOException {
-    removeResolvedLogs(assignment);
+  synchronized void requireRecords(SiteEpoch epoch, String site) throws IOException {
+    removeResolvedLogs(epoch);
     if (!logsByNode.isEmpty()) {
       SpareLog log = logsByNode.values().iterator().next();
       throw new IOException(
           ("node %s has reported committed sequence %d, which the copies lack; they fetch it if"
                   + " their log is a prefix of that node's. Otherwise restore that node's log, or"
                   + " move it away and accept the loss with `cluster restore-site %s`")
-              .formatted(log.node, log.committed.sequence(), assignment.getSite()));
+              .formatted(log.node, log.committed.sequence(), site));
     }
-    if (ownFormerLog != null && !isResolved(ownFormerLog, assignment)) {
-      throw new IOException(describeLoss(index, assignment.getSite(), ownFormerLog.committed));
+    if (ownFormerLog != null
+        && ownFormerLog.historyEpoch >= epoch.getHistoryEpoch()
+        && !index.containsRecord(ownFormerLog.committed)) {
+      throw new IOException(describeLoss(index, site, ownFormerLog.committed));
     }
   }
 
@@ -108,11 +89,11 @@ final class SpareRecords {
     this.requested = requested;
   }
 
-  private void removeResolvedLogs(SiteAssignment assignment) {
-    logsByNode.values().removeIf(log -> isResolved(log, assignment));
+  private void removeResolvedLogs(SiteEpoch epoch) {
+    logsByNode.values().removeIf(log -> isResolved(log, epoch));
   }
 
-  private boolean isResolved(SpareLog log, SiteAssignment assignment) {
-    return index.containsRecord(log.committed) || isAbandoned(log.historyEpoch, assignment);
+  private boolean isResolved(SpareLog log, SiteEpoch epoch) {
+    return index.containsRecord(log.committed) || isAbandoned(log.historyEpoch, epoch);
   }
 }

@@ -42,18 +42,18 @@ class BorderServiceTest {
   private final Step step = coordinator.extendPlan(Plan.EMPTY, ITEMS);
 
   @Test
-  void onlyProbesOfTheCurrentEpochReportMissingPublishedPositions() {
+  void onlyProbesOfTheCurrentHistoryReportMissingPublishedPositions() {
     SitePosition foreign = new SitePosition(1, first.chainHash() + 1, 10, 0);
     coordinator.assertRefusal(
         RefusalReason.UNKNOWN_POSITION, coordinator.createRefresh(step.plan(), foreign, first));
     coordinator.assertRefusal(
         RefusalReason.UNKNOWN_POSITION, coordinator.createExpansion(step, foreign));
     Request.Builder probe = createProbe(foreign);
-    probe.getRangesBuilder(0).setEpoch(log.getState().epoch() - 1);
+    probe.getRangesBuilder(0).setEpoch(log.getHistoryEpoch() - 1);
     coordinator.assertRefusal(RefusalReason.UNKNOWN_POSITION, probe);
     assertEquals(0, log.missingPublishedCount);
     probe = createProbe(foreign);
-    probe.getRangesBuilder(0).setEpoch(log.getState().epoch());
+    probe.getRangesBuilder(0).setEpoch(log.getHistoryEpoch());
     coordinator.assertRefusal(RefusalReason.UNKNOWN_POSITION, probe);
     assertEquals(1, log.missingPublishedCount);
   }
@@ -327,7 +327,7 @@ class BorderServiceTest {
 
   @Test
   void assignmentAndCoordinatorTimeReachTheLog() {
-    SiteAssignment assignment = SiteAssignment.newBuilder().setEpoch(8).build();
+    SiteAssignment assignment = SiteAssignment.newBuilder().setSite("north").build();
     coordinator.sendMessage(DownstreamMessage.newBuilder().setAssignment(assignment));
     coordinator.sendActivePlans(List.of());
     coordinator.simulation.runFor(Duration.ofSeconds(1));

@@ -194,6 +194,11 @@ final class InMemoryLog implements CommittedLog {
   }
 
   @Override
+  public long getHistoryEpoch() {
+    return getState().epoch();
+  }
+
+  @Override
   public void assign(SiteAssignment newAssignment) {
     assignment = newAssignment;
   }

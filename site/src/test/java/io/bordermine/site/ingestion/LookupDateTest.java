@@ -6,14 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.runtime.Address;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
-import io.bordermine.site.SiteSettings;
+import io.bordermine.site.TestDirectives;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -25,6 +28,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +47,6 @@ class LookupDateTest {
   private final TcpNetwork primaryNetwork = new TcpNetwork("cluster", null, 1);
   private final TcpNetwork replicaNetwork = new TcpNetwork("cluster", null, 1);
   private final TcpNetwork spareNetwork = new TcpNetwork("cluster", null, 1);
-  private final List<EventLoop> loops = new ArrayList<>();
   private final List<IngestionService> services = new ArrayList<>();
 
   @AfterEach
@@ -60,34 +64,23 @@ class LookupDateTest {
   @Timeout(40)
   void promotedReplicaWithAWrongClockReturnsNoDateBeforeItsReplicaAnswers(@TempDir Path directory)
       throws Exception {
-    SiteAssignment assignment =
-        SiteAssignment.newBuilder()
-            .setSite(SITE)
-            .setPrimary(bindEndpoint("primary", primaryNetwork))
-            .setReplica(bindEndpoint("replica", replicaNetwork))
-            .build();
-    IngestionService primary =
-        startCopy(assignment, assignment.getPrimary(), primaryNetwork, directory, CORRECT_TIME);
+    List<NodeEndpoint> nodes =
+        List.of(
+            bindEndpoint("primary", primaryNetwork),
+            bindEndpoint("replica", replicaNetwork),
+            bindEndpoint("spare", spareNetwork));
+    var spareAnswers = new CompletableFuture<Void>();
+    IngestionService primary = startCopy(nodes, 0, primaryNetwork, directory, CORRECT_TIME);
     IngestionService replica =
-        startCopy(
-            assignment,
-            assignment.getReplica(),
-            replicaNetwork,
-            directory,
-            CORRECT_TIME.plusSeconds(13 * 3600));
+        startCopy(nodes, 1, replicaNetwork, directory, CORRECT_TIME.plusSeconds(13 * 3600));
+    IngestionService spare =
+        startCopy(nodes, 2, deferReplication(spareNetwork, spareAnswers), directory, CORRECT_TIME);
     routes.addSite(replica);
-    while (!services.stream().allMatch(service -> service.getLog().isReplicating())) {
+    while (!spare.getLog().isSpare()) {
       Thread.sleep(10);
     }
     services.remove(primary);
     primary.close().join();
-    SiteAssignment takeover =
-        assignment.toBuilder()
-            .setEpoch(assignment.getEpoch() + 1)
-            .setPrimary(assignment.getReplica())
-            .setReplica(bindEndpoint("spare", spareNetwork))
-            .build();
-    loops.getLast().execute(() -> replica.getLog().assign(takeover));
     while (!replica.getLog().isPrimary()) {
       Thread.sleep(10);
     }
@@ -98,12 +91,31 @@ class LookupDateTest {
     } while (reply.statusCode() == 503 && !reply.body().contains("REPLICA_UNAVAILABLE"));
     assertEquals(503, reply.statusCode(), reply.body());
 
-    startCopy(takeover, takeover.getReplica(), spareNetwork, directory, CORRECT_TIME);
+    spareAnswers.complete(null);
     while (reply.statusCode() == 503) {
       Thread.sleep(10);
       reply = sendLookup();
     }
     assertTrue(reply.body().contains("\"today\":\"2026-03-14\""), reply.body());
+  }
+
+  /** Returns a network that accepts a primary's connection only after {@code start}. */
+  private static Network deferReplication(Network network, CompletableFuture<Void> start) {
+    return new Network() {
+      @Override
+      public Cancellable listen(
+          String service, EventLoop loop, Function<Connection, Connection.Handler> acceptor) {
+        CompletableFuture<Void> ready =
+            service.startsWith("replication") ? start : CompletableFuture.completedFuture(null);
+        var listener = ready.thenApply(_ -> network.listen(service, loop, acceptor));
+        return () -> listener.getNow(() -> {}).cancel();
+      }
+
+      @Override
+      public Connection connect(Address address, EventLoop loop, Connection.Handler handler) {
+        return network.connect(address, loop, handler);
+      }
+    };
   }
 
   private static NodeEndpoint bindEndpoint(String id, TcpNetwork network) throws IOException {
@@ -115,12 +127,9 @@ class LookupDateTest {
   }
 
   private IngestionService startCopy(
-      SiteAssignment assignment,
-      NodeEndpoint endpoint,
-      TcpNetwork network,
-      Path directory,
-      Instant startTime)
+      List<NodeEndpoint> nodes, int index, Network network, Path directory, Instant startTime)
       throws IOException {
+    NodeEndpoint endpoint = nodes.get(index);
     NodeRuntime base =
         executors.createRuntime(network, new FileDisk(directory.resolve(endpoint.getId())));
     EventLoop loop = createOffsetLoop(base.loop(), startTime);
@@ -136,13 +145,14 @@ class LookupDateTest {
             base.random());
     var service =
         new IngestionService(
-            runtime, new SiteSettings(endpoint, assignment, 0), new SimpleMeterRegistry());
+            runtime,
+            TestDirectives.createSettings(SITE, endpoint, nodes),
+            new SimpleMeterRegistry());
     services.add(service);
-    loops.add(loop);
     service.start();
     loop.execute(() -> {
       service.getLog().observeCoordinatorTime(CORRECT_TIME.toEpochMilli());
-      service.getLog().assign(assignment);
+      service.getLog().assign(TestDirectives.createMessage(TestDirectives.createSeed(nodes)));
     });
     return service;
   }

@@ -14,8 +14,8 @@ import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
-import io.bordermine.site.SiteSettings;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.TestDirectives;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.InsertOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -84,17 +84,14 @@ class SiteRoutesTest {
   @BeforeEach
   @Timeout(60)
   void startCopies(@TempDir Path directory) throws Exception {
-    SiteAssignment assignment =
-        SiteAssignment.newBuilder()
-            .setSite(SITE)
-            .setPrimary(primary.bindEndpoint())
-            .setReplica(replica.bindEndpoint())
-            .build();
+    List<NodeEndpoint> nodes = List.of(primary.bindEndpoint(), replica.bindEndpoint());
+    SiteAssignment assignment = TestDirectives.createMessage(TestDirectives.createSeed(nodes));
     for (Host host : List.of(primary, replica)) {
-      NodeEndpoint endpoint = host == primary ? assignment.getPrimary() : assignment.getReplica();
+      NodeEndpoint endpoint = host == primary ? nodes.getFirst() : nodes.getLast();
       var runtime = executors.createRuntime(host.network, new FileDisk(directory.resolve(host.id)));
       var service =
-          new IngestionService(runtime, new SiteSettings(endpoint, assignment, 0), host.metrics);
+          new IngestionService(
+              runtime, TestDirectives.createSettings(SITE, endpoint, nodes), host.metrics);
       host.routes.addSite(service);
       services.add(service);
       service.start();

@@ -46,18 +46,18 @@ class LogBaseTest {
     slideWindow(WINDOW_BATCHES + 25);
     assertTrue(site.insertBatch("batch-0").duplicate());
     slideWindow(25);
-    assertTrue(site.primary.getLog().getBaseSequence() > 0);
-    site.assertRefused(ErrorCode.NOT_FOUND, site.primary.getService().expireBatch("batch-0"));
+    assertTrue(site.getPrimary().getLog().getBaseSequence() > 0);
+    site.assertRefused(ErrorCode.NOT_FOUND, site.getPrimary().getService().expireBatch("batch-0"));
   }
 
   @Test
   void briefClockJumpDropsNothing() {
     slideWindow(WINDOW_BATCHES + 15);
-    site.primary.machine.setClockSkew(Duration.ofDays(3650));
+    site.getPrimary().machine.setClockSkew(Duration.ofDays(3650));
     slideWindow(3);
-    site.primary.machine.setClockSkew(Duration.ZERO);
+    site.getPrimary().machine.setClockSkew(Duration.ZERO);
     slideWindow(5);
-    assertEquals(0, site.primary.getLog().getBaseSequence());
+    assertEquals(0, site.getPrimary().getLog().getBaseSequence());
   }
 
   @Test
@@ -69,23 +69,25 @@ class LogBaseTest {
       assertEquals(
           List.of(first.sequence(), first.basketCount(), true),
           List.of(repeat.sequence(), repeat.basketCount(), repeat.duplicate()));
-      for (Node node : List.of(site.primary, site.replica)) {
+      for (Node node : List.of(site.getPrimary(), site.getReplica())) {
         assertTrue(node.getCommittedHeaders().size() < 250);
         node.assertBatchesIntact();
       }
     }
-    long basketCount = site.primary.getCommitted().getBasketCount();
+    long basketCount = site.getPrimary().getCommitted().getBasketCount();
     assertEquals(first.basketCount(), site.expireBatch("permanent").basketCount());
-    assertEquals(basketCount - first.basketCount(), site.primary.getCommitted().getBasketCount());
     assertEquals(
-        WINDOW_BATCHES, site.replica.getLog().getIndex().findLiveInserts(0, Long.MAX_VALUE).length);
+        basketCount - first.basketCount(), site.getPrimary().getCommitted().getBasketCount());
+    assertEquals(
+        WINDOW_BATCHES,
+        site.getReplica().getLog().getIndex().findLiveInserts(0, Long.MAX_VALUE).length);
   }
 
   /** Counts from before the relocation still include the batch under its dropped sequence. */
   @Test
   void relocationRemovesADroppedInsert() {
     site.insertBatch("permanent");
-    ReplicatedLog log = site.primary.getLog();
+    ReplicatedLog log = site.getPrimary().getLog();
     while (log.getBaseSequence() == 0) {
       slideWindow(1);
     }
@@ -99,10 +101,12 @@ class LogBaseTest {
     insertReceipts("expired", Mode.ADD, "1:tea", "2:jam");
     insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye", "2:jam", "3:oil");
     site.waitFor(
-        site.primary.getService().expireBatch(new WriteRequest.Expiry("expired", true, Set.of())));
+        site.getPrimary()
+            .getService()
+            .expireBatch(new WriteRequest.Expiry("expired", true, Set.of())));
     insertReceipts("staged", Mode.STAGE, "4:egg");
     slideWindow(300);
-    assertTrue(site.primary.getLog().getBaseSequence() > 4);
+    assertTrue(site.getPrimary().getLog().getBaseSequence() > 4);
     WriteResult repeat =
         insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye", "2:jam", "3:oil");
     assertEquals(
@@ -124,7 +128,7 @@ class LogBaseTest {
     insertReceipts("night", Mode.ADD, "1:tea", "2:jam");
     insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye");
     slideWindow(150);
-    assertEquals(0, site.primary.getLog().getBaseSequence());
+    assertEquals(0, site.getPrimary().getLog().getBaseSequence());
     assertEquals(2, insertReceipts("rerun", Mode.ADD, "1:tea", "2:jam").receipts().skippedCount());
   }
 
@@ -134,7 +138,7 @@ class LogBaseTest {
     insertReceipts("night", Mode.ADD, "1:tea", "2:jam");
     insertReceipts("correction", Mode.REPLACE_RECEIPTS, "1:rye");
     slideWindow(600);
-    int recordCount = site.primary.getCommittedHeaders().size();
+    int recordCount = site.getPrimary().getCommittedHeaders().size();
     assertTrue(
         recordCount >= 250,
         "C11 no longer shows: expect a recordCount below 250, and remove its known issue");
@@ -148,7 +152,7 @@ class LogBaseTest {
     EncodedBatch batch =
         EncodedBatch.of(NdjsonParser.parse(body.getBytes(UTF_8), BatchLimits.INGESTION));
     return site.waitFor(
-        site.primary
+        site.getPrimary()
             .getService()
             .insertBatch(
                 batchId, LocalDate.of(2020, 1, 1), batch, new InsertOptions(mode, false, 0)));
@@ -157,13 +161,13 @@ class LogBaseTest {
   @Test
   void oldDiskDoesNotOverwriteLaterHistory() {
     slideWindow(100);
-    SimulatedDisk.Snapshot oldDisk = site.primary.disk.takeSnapshot();
+    SimulatedDisk.Snapshot oldDisk = site.getPrimary().disk.takeSnapshot();
     site = startSite(2);
     site.runSeconds(200);
     site.insertBatch("acknowledged");
-    site.primary.restartWith(disk -> disk.restoreSnapshot(oldDisk));
-    site.waitUntil(() -> site.primary.getProblem().contains("different committed histories"));
-    assertNotNull(site.replica.getLog().getIndex().findInsert("acknowledged"));
+    site.getPrimary().restartWith(disk -> disk.restoreSnapshot(oldDisk));
+    site.waitUntil(() -> site.getPrimary().getProblem().contains("different committed histories"));
+    assertNotNull(site.getReplica().getLog().getIndex().findInsert("acknowledged"));
   }
 
   @ParameterizedTest
@@ -178,7 +182,7 @@ class LogBaseTest {
       Map<Node, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
       for (int round = 0; round < 20; round++) {
         slideWindow(random.nextInt(1, 30));
-        SitePosition before = site.primary.getCommitted();
+        SitePosition before = site.getPrimary().getCommitted();
         Node node = nodes.get(random.nextInt(nodes.size()));
         damageNode(node, snapshots.computeIfAbsent(node, _ -> new ArrayList<>()), random);
         site.runSeconds(10);
@@ -186,22 +190,25 @@ class LogBaseTest {
         // A relocation may have followed, which leaves the basket count as it is.
         site.waitUntil(() ->
             permanentCount == 0
-                || site.replica.getCommitted().equals(site.primary.getLog().getIndex().getTail()));
-        SitePosition expected = permanentCount == 0 ? before : site.primary.getCommitted();
+                || site.getReplica()
+                    .getCommitted()
+                    .equals(site.getPrimary().getLog().getIndex().getTail()));
+        SitePosition expected = permanentCount == 0 ? before : site.getPrimary().getCommitted();
         assertEquals(before.getBasketCount(), expected.getBasketCount());
-        assertTrue(site.primary.getLog().getIndex().containsRecord(RecordId.of(before)));
-        for (Node copy : List.of(site.primary, site.replica)) {
+        assertTrue(site.getPrimary().getLog().getIndex().containsRecord(RecordId.of(before)));
+        for (Node copy : List.of(site.getPrimary(), site.getReplica())) {
           assertEquals(expected, copy.getCommitted(), "seed " + seed);
           copy.assertBatchesIntact();
         }
-        site.waitUntil(() -> site.spare.getLog().getIndex().getTail().equals(expected));
+        site.waitUntil(() ->
+            nodes.stream().allMatch(other -> other.getLog().getIndex().getTail().equals(expected)));
         for (Node other : nodes) {
           assertEquals(
               Math.min(batchCount, WINDOW_BATCHES) + permanentCount,
               other.getLog().getIndex().findLiveInserts(0, Long.MAX_VALUE).length);
         }
       }
-      assertTrue(site.replica.getLog().getBaseSequence() > 0);
+      assertTrue(site.getReplica().getLog().getBaseSequence() > 0);
     }
   }
 
@@ -236,9 +243,7 @@ class LogBaseTest {
   private static SimulatedSite startSite(long seed) {
     SimulatedSite site = new SimulatedSite(seed, 0);
     site.logSettings = new LogSettings(4096, 1024, 2048, Duration.ofSeconds(30), 10);
-    site.startAssignment = SimulatedSite.createAssignment(0, site.primary, site.replica);
-    List.of(site.primary, site.replica, site.spare).forEach(Node::start);
-    site.waitUntilWritable();
+    site.startNodes();
     return site;
   }
 

@@ -30,6 +30,7 @@ class RecoveryTest {
   private static final String FIRST_SEGMENT = "000000000001.log";
   private static final int FIRST_HEADER_OFFSET = 60;
   private static final int FIRST_PAYLOAD_OFFSET = 150;
+  private static final int EPOCH_BYTES = 2 * 4096;
   private static final int GENERATION_BYTES = 2 * 34;
   private static final int COMMIT_FILE_BYTES = 24;
 
@@ -116,7 +117,8 @@ class RecoveryTest {
       site.waitUntilWritable();
       assertTrue(site.insertBatch("cached-" + round).duplicate());
       assertEquals(
-          writtenBytes + GENERATION_BYTES + COMMIT_FILE_BYTES, replica.disk.getWrittenBytes());
+          writtenBytes + EPOCH_BYTES + GENERATION_BYTES + COMMIT_FILE_BYTES,
+          replica.disk.getWrittenBytes());
 
       replica.restartWith(SimulatedDisk::losePower);
       primary.restartWith(SimulatedDisk::wipe);
@@ -529,7 +531,7 @@ class RecoveryTest {
   }
 
   @Test
-  void siteThatLacksItsPublishedPositionStopsUntilTheNextEpoch() {
+  void siteThatLacksItsPublishedPositionStopsUntilItIsRestored() {
     site.insertBatch("a");
     SitePosition published = primary.getCommitted();
     primary.restartWith(SimulatedDisk::wipe);
@@ -541,13 +543,10 @@ class RecoveryTest {
     assertFalse(replica.getLog().confirmPosition(published, true));
     site.runSeconds(10);
     assertFalse(replica.isServing());
-    assertTrue(replica.getProblem().contains("lacks published sequence 1"));
+    assertTrue(primary.getProblem().contains("lacks published sequence 1"));
     site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("b"));
 
-    for (Node node : List.of(primary, replica)) {
-      node.sendAssignment(SimulatedSite.createAssignment(1, primary, replica));
-    }
-    site.waitUntilWritable();
+    site.restoreSite(primary, replica);
     assertEquals(1, site.insertBatch("b").sequence());
   }
 

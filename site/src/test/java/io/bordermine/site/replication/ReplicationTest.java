@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
@@ -14,6 +15,7 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,13 +134,20 @@ class ReplicationTest {
   /** Refutes "the incarnation is a stored counter", which would repeat after a wipe. */
   @Test
   void delayedAppendFromEarlierIncarnationIsIgnored() {
-    List<byte[]> requests = recordMessagesFrom("primary");
+    List<byte[]> requests = recordMessagesFrom("primary", "replication");
     primary.restartWith(SimulatedDisk::wipe);
     replica.restartWith(SimulatedDisk::wipe);
     site.waitUntilWritable();
     site.insertBatch("a");
     primary.machine.crash();
     replica.restartWith(SimulatedDisk::wipe);
+    // The replica listens only in an epoch. Its new primary cannot reach it.
+    site.simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.source().equals("primary") && message.service().startsWith("replication"));
+    List<byte[]> delayedRequests = List.copyOf(requests);
+    primary.restartWith(SimulatedDisk::wipe);
     site.runSeconds(1);
 
     List<byte[]> replies = new ArrayList<>();
@@ -155,7 +164,7 @@ class ReplicationTest {
         };
     Address address = new Address("replica", 0, "replication/" + SimulatedSite.SITE);
     Connection connection = runtime.network().connect(address, runtime.loop(), handler);
-    for (byte[] request : requests) {
+    for (byte[] request : delayedRequests) {
       connection.send(request);
       site.runSeconds(1);
     }
@@ -168,8 +177,10 @@ class ReplicationTest {
   void replicaDoesNotAnswerTheCertificateOfAnotherSite() {
     site.insertBatch("a");
     site.simulation.getNetwork().setIdentity("primary", OTHER_SITE);
-    List<byte[]> replies = recordMessagesFrom("replica");
     primary.restartWith(SimulatedDisk::wipe);
+    // The connections of the former process close meanwhile.
+    site.simulation.runFor(Duration.ofMillis(20));
+    List<byte[]> replies = recordMessagesFrom("replica", "");
     site.runSeconds(10);
     assertEquals(0, replies.size());
   }
@@ -185,77 +196,54 @@ class ReplicationTest {
   }
 
   @Test
-  void spareReplacesDeadPrimaryWhichLaterRejoinsWithDivergentLog() throws IOException {
-    SimulatedSite triple = new SimulatedSite(1, 0);
-    List.of(triple.primary, triple.replica, triple.spare).forEach(Node::start);
-    triple.runSeconds(10);
-    assertFalse(triple.primary.isServing());
-    assignCopies(triple, 0, triple.primary, triple.replica);
-    triple.insertBatch("a");
-    triple.simulation.getNetwork().isolateHost("primary");
-    triple.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, triple.primary.insertBatch("divergent"));
-    triple.primary.machine.losePower();
-    triple.simulation.getNetwork().clearFaults();
-
-    assignCopies(triple, 1, triple.replica, triple.spare);
-    assertEquals(2, triple.waitFor(triple.replica.insertBatch("b")).sequence());
-    triple.primary.start();
-    triple.replica.machine.crash();
-    assignCopies(triple, 2, triple.spare, triple.primary);
-    assertEquals("b", triple.primary.getCommittedHeaders().getLast().batchId());
-    triple.primary.assertBatchesIntact();
-  }
-
-  @Test
   void replacedPrimaryAcknowledgesNothingWithAnOldDiskOfTheSurvivor() {
     site.insertBatch("a");
     SimulatedDisk.Snapshot old = replica.disk.takeSnapshot();
     primary.machine.crash();
-    site.startAssignment = null;
+    site.configureSpare();
     site.spare.start();
-    assignCopies(site, 1, replica, site.spare);
-    site.waitFor(replica.insertBatch("b"));
+    site.endMembership(primary.getMember(), site.spare);
+    site.waitUntilPair(replica, site.spare);
+    site.insertBatch("b");
 
+    site.simulation.getNetwork().isolateHost("spare");
+    site.coordinatorReachable = false;
     primary.start();
     replica.restartWith(disk -> disk.restoreSnapshot(old));
-    site.runSeconds(30);
-    assertFalse(primary.isServing() || replica.isServing());
-    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("c"));
-    assignCopies(site, 1, replica, site.spare);
-    assertEquals("b", replica.getCommittedHeaders().getLast().batchId());
+    for (int round = 0; round < 2; round++) {
+      site.runSeconds(30);
+      assertFalse(primary.isServing() || replica.isServing());
+      site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("c"));
+      site.sendDirective(site.getDirective().toBuilder());
+    }
+    site.simulation.getNetwork().clearFaults();
+    site.waitUntilWritable();
+    assertEquals("b", site.getPrimary().getCommittedHeaders().getLast().batchId());
   }
 
   @Test
-  void formerHostOfAMovedNodeDoesNotServeInTheNewEpoch() {
+  void otherMachineUnderTheNameOfACopyJoinsOnlyAfterReplaceNode() {
     site.insertBatch("a");
-    var moved = SimulatedSite.createAssignment(1, primary, replica).toBuilder();
-    moved.getPrimaryBuilder().setHost("new-primary").setUrl("https://new-primary");
-    moved.getReplicaBuilder().setNodePort(7401);
-    for (Node node : List.of(primary, replica)) {
-      node.sendAssignment(moved.build());
-      site.runSeconds(10);
-      assertFalse(node.isServing());
-      assertTrue(node.getProblem().contains("replace-node"), node.getProblem());
-    }
-    assertEquals("https://new-primary", primary.getService().getRedirectUrl());
+    SiteMember former = replica.getMember();
+    replica.machine.setMachineId(2);
+    replica.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(30);
+    assertFalse(replica.isServing());
+    assertTrue(
+        primary.getProblem().contains("replace-node site-000 replica"), primary.getProblem());
+    site.endMembership(former, replica);
+    site.waitUntilPair(primary, replica);
+    assertEquals(1, replica.getCommitted().sequence());
   }
 
-  private static void assignCopies(SimulatedSite site, long epoch, Node primary, Node replica) {
-    List<Node> nodes = List.of(primary, replica);
-    for (Node node : nodes) {
-      node.sendAssignment(SimulatedSite.createAssignment(epoch, primary, replica));
-    }
-    site.waitUntil(() ->
-        nodes.stream()
-            .allMatch(node -> node.isHealthy() && node.getLog().getState().epoch() == epoch));
-  }
-
-  private List<byte[]> recordMessagesFrom(String host) {
+  private List<byte[]> recordMessagesFrom(String host, String service) {
     List<byte[]> messages = new ArrayList<>();
     site.simulation
         .getNetwork()
         .addTap(message -> {
-          if (message.source().equals(host)) {
+          if (message.source().equals(host)
+              && message.payload().length > 0
+              && message.service().startsWith(service)) {
             messages.add(message.payload());
           }
         });

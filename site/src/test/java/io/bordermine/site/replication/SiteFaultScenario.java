@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.CommittedLog;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run of a site under writes and faults. Any number of process and network faults
- * overlap, but only one copy at a time has lost data: two copies cannot survive more.
+ * overlap, but only one node at a time has lost data.
  */
 final class SiteFaultScenario {
   private static final int STEP_COUNT = 400;
@@ -37,7 +37,6 @@ final class SiteFaultScenario {
   private final SimulatedNetwork network;
   private final List<Node> nodes;
   private final Map<Node, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
-  private final List<SiteAssignment> assignments = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private final List<Operation> submitted = new ArrayList<>();
   private final List<String> insertedIds = new ArrayList<>();
@@ -50,10 +49,9 @@ final class SiteFaultScenario {
   private final boolean onlyDiskFaults;
 
   private long acknowledgedSequence;
-  private Node primary;
-  private Node replica;
+  private long maxServedEpoch;
 
-  /** The copy that has lost data and has not yet been healthy again. */
+  /** The node that has lost data and has not yet been healthy again. */
   private @Nullable Node damaged;
 
   private record Operation(String batchId, boolean isInsert) {}
@@ -67,11 +65,10 @@ final class SiteFaultScenario {
     site = new SimulatedSite(seed, 0);
     random = site.simulation.getRandom();
     network = site.simulation.getNetwork();
-    primary = site.primary;
-    replica = site.replica;
-    nodes = hasSpare ? List.of(primary, replica, site.spare) : List.of(primary, replica);
-    assignments.add(SimulatedSite.createAssignment(0, primary, replica));
-    site.startAssignment = hasSpare ? null : assignments.getFirst();
+    nodes =
+        hasSpare
+            ? List.of(site.primary, site.replica, site.spare)
+            : List.of(site.primary, site.replica);
   }
 
   /** Runs the scenario and returns the number of acknowledged operations. */
@@ -87,6 +84,7 @@ final class SiteFaultScenario {
       } else {
         submitWrite();
       }
+      checkRead(node);
       runChecked(Duration.ofMillis(random.nextInt(random.nextInt(12) == 0 ? 4000 : 30)));
     }
     checkLiveness();
@@ -94,6 +92,7 @@ final class SiteFaultScenario {
   }
 
   private void submitWrite() {
+    Node primary = site.getPrimary();
     if (!primary.machine.isRunning()) {
       return;
     }
@@ -132,7 +131,7 @@ final class SiteFaultScenario {
       case 6 -> network.cutLink(node.machine.getHost(), chooseElement(nodes).machine.getHost());
       case 7 -> network.setFaultRates(random.nextDouble(0.05), 0.3, 0.3);
       case 8, 9 -> takeSnapshot(node);
-      case 10 -> replaceCopy(node);
+      case 10 -> requestHandover(node);
       case 11, 12 -> interruptWrite(node);
       default -> damageDisk(node);
     }
@@ -155,17 +154,16 @@ final class SiteFaultScenario {
     submitWrite();
     runChecked(Duration.ofMillis(50));
     if (!node.machine.isRunning()) {
-      damageDisk(node == primary ? replica : primary);
+      damageDisk(node == site.getPrimary() ? site.getReplica() : site.getPrimary());
       healNode(node);
     }
   }
 
   private void damageDisk(Node node) {
-    boolean holdsCopy = node == primary || node == replica;
-    if (holdsCopy && damaged != null && damaged != node) {
+    if (damaged != null && damaged != node) {
       return;
     }
-    damaged = holdsCopy ? node : damaged;
+    damaged = node;
     node.machine.crash();
     List<SimulatedDisk.Snapshot> newestFirst = takeSnapshot(node).reversed();
     int choice = random.nextInt(onlyDiskFaults ? 9 : 4);
@@ -187,20 +185,34 @@ final class SiteFaultScenario {
     }
   }
 
-  /** Acts as the coordinators do, which may wrongly take the other copy for dead. */
-  private void replaceCopy(Node survivor) {
-    Node spare =
-        nodes.stream().filter(n -> n != primary && n != replica).findAny().orElse(survivor);
-    if (spare != survivor && survivor != damaged && isCurrent(survivor)) {
-      primary = survivor;
-      replica = spare;
-      damaged = spare;
-      assignments.add(SimulatedSite.createAssignment(assignments.size(), primary, replica));
+  private void requestHandover(Node node) {
+    if (isCurrent(node)) {
+      site.sendDirective(
+          site.getDirective().toBuilder()
+              .setKnownEpoch(node.getLog().getEpoch())
+              .setHandoverMemberId(node.getMember().getId()));
     }
   }
 
   private boolean isCurrent(Node node) {
-    return node.isServing() && node.getLog().getState().epoch() == assignments.size() - 1;
+    return node.isServing() && node.getLog().getState().epoch() >= maxServedEpoch;
+  }
+
+  private void checkRead(Node node) {
+    long expectedSequence = acknowledgedSequence;
+    node.runOnLoop(log ->
+        log.confirmRead(confirmed ->
+            assertTrue(
+                !confirmed || node.getCommitted().sequence() >= expectedSequence,
+                () -> node + " confirms a read without sequence " + expectedSequence)));
+  }
+
+  private static boolean hasRejoined(Node node) {
+    return node.machine.isRunning()
+        && node.getProblem().isEmpty()
+        && node.getLog().getRole().getNumber() >= SiteRole.PRIMARY_VALUE
+        && node.getLog().getIndex().isComplete()
+        && node.getLog().getIndex().getMissingPayloads().isEmpty();
   }
 
   private void healNode(Node node) {
@@ -212,7 +224,6 @@ final class SiteFaultScenario {
     if (random.nextBoolean()) {
       network.clearFaults();
     }
-    node.sendAssignment(assignments.getLast());
     if (isCurrent(node) && !served.isEmpty()) {
       SitePosition published = served.getLast().position();
       assertTrue(
@@ -238,6 +249,7 @@ final class SiteFaultScenario {
       }
       CommittedLog log = node.getLog();
       SitePosition committed = requireNonNull(log.getState().committed());
+      maxServedEpoch = Math.max(maxServedEpoch, log.getState().epoch());
       int common = (int) Math.min(served.size(), committed.sequence());
       if (common > 0) {
         assertEquals(
@@ -252,7 +264,7 @@ final class SiteFaultScenario {
           isCurrent(node) && committed.sequence() < acknowledgedSequence,
           () -> node + " lacks acknowledged sequence " + acknowledgedSequence);
     }
-    if (damaged != null && isCurrent(damaged) && damaged.isHealthy()) {
+    if (damaged != null && hasRejoined(damaged)) {
       damaged = null;
     }
   }
@@ -279,7 +291,7 @@ final class SiteFaultScenario {
     nodes.forEach(this::healNode);
     runChecked(Duration.ofSeconds(25));
     Operation last = new Operation("last", true);
-    startCall(primary, last);
+    startCall(site.getPrimary(), last);
     runChecked(Duration.ofSeconds(1));
     assertTrue(calls.isEmpty() && acknowledged.containsKey(last), () -> "no progress: " + nodes);
 
@@ -288,7 +300,7 @@ final class SiteFaultScenario {
         logged.put(new Operation(header.batchId(), header.isInsert()), header.getSequence()));
     assertEquals(served.size(), logged.size(), "an operation was logged twice");
     acknowledged.forEach((operation, sequence) -> assertEquals(sequence, logged.get(operation)));
-    for (Node node : List.of(primary, replica)) {
+    for (Node node : List.of(site.getPrimary(), site.getReplica())) {
       assertEquals(served, node.getCommittedHeaders());
       node.assertBatchesIntact();
     }

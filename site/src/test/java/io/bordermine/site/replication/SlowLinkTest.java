@@ -1,6 +1,5 @@
 package io.bordermine.site.replication;
 
-import static io.bordermine.site.SimulatedSite.createAssignment;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.protocol.wire.CopyHealth;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
@@ -31,9 +29,7 @@ class SlowLinkTest {
 
   @BeforeEach
   void startNodes() {
-    site.startAssignment = createAssignment(0, site.primary, site.replica);
-    nodes.forEach(Node::start);
-    site.waitUntilWritable();
+    site.startNodes();
   }
 
   @Test
@@ -72,9 +68,7 @@ class SlowLinkTest {
   }
 
   private static boolean isPeerSilent(Node node) {
-    CopyStatus.Builder status = CopyStatus.newBuilder();
-    node.getLog().describeAssignment(status);
-    return status.getHealth() == CopyHealth.PEER_SILENT;
+    return node.getStatus().getHealth() != CopyHealth.REPLICATING;
   }
 
   private void limitBandwidth() {

@@ -210,11 +210,11 @@ class AutomaticWindowTest {
     assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
     site.waitFor(site.primary.getService().confirmClock());
     site.runSeconds(2);
-    for (Node node : List.of(site.primary, site.replica)) {
-      node.sendAssignment(
-          SimulatedSite.createAssignment(
-              1, /* primary= */ site.replica, /* replica= */ site.primary));
-    }
+    site.configureSpare();
+    site.spare.machine.setClockSkew(Duration.ofHours(2400));
+    site.spare.start();
+    site.waitUntil(site.spare.getLog()::isSpare);
+    site.handOverCopy(site.primary);
     site.runSeconds(12);
     assertEquals("", site.replica.getProblem());
   }

@@ -1,0 +1,75 @@
+package io.bordermine.site.epoch;
+
+import io.bordermine.protocol.NodeAddresses;
+import io.bordermine.protocol.wire.EndedMembership;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What this process has heard from the coordinators. A delayed message takes nothing back. */
+final class Directives {
+  private final List<EndedMembership> endedMemberships = new ArrayList<>();
+  private SiteDirective last = SiteDirective.getDefaultInstance();
+  private SiteEpoch knownEpoch = SiteEpoch.getDefaultInstance();
+  private boolean received;
+
+  void addDirective(SiteDirective directive) {
+    SiteEpoch epoch = directive.getKnownEpoch();
+    if (epoch.getHistoryId() < knownEpoch.getHistoryId()) {
+      return;
+    }
+    if (epoch.getHistoryId() > knownEpoch.getHistoryId()) {
+      endedMemberships.clear();
+    }
+    if (Epochs.ORDER.compare(epoch, knownEpoch) >= 0) {
+      knownEpoch = epoch;
+    }
+    directive.getEndedMembershipsList().stream()
+        .filter(ended -> !endedMemberships.contains(ended))
+        .forEach(endedMemberships::add);
+    last = directive;
+    received = true;
+  }
+
+  boolean isReceived() {
+    return received;
+  }
+
+  SiteEpoch getKnownEpoch() {
+    return knownEpoch;
+  }
+
+  List<EndedMembership> getEndedMemberships() {
+    return endedMemberships;
+  }
+
+  boolean hasEnded(SiteMember member, SiteEpoch epoch) {
+    return endedMemberships.stream()
+        .anyMatch(ended ->
+            epoch.getNumber() <= ended.getMaxEpoch()
+                && Epochs.isSameMember(ended.getMember(), member));
+  }
+
+  /** Returns the number that a new epoch must exceed, so that no earlier statement covers it. */
+  long getMaxEpochNumber() {
+    return endedMemberships.stream()
+        .mapToLong(EndedMembership::getMaxEpoch)
+        .reduce(knownEpoch.getNumber(), Math::max);
+  }
+
+  boolean permitsSpare(SiteMember member) {
+    return last.getNodesCount() == 0
+        || last.getNodesList().stream()
+            .anyMatch(node ->
+                node.getId().equals(member.getNode().getId())
+                    && NodeAddresses.formatAddress(node)
+                        .equals(NodeAddresses.formatAddress(member.getNode())));
+  }
+
+  boolean requestsHandover(SiteMember member, SiteEpoch epoch) {
+    return last.getHandoverMemberId() == member.getId()
+        && last.getKnownEpoch().getId() == epoch.getId();
+  }
+}

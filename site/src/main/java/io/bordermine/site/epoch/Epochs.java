@@ -1,0 +1,53 @@
+package io.bordermine.site.epoch;
+
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import java.util.Comparator;
+import java.util.List;
+
+/** Functions of epochs, members and generations. */
+public final class Epochs {
+  public static final Comparator<SiteEpoch> ORDER =
+      Comparator.comparingLong(SiteEpoch::getHistoryId).thenComparingLong(SiteEpoch::getNumber);
+
+  static final int PAIR_SIZE = 2;
+
+  private Epochs() {}
+
+  public static SiteMember getPrimary(SiteEpoch epoch) {
+    return epoch.getMembersCount() > 0 ? epoch.getMembers(0) : SiteMember.getDefaultInstance();
+  }
+
+  public static SiteMember getReplica(SiteEpoch epoch) {
+    return epoch.getMembersCount() > 1 ? epoch.getMembers(1) : SiteMember.getDefaultInstance();
+  }
+
+  /** Returns the number of the epoch in which a log of {@code generation} was reconciled. */
+  public static long getReconciledEpoch(long generation) {
+    return generation >>> Integer.SIZE;
+  }
+
+  /** Returns the generation of the spare of {@code epoch}. Those of its pair are higher. */
+  public static long getMinGeneration(SiteEpoch epoch) {
+    return epoch.getNumber() << Integer.SIZE;
+  }
+
+  static boolean isInPair(long processId, SiteEpoch epoch) {
+    return processId == epoch.getPrimaryProcess() || processId == epoch.getReplicaProcess();
+  }
+
+  static List<SiteMember> listOtherMembers(SiteEpoch epoch) {
+    return epoch.getMembersList().stream().skip(PAIR_SIZE).toList();
+  }
+
+  /** A member of a seed or of an earlier release has only a node id. */
+  static boolean isSameMember(SiteMember first, SiteMember second) {
+    return first.getId() == 0 || second.getId() == 0
+        ? first.getNode().getId().equals(second.getNode().getId())
+        : first.getId() == second.getId();
+  }
+
+  static boolean containsMember(List<SiteMember> members, SiteMember member) {
+    return members.stream().anyMatch(other -> isSameMember(other, member));
+  }
+}

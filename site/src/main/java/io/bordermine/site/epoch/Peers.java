@@ -1,0 +1,90 @@
+package io.bordermine.site.epoch;
+
+import io.bordermine.site.epoch.wire.NodeState;
+import io.bordermine.site.epoch.wire.Phase;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The last state of each other process, and for how long it has been silent. Only ticks count as
+ * time, so a process that was paused does not blame its peers.
+ */
+final class Peers {
+  static final long SILENCE_TIMEOUT_MILLIS = 2500;
+
+  /** A voter leaves its epoch only for a process that has missed no heartbeat. */
+  private static final long MAX_FRESH_MILLIS = 1000;
+
+  private static final long RETENTION_MILLIS = 60_000;
+
+  private final long ownProcessId;
+  private final Map<Long, Peer> peersByProcess = new TreeMap<>();
+
+  private static final class Peer {
+    NodeState state = NodeState.getDefaultInstance();
+    long silentMillis;
+
+    boolean isHeard() {
+      return silentMillis < SILENCE_TIMEOUT_MILLIS && state.getPhase() != Phase.STOPPED;
+    }
+  }
+
+  Peers(long ownProcessId) {
+    this.ownProcessId = ownProcessId;
+  }
+
+  /** Returns whether {@code state} changes more than the duration of a silence. */
+  boolean addState(NodeState state) {
+    Peer peer = peersByProcess.computeIfAbsent(state.getProcessId(), _ -> new Peer());
+    if (state.getVersion() < peer.state.getVersion()) {
+      return false;
+    }
+    boolean changed =
+        state.getVersion() > peer.state.getVersion() || peer.silentMillis > MAX_FRESH_MILLIS;
+    // A member runs one process at a time.
+    for (Peer other : peersByProcess.values()) {
+      if (other.state.getMember().getId() == state.getMember().getId()) {
+        other.silentMillis = Math.max(other.silentMillis, SILENCE_TIMEOUT_MILLIS);
+      }
+    }
+    peer.state = state;
+    peer.silentMillis = 0;
+    return changed;
+  }
+
+  void advanceTime(long millis) {
+    peersByProcess.values().forEach(peer -> peer.silentMillis += millis);
+    peersByProcess.values().removeIf(peer -> peer.silentMillis > RETENTION_MILLIS);
+  }
+
+  List<NodeState> listHeard() {
+    return peersByProcess.values().stream().filter(Peer::isHeard).map(peer -> peer.state).toList();
+  }
+
+  /** Returns the processes that this one hears, and that hear it. */
+  List<NodeState> listConnected() {
+    return listHeard().stream().filter(this::hearsThisProcess).toList();
+  }
+
+  Optional<NodeState> findConnected(long processId) {
+    Peer peer = peersByProcess.get(processId);
+    return peer != null && peer.isHeard() && hearsThisProcess(peer.state)
+        ? Optional.of(peer.state)
+        : Optional.empty();
+  }
+
+  Optional<NodeState> findLastState(long processId) {
+    return Optional.ofNullable(peersByProcess.get(processId)).map(peer -> peer.state);
+  }
+
+  boolean isFresh(NodeState state) {
+    Peer peer = peersByProcess.get(state.getProcessId());
+    return peer != null && peer.silentMillis <= MAX_FRESH_MILLIS;
+  }
+
+  private boolean hearsThisProcess(NodeState state) {
+    return state.getHeardProcessesList().contains(ownProcessId);
+  }
+}

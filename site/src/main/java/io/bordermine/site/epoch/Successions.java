@@ -1,0 +1,164 @@
+package io.bordermine.site.epoch;
+
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.site.epoch.wire.DiskCondition;
+import io.bordermine.site.epoch.wire.NodeState;
+import io.bordermine.site.epoch.wire.Phase;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Chooses the epoch that a voting copy proposes. Its replica is the second voter. */
+final class Successions {
+  private static final long DROP_TIMEOUT_MILLIS = 10_000;
+
+  private final Peers peers;
+  private final Directives directives;
+
+  /** For how long each member has been unable to answer a survey, by its id. */
+  private Map<Long, Long> absentMillis = Map.of();
+
+  Successions(Peers peers, Directives directives) {
+    this.peers = peers;
+    this.directives = directives;
+  }
+
+  static long getMaxEpochNumber(NodeState state) {
+    return Math.max(state.getEpoch().getNumber(), Epochs.getReconciledEpoch(state.getGeneration()));
+  }
+
+  void advanceTime(long millis, SiteEpoch epoch) {
+    Map<Long, Long> next = new HashMap<>();
+    epoch
+        .getMembersList()
+        .forEach(member ->
+            next.put(member.getId(), absentMillis.getOrDefault(member.getId(), 0L) + millis));
+    peers.listConnected().stream()
+        .filter(peer -> peer.getPhase() != Phase.RECOVERING)
+        .filter(peer -> peer.getDisk() != DiskCondition.FAILED)
+        .forEach(peer -> next.remove(peer.getMember().getId()));
+    absentMillis = next;
+  }
+
+  /** Returns the process, if it is connected and works toward or in the epoch of {@code own}. */
+  Optional<NodeState> findInEpoch(long processId, NodeState own) {
+    return peers
+        .findConnected(processId)
+        .filter(peer -> peer.getChangeId() == own.getChangeId() && peer.getPhase() != Phase.IDLE)
+        .filter(peer -> !directives.hasEnded(peer.getMember(), own.getEpoch()));
+  }
+
+  Optional<NodeState> findVoter(long processId, NodeState own) {
+    return findInEpoch(processId, own).filter(peer -> peer.getPhase() == Phase.VOTING);
+  }
+
+  static long getPartnerId(NodeState own) {
+    SiteEpoch epoch = own.getEpoch();
+    return own.getProcessId() == epoch.getPrimaryProcess()
+        ? epoch.getReplicaProcess()
+        : epoch.getPrimaryProcess();
+  }
+
+  Optional<SiteEpoch.Builder> findSuccessor(NodeState own) {
+    return findFailover(own).or(() -> findMemberChange(own));
+  }
+
+  private Optional<SiteEpoch.Builder> findFailover(NodeState own) {
+    return findVoter(own.getEpoch().getSpareProcess(), own)
+        .filter(peers::isFresh)
+        .filter(spare ->
+            findInEpoch(getPartnerId(own), own)
+                .map(partner -> shouldReplace(partner, spare, own))
+                .orElse(true))
+        .map(spare -> {
+          SiteEpoch.Builder successor = createSuccessor(own, spare);
+          // The other copy's disk may be all that a later survey has.
+          own.getEpoch().getMembersList().stream()
+              .filter(member -> !Epochs.containsMember(successor.getMembersList(), member))
+              .forEach(successor::addMembers);
+          return successor;
+        });
+  }
+
+  private boolean shouldReplace(NodeState partner, NodeState spare, NodeState own) {
+    int condition = partner.getDiskValue();
+    return (condition > own.getDiskValue() && condition > spare.getDiskValue())
+        || directives.requestsHandover(partner.getMember(), own.getEpoch());
+  }
+
+  private Optional<SiteEpoch.Builder> findMemberChange(NodeState own) {
+    SiteEpoch epoch = own.getEpoch();
+    Optional<NodeState> replica = findVoter(epoch.getReplicaProcess(), own).filter(peers::isFresh);
+    if (own.getProcessId() != epoch.getPrimaryProcess() || replica.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<NodeState> spare = findSpare(own).or(() -> findCandidate(epoch));
+    boolean admitsSpare = spare.filter(candidate -> !isSpareOf(candidate, epoch)).isPresent();
+    boolean dropsMember =
+        Epochs.listOtherMembers(epoch).stream().anyMatch(member -> shouldDrop(member, epoch));
+    if (!admitsSpare && !dropsMember && !(epoch.getMigrated() && directives.isReceived())) {
+      return Optional.empty();
+    }
+    SiteEpoch.Builder successor = createSuccessor(own, replica.get());
+    spare.ifPresent(present ->
+        successor
+            .setNumber(Math.max(successor.getNumber(), getMaxEpochNumber(present) + 1))
+            .setSpareProcess(present.getProcessId())
+            .addMembers(present.getMember()));
+    return Optional.of(successor);
+  }
+
+  private Optional<NodeState> findSpare(NodeState own) {
+    SiteEpoch epoch = own.getEpoch();
+    return peers
+        .findConnected(epoch.getSpareProcess())
+        .filter(spare -> isSpareOf(spare, epoch) && !shouldDrop(spare.getMember(), epoch));
+  }
+
+  /** Returns whether {@code peer} votes as the spare of {@code epoch}, or still may. */
+  private static boolean isSpareOf(NodeState peer, SiteEpoch epoch) {
+    return peer.getProcessId() == epoch.getSpareProcess()
+        && (peer.getChangeId() == epoch.getId()
+            ? peer.getPhase() != Phase.IDLE
+            : peer.getEpoch().getNumber() < epoch.getNumber());
+  }
+
+  /** Operators and coordinators address a member by its node id, so no two may share one. */
+  boolean isAdmissible(SiteMember member, SiteEpoch epoch) {
+    return directives.permitsSpare(member)
+        && Stream.of(Epochs.getPrimary(epoch), Epochs.getReplica(epoch))
+            .noneMatch(copy -> copy.getNode().getId().equals(member.getNode().getId()));
+  }
+
+  private Optional<NodeState> findCandidate(SiteEpoch epoch) {
+    return peers.listConnected().stream()
+        .filter(peer -> peer.getCaughtUp() && peer.getDisk() != DiskCondition.FAILED)
+        .filter(peer -> isAdmissible(peer.getMember(), epoch))
+        .min(
+            Comparator.comparing(NodeState::getDisk)
+                .thenComparing(
+                    peer -> !Epochs.containsMember(epoch.getMembersList(), peer.getMember())));
+  }
+
+  private boolean shouldDrop(SiteMember member, SiteEpoch epoch) {
+    return absentMillis.getOrDefault(member.getId(), 0L) >= DROP_TIMEOUT_MILLIS
+        || directives.hasEnded(member, epoch)
+        || !directives.permitsSpare(member);
+  }
+
+  private SiteEpoch.Builder createSuccessor(NodeState primary, NodeState replica) {
+    SiteEpoch epoch = primary.getEpoch();
+    return epoch.toBuilder()
+        .setNumber(Math.max(epoch.getNumber(), directives.getMaxEpochNumber()) + 1)
+        .setPrimaryProcess(primary.getProcessId())
+        .setReplicaProcess(replica.getProcessId())
+        .clearSpareProcess()
+        .clearMembers()
+        .addMembers(primary.getMember())
+        .addMembers(replica.getMember())
+        .setMigrated(epoch.getMigrated() && !directives.isReceived());
+  }
+}

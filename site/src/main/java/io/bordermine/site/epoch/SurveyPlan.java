@@ -1,0 +1,186 @@
+package io.bordermine.site.epoch;
+
+import io.bordermine.protocol.wire.EndedMembership;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.protocol.wire.SiteWait;
+import io.bordermine.site.epoch.wire.Change;
+import io.bordermine.site.epoch.wire.DiskCondition;
+import io.bordermine.site.epoch.wire.NodeState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Whom a survey must ask, by what the nodes report, and the epoch that follows from their answers.
+ *
+ * <p>An epoch that has acknowledged a write was stored by two members of its predecessor, or by all
+ * of them. One disk is lost at a time, so the members of each reported epoch lead to the next.
+ */
+final class SurveyPlan {
+  private final List<NodeState> states;
+  private final Directives directives;
+  private final long historyId;
+  private final long reconciledEpoch;
+  private final List<SiteEpoch> epochs;
+  private final List<SiteMember> requiredMembers = new ArrayList<>();
+  private final List<SiteMember> omittedMembers = new ArrayList<>();
+
+  /** {@code states} are those of all processes that can answer. */
+  SurveyPlan(List<NodeState> states, Directives directives) {
+    this.states = states;
+    this.directives = directives;
+    List<SiteEpoch> reported =
+        Stream.concat(
+                states.stream().map(NodeState::getEpoch), Stream.of(directives.getKnownEpoch()))
+            .toList();
+    historyId = reported.stream().mapToLong(SiteEpoch::getHistoryId).max().orElseThrow();
+    reconciledEpoch =
+        states.stream()
+            .filter(state -> state.getEpoch().getHistoryId() == historyId)
+            .mapToLong(state -> Epochs.getReconciledEpoch(state.getGeneration()))
+            .reduce(0, Math::max);
+    // The highest epoch alone may be one that was abandoned, and lack a member.
+    epochs =
+        reported.stream()
+            .filter(epoch -> epoch.getHistoryId() == historyId && epoch.getMembersCount() > 0)
+            .filter(epoch -> epoch.getNumber() >= reconciledEpoch)
+            .sorted(Epochs.ORDER.reversed())
+            .toList();
+    epochs.forEach(this::requireMembers);
+  }
+
+  private void requireMembers(SiteEpoch epoch) {
+    List<SiteMember> members = new ArrayList<>(epoch.getMembersList());
+    for (EndedMembership ended : directives.getEndedMemberships()) {
+      if (epoch.getNumber() <= ended.getMaxEpoch()
+          && members.removeIf(member -> Epochs.isSameMember(member, ended.getMember()))) {
+        if (Epochs.containsMember(epoch.getMembersList(), ended.getMember())) {
+          addMember(omittedMembers, ended.getMember());
+        }
+        // The survivor's disk may predate the epoch that it has since had with the replacement.
+        if (ended.hasReplacement()) {
+          members.add(ended.getReplacement());
+        }
+      }
+    }
+    for (SiteMember member : members) {
+      addMember(requiredMembers, findState(member).map(NodeState::getMember).orElse(member));
+    }
+  }
+
+  private static void addMember(List<SiteMember> members, SiteMember member) {
+    if (!Epochs.containsMember(members, member)) {
+      members.add(member);
+    }
+  }
+
+  private Optional<NodeState> findState(SiteMember member) {
+    return states.stream()
+        .filter(state -> Epochs.isSameMember(state.getMember(), member))
+        .findAny();
+  }
+
+  /** Returns the processes of the required members, those of the last pair first. */
+  List<NodeState> listParticipants() {
+    return requiredMembers.stream().flatMap(member -> findState(member).stream()).toList();
+  }
+
+  /** Returns what the survey lacks. */
+  Optional<SiteWait> findWait() {
+    List<SiteMember> silentMembers =
+        requiredMembers.stream().filter(member -> findState(member).isEmpty()).toList();
+    if (omittedMembers.size() > 1) {
+      return createWait(SiteWait.Reason.RESTORE, omittedMembers);
+    }
+    if (!silentMembers.isEmpty()) {
+      return createWait(SiteWait.Reason.SILENT_MEMBERS, silentMembers);
+    }
+    if (epochs.isEmpty() || (!directives.isReceived() && needsDirective())) {
+      return createWait(SiteWait.Reason.COORDINATOR, List.of());
+    }
+    return requiredMembers.size() < Epochs.PAIR_SIZE
+        ? createWait(SiteWait.Reason.NO_REPLACEMENT, omittedMembers)
+        : Optional.empty();
+  }
+
+  /** Only a coordinator can tell restarted processes that one of their machines was replaced. */
+  private boolean needsDirective() {
+    return listParticipants().stream().noneMatch(NodeState::getSurvivor)
+        && !epochs.stream().allMatch(SiteEpoch::getMigrated);
+  }
+
+  private Optional<SiteWait> createWait(SiteWait.Reason reason, List<SiteMember> members) {
+    return Optional.of(
+        SiteWait.newBuilder()
+            .setReason(reason)
+            .addAllMembers(members)
+            .setMaxEpoch(getMaxEpochNumber())
+            .build());
+  }
+
+  private long getMaxEpochNumber() {
+    return states.stream()
+        .mapToLong(Successions::getMaxEpochNumber)
+        .reduce(directives.getMaxEpochNumber(), Math::max);
+  }
+
+  /** Returns the survey's next step, once every participant has answered. */
+  Change createChange(long epochId) {
+    List<NodeState> ordered = orderMembers();
+    long number = getMaxEpochNumber() + 1;
+    SiteEpoch last = epochs.getFirst();
+    boolean startsHistory = historyId != 0 && last.getHistoryEpoch() == 0;
+    SiteEpoch.Builder successor =
+        SiteEpoch.newBuilder()
+            .setNumber(number)
+            .setId(epochId)
+            .addAllMembers(ordered.stream().map(NodeState::getMember).toList())
+            .setPrimaryProcess(ordered.get(0).getProcessId())
+            .setReplicaProcess(ordered.get(1).getProcessId())
+            .setHistoryId(historyId)
+            .setHistoryEpoch(startsHistory ? number : last.getHistoryEpoch())
+            .setAcceptedLossEpoch(
+                startsHistory || !omittedMembers.isEmpty() ? number : last.getAcceptedLossEpoch())
+            .setMigrated(
+                !directives.isReceived() && epochs.stream().allMatch(SiteEpoch::getMigrated));
+    return Change.newBuilder()
+        .setStep(Change.Step.STORE_AT_MEMBERS)
+        .setSuccessor(successor)
+        .setReconciledEpoch(reconciledEpoch)
+        .addAllReplacements(
+            ordered.stream().filter(this::isReplacement).map(NodeState::getProcessId).toList())
+        .build();
+  }
+
+  private boolean isReplacement(NodeState state) {
+    return epochs.stream()
+        .noneMatch(epoch -> Epochs.containsMember(epoch.getMembersList(), state.getMember()));
+  }
+
+  /** Puts the best log into the pair. Reconciliation gives it to the other, in either role. */
+  private List<NodeState> orderMembers() {
+    Comparator<NodeState> bestLogFirst =
+        Comparator.<NodeState>comparingLong(state -> state.getEpoch().getHistoryId())
+            .thenComparingLong(NodeState::getGeneration)
+            .thenComparingLong(NodeState::getLength)
+            .reversed();
+    List<NodeState> ordered = new ArrayList<>(listParticipants());
+    ordered.sort(bestLogFirst);
+    NodeState best = ordered.removeFirst();
+    ordered.sort(
+        Comparator.comparing((NodeState state) -> !hearEachOther(state, best))
+            .thenComparing(state -> state.getDisk() == DiskCondition.FAILED));
+    boolean secondWasPrimary =
+        Epochs.isSameMember(ordered.getFirst().getMember(), Epochs.getPrimary(epochs.getFirst()));
+    ordered.add(secondWasPrimary ? 1 : 0, best);
+    return ordered;
+  }
+
+  private static boolean hearEachOther(NodeState first, NodeState second) {
+    return first.getHeardProcessesList().contains(second.getProcessId())
+        && second.getHeardProcessesList().contains(first.getProcessId());
+  }
+}

@@ -1,0 +1,86 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.site.epoch.EpochState.Duty;
+import io.bordermine.site.log.RecordId;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the primary, the replica or the follower that the node's duty asks for. */
+final class Duties {
+  private final Copy copy;
+  private final WriteQueue writes;
+  private final Listener listener;
+  private final Supplier<RecordId> knownRecord;
+  private volatile Duty duty = Duty.NONE;
+  private @Nullable PairRole pairRole;
+
+  /** A follower, or a copy's feed for followers. */
+  private Cancellable following = () -> {};
+
+  /** Receives what a role finds, on the event loop. */
+  interface Listener {
+    /** Both copies have stored the generation of the epoch. It may be called repeatedly. */
+    void onReconciled(long epochId);
+
+    /** The log lacks a committed record, or may. */
+    void onLogInvalid();
+  }
+
+  /** One side of the replication between two processes. */
+  interface PairRole extends Cancellable {
+    /** Continues in a later epoch of the same two processes, without failing a write. */
+    void startEpoch(SiteEpoch epoch);
+  }
+
+  /** {@code knownRecord} must be in a reconciled log, and is read by the disk queue. */
+  Duties(Copy copy, WriteQueue writes, Listener listener, Supplier<RecordId> knownRecord) {
+    this.copy = copy;
+    this.writes = writes;
+    this.listener = listener;
+    this.knownRecord = knownRecord;
+  }
+
+  /** Any thread may call it. */
+  Duty getDuty() {
+    return duty;
+  }
+
+  /** {@code stored} is this node's epoch. A pair's role changes only through {@link Duty#NONE}. */
+  void applyDuty(Duty next, SiteEpoch stored) {
+    if (next.role() == duty.role() && next.epoch().getId() == duty.epoch().getId()) {
+      return;
+    }
+    following.cancel();
+    following = () -> {};
+    if (pairRole != null && next.role() != duty.role()) {
+      pairRole.cancel();
+      pairRole = null;
+    }
+    duty = next;
+    SiteEpoch epoch = next.epoch();
+    if (next.role() == SiteRole.NO_ROLE) {
+      copy.state().setStage(CopyHealth.STARTING, "the site is starting an epoch");
+    } else if (next.role() == SiteRole.FOLLOWER) {
+      following = new LogFollower(copy, epoch, stored, knownRecord);
+    } else {
+      following = new LogFeed(copy, epoch, listener::onLogInvalid);
+      startPairRole(epoch);
+    }
+  }
+
+  private void startPairRole(SiteEpoch epoch) {
+    if (pairRole != null) {
+      pairRole.startEpoch(epoch);
+      return;
+    }
+    copy.spareRecords().setRequested(false);
+    pairRole =
+        duty.role() == SiteRole.PRIMARY
+            ? new PrimaryRole(copy, writes, epoch, knownRecord, listener)
+            : new ReplicaRole(copy, epoch, listener);
+  }
+}

@@ -1,0 +1,60 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.runtime.Disk;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.epoch.Epochs;
+import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.UnreadableException;
+import io.bordermine.site.replication.wire.StoredAssignment;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Derives an epoch from the file {@code assignment} of releases 0.1.0 to 0.4.0. */
+final class EarlierReleases {
+  private static final String FILE_NAME = "assignment";
+
+  private EarlierReleases() {}
+
+  /**
+   * Returns the default instance if the disk has held no copy. The file names only the pair, and
+   * any spare may have a later one, so all configured nodes are members.
+   */
+  static SiteEpoch readEpoch(Disk disk, SiteSettings settings, long generation) throws IOException {
+    StoredAssignment assignment = readAssignment(disk);
+    if (generation == 0 && !assignment.hasPrimary()) {
+      return SiteEpoch.getDefaultInstance();
+    }
+    Map<String, NodeEndpoint> nodesById = new LinkedHashMap<>();
+    if (assignment.hasPrimary()) {
+      nodesById.put(assignment.getPrimary().getId(), assignment.getPrimary());
+      nodesById.put(assignment.getReplica().getId(), assignment.getReplica());
+    }
+    settings.configuredNodes().forEach(node -> nodesById.put(node.getId(), node));
+    SiteEpoch.Builder epoch =
+        SiteEpoch.newBuilder()
+            .setNumber(Math.max(assignment.getEpoch(), Epochs.getReconciledEpoch(generation)))
+            .setHistoryEpoch(assignment.getAcceptedLossEpoch())
+            .setAcceptedLossEpoch(assignment.getAcceptedLossEpoch())
+            .setMigrated(true);
+    nodesById.values().forEach(node -> epoch.addMembers(SiteMember.newBuilder().setNode(node)));
+    return epoch.build();
+  }
+
+  static void deleteAssignment(Disk disk) throws IOException {
+    disk.delete(FILE_NAME);
+  }
+
+  /** The file is absent at epoch 0. The other nodes make up for a damaged one. */
+  private static StoredAssignment readAssignment(Disk disk) throws IOException {
+    try {
+      byte[] content = new StateFile(disk, FILE_NAME).readContent();
+      return StoredAssignment.parseFrom(content == null ? new byte[0] : content);
+    } catch (UnreadableException _) {
+      return StoredAssignment.getDefaultInstance();
+    }
+  }
+}

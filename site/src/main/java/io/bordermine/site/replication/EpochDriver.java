@@ -1,0 +1,341 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.Position;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.Connection;
+import io.bordermine.site.SiteSettings;
+import io.bordermine.site.epoch.EpochState;
+import io.bordermine.site.epoch.EpochState.DiskTask;
+import io.bordermine.site.epoch.EpochState.Duty;
+import io.bordermine.site.epoch.wire.DiskCondition;
+import io.bordermine.site.epoch.wire.PeerMessage;
+import io.bordermine.site.epoch.wire.Phase;
+import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.RecordId;
+import io.bordermine.site.replication.CopyState.Source;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Connects an {@link EpochState} to the disk, the other nodes and the log. Confined to the event
+ * loop unless a method says otherwise.
+ */
+final class EpochDriver implements Duties.Listener {
+  private static final long TICK_MILLIS = 500;
+
+  /** A pair without a third node has no failover to be quick for. */
+  private static final long PAIR_TICK_MILLIS = 1000;
+
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private final Copy copy;
+  private final SiteSettings settings;
+  private final TimedDisk disk;
+  private final EpochFiles files;
+  private final EpochState epochs;
+  private final Duties duties;
+  private final PeerChannel channel;
+  private final ReadConfirmations reads;
+  private SiteDirective directive = SiteDirective.getDefaultInstance();
+  private Cancellable timer = () -> {};
+  private boolean closed;
+
+  /** The last epoch in which the copy has reconciled while it serves, and else the stored one. */
+  private volatile SiteEpoch epoch = SiteEpoch.getDefaultInstance();
+
+  private volatile CopyStatus status = CopyStatus.getDefaultInstance();
+  private volatile RecordId knownRecord = RecordId.ORIGIN;
+  private volatile boolean spareReady;
+
+  EpochDriver(Copy copy, TimedDisk disk, WriteQueue writes) {
+    this.copy = copy;
+    this.disk = disk;
+    settings = copy.settings();
+    files = new EpochFiles(copy.runtime().disk());
+    epochs =
+        new EpochState(
+            SiteMember.newBuilder().setId(settings.memberId()).setNode(settings.node()).build(),
+            copy.runtime().random());
+    duties = new Duties(copy, writes, this, () -> knownRecord);
+    channel = new PeerChannel(copy, epochs.getState(), this::handleMessage);
+    reads = new ReadConfirmations(epochs, channel::sendToAll);
+  }
+
+  /** Runs {@code recoverLog} in the disk queue, and then takes part in the site's epochs. */
+  void start(DiskQueue.Action recoverLog) {
+    channel.start();
+    runTick(0);
+    runDiskTask(
+        "recover the log",
+        () -> {
+          recoverLog.run();
+          SiteEpoch stored = files.readEpoch(settings, copy.store().getGeneration());
+          files.allocateSlots();
+          return stored;
+        },
+        stored -> {
+          epochs.onRecovered(stored, copy.store().getGeneration());
+          copy.state().setStage(CopyHealth.STARTING, "the site is starting an epoch");
+          connectPeers();
+        });
+  }
+
+  void close() {
+    if (!closed) {
+      epochs.onStop();
+      applyState();
+      closed = true;
+      duties.applyDuty(Duty.NONE, epoch);
+      timer.cancel();
+      channel.cancel();
+    }
+  }
+
+  /** Any thread may call it. */
+  Duty getDuty() {
+    return duties.getDuty();
+  }
+
+  /** Any thread may call it. */
+  SiteEpoch getEpoch() {
+    return epoch;
+  }
+
+  /** Any thread may call it. */
+  SiteRole getRole() {
+    return status.getRole();
+  }
+
+  /** Returns whether this node is the spare, or could succeed it. Any thread may call it. */
+  boolean isSpareReady() {
+    return spareReady;
+  }
+
+  boolean isRecovering() {
+    return epochs.getState().getPhase() == Phase.RECOVERING;
+  }
+
+  void describeEpoch(CopyStatus.Builder target) {
+    target.mergeFrom(status);
+  }
+
+  void applyDirective(SiteDirective received) {
+    if (!closed) {
+      directive = received;
+      epochs.onDirective(received);
+      connectPeers();
+      applyState();
+    }
+  }
+
+  void confirmRead(Consumer<Boolean> callback) {
+    reads.confirmRead(callback);
+  }
+
+  @Override
+  public void onReconciled(long epochId) {
+    if (!closed && epochs.getState().getPhase() == Phase.RECONCILING) {
+      epochs.onReconciled(epochId, copy.store().getGeneration());
+      applyState();
+    }
+  }
+
+  @Override
+  public void onLogInvalid() {
+    stopServing(Position.getDefaultInstance());
+  }
+
+  /** Leaves the epoch. No later one of this history reconciles without {@code missing}. */
+  void stopServing(Position missing) {
+    if (!closed && (epochs.isServing() || getDuty().role() == SiteRole.PRIMARY)) {
+      epochs.onLogInvalid(missing);
+      applyState();
+    }
+  }
+
+  private void runTick(long elapsedMillis) {
+    epochs.onTick(elapsedMillis);
+    applyState();
+    reads.advanceTime(elapsedMillis);
+    channel.sendHeartbeat(elapsedMillis);
+    connectPeers();
+    boolean isLonePair = channel.getLinkCount() == 1 && epoch.getMembersCount() == 2;
+    long interval = isLonePair && copy.state().isReplicating() ? PAIR_TICK_MILLIS : TICK_MILLIS;
+    timer = copy.runtime().loop().schedule(Duration.ofMillis(interval), () -> runTick(interval));
+  }
+
+  /** A bundle may be outdated, so each source of addresses is used. */
+  private void connectPeers() {
+    List<NodeEndpoint> nodes = new ArrayList<>(settings.configuredNodes());
+    nodes.addAll(directive.getNodesList());
+    List<SiteEpoch> known = new ArrayList<>(List.of(epochs.getState().getEpoch()));
+    known.add(directive.getKnownEpoch());
+    epochs.listHeardPeers().forEach(peer -> known.add(peer.getEpoch()));
+    known.forEach(each -> each.getMembersList().forEach(member -> nodes.add(member.getNode())));
+    channel.connectNodes(nodes);
+  }
+
+  private void handleMessage(PeerMessage message, Connection connection) {
+    switch (message.getBodyCase()) {
+      case STATE -> {
+        if (epochs.onPeerState(message.getState())) {
+          applyState();
+          reads.repeatRequest();
+        }
+      }
+      case CONFIRMATION_REQUEST ->
+          reads.answerRequest(message.getConfirmationRequest(), connection);
+      case CONFIRMATION -> reads.acceptConfirmation(message.getConfirmation());
+      default -> {} // A message of a newer protocol version.
+    }
+  }
+
+  /** Reports a change of the disk's or the follower's condition without waiting for a tick. */
+  void checkCondition() {
+    var own = epochs.getState();
+    if (own.getDisk() != getDiskCondition() || own.getCaughtUp() != isCaughtUp()) {
+      copy.runtime().loop().execute(this::applyState);
+    }
+  }
+
+  private DiskCondition getDiskCondition() {
+    if (copy.state().getHealth() == CopyHealth.DISK_FAILED) {
+      return DiskCondition.FAILED;
+    }
+    return disk.isSlow() ? DiskCondition.SLOW : DiskCondition.HEALTHY;
+  }
+
+  private boolean isCaughtUp() {
+    return !copy.state().getFollowedNode().isEmpty();
+  }
+
+  private void applyState() {
+    if (closed) {
+      return;
+    }
+    applyOutputs();
+    epochs.onCondition(getDiskCondition(), isCaughtUp());
+    applyOutputs();
+    channel.sendIfChanged(epochs.getState());
+    CopyStatus previous = status;
+    status = createStatus();
+    copy.state().setProblem(Source.EPOCH, describeProblem());
+    if (!status.equals(previous)) {
+      copy.state().notifyListeners();
+    }
+    reads.continueReads();
+  }
+
+  private void applyOutputs() {
+    SiteEpoch stored = epochs.getState().getEpoch();
+    Duty duty = epochs.getDuty();
+    knownRecord = RecordId.of(Positions.decode(epochs.getKnownPosition(duty.epoch())));
+    if (!epochs.isServing() || epochs.getVotedEpochId() != 0) {
+      epoch = stored;
+    }
+    copy.state().setEpoch(epoch.getNumber(), epochs.isServing(), epochs.findWait().isPresent());
+    duties.applyDuty(duty, stored);
+    epochs.takeDiskTask().ifPresent(this::startDiskTask);
+  }
+
+  private CopyStatus createStatus() {
+    SiteRole role = getDuty().role();
+    boolean votes = epochs.getVotedEpochId() != 0;
+    boolean follows = role == SiteRole.FOLLOWER && isCaughtUp();
+    if (role == SiteRole.FOLLOWER && votes) {
+      role = SiteRole.VOTING_SPARE;
+    } else if (!votes && !follows) {
+      role = SiteRole.NO_ROLE;
+    }
+    long spareProcess = getDuty().epoch().getSpareProcess();
+    spareReady =
+        role == SiteRole.VOTING_SPARE
+            || (follows
+                && epochs.isAdmissible()
+                && epochs.listHeardPeers().stream()
+                    .anyMatch(peer -> peer.getProcessId() == spareProcess));
+    CopyStatus.Builder next =
+        CopyStatus.newBuilder()
+            .setProcessId(epochs.getState().getProcessId())
+            .setMemberId(settings.memberId())
+            .setHistoryId(epoch.getHistoryId())
+            .setRole(role)
+            .setUnconfirmed(epochs.isServing() && !epochs.canConfirmReads());
+    if (epoch.getMembersCount() > 0
+        && !(votes && directive.getKnownEpoch().getId() == epoch.getId())) {
+      next.setSiteEpoch(epoch);
+    }
+    epochs.findWait().ifPresent(next::setWait);
+    return next.build();
+  }
+
+  private String describeProblem() {
+    if (status.hasWait()) {
+      return WaitMessages.describeWait(status.getWait(), settings.getSite())
+          + channel.getUnauthorizedAddresses().stream()
+              .map(address -> "; the certificate of " + address + " does not cover the site")
+              .collect(Collectors.joining());
+    }
+    if (getDuty().role() == SiteRole.FOLLOWER && !epochs.isAdmissible()) {
+      return WaitMessages.describeUnlistedNode(settings.getSite(), settings.node().getId());
+    }
+    return "";
+  }
+
+  private void startDiskTask(DiskTask task) {
+    switch (task) {
+      case DiskTask.ReadLog _ ->
+          runDiskTask(
+              "read the log",
+              () -> copy.getIndex().getTail().sequence(),
+              length -> epochs.onLogRead(copy.store().getGeneration(), length));
+      case DiskTask.StoreEpoch store ->
+          runDiskTask(
+              "store epoch " + store.epoch().getNumber(),
+              () -> storeEpoch(store),
+              epochs::onEpochStored);
+    }
+  }
+
+  private SiteEpoch storeEpoch(DiskTask.StoreEpoch task) throws IOException {
+    files.writeEpoch(task.epoch());
+    if (task.generation() != 0) {
+      copy.store().startGeneration(task.generation());
+    }
+    return task.epoch();
+  }
+
+  private <T> void runDiskTask(String description, DiskQueue.Task<T> task, Consumer<T> onSuccess) {
+    if (closed) {
+      return;
+    }
+    copy.queue()
+        .submitTask(
+            task,
+            result -> {
+              if (!closed) {
+                copy.state().setProblem(Source.EPOCH_DISK, "");
+                onSuccess.accept(result);
+                applyState();
+              }
+            },
+            error -> {
+              copy.state().setProblem(Source.EPOCH_DISK, "cannot " + description + ": " + error);
+              copy.runtime()
+                  .loop()
+                  .schedule(RETRY_INTERVAL, () -> runDiskTask(description, task, onSuccess));
+            });
+  }
+}

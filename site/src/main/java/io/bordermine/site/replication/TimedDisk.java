@@ -1,0 +1,137 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.EventLoop;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+
+/** Times the syncs of a disk, so that a spare can replace a slow copy. Thread-safe. */
+final class TimedDisk implements Disk {
+  private static final Duration SLOW_SYNC_DURATION = Duration.ofSeconds(1);
+  private static final int MIN_SLOW_SYNC_COUNT = 3;
+  private static final Duration STALL_DURATION = Duration.ofSeconds(5);
+
+  private final Disk disk;
+  private final EventLoop clock;
+  private int runningSyncCount;
+  private int consecutiveSlowCount;
+  private long progressNanos;
+
+  TimedDisk(Disk disk, EventLoop clock) {
+    this.disk = disk;
+    this.clock = clock;
+  }
+
+  synchronized boolean isSlow() {
+    return consecutiveSlowCount >= MIN_SLOW_SYNC_COUNT
+        || (runningSyncCount > 0 && clock.nanoTime() - progressNanos > STALL_DURATION.toNanos());
+  }
+
+  private synchronized long startSync() {
+    long now = clock.nanoTime();
+    if (runningSyncCount++ == 0) {
+      progressNanos = now;
+    }
+    return now;
+  }
+
+  private synchronized void endSync(long startNanos) {
+    runningSyncCount--;
+    progressNanos = clock.nanoTime();
+    boolean slow = progressNanos - startNanos >= SLOW_SYNC_DURATION.toNanos();
+    consecutiveSlowCount = slow ? Math.min(MIN_SLOW_SYNC_COUNT, consecutiveSlowCount + 1) : 0;
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    return new TimedFile(disk.open(name));
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return disk.listFiles();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    disk.delete(name);
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    disk.rename(source, target);
+  }
+
+  /** It is not timed, because it returns at once if the directory is unchanged. */
+  @Override
+  public void syncDirectory() throws IOException {
+    disk.syncDirectory();
+  }
+
+  @Override
+  public boolean isAlmostFull() throws IOException {
+    return disk.isAlmostFull();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return disk.getFreeBytes();
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return disk.getCapacityBytes();
+  }
+
+  @Override
+  public MemorySegment allocatePageable(long byteCount, Arena arena) {
+    return disk.allocatePageable(byteCount, arena);
+  }
+
+  private final class TimedFile implements File {
+    private final File file;
+
+    TimedFile(File file) {
+      this.file = file;
+    }
+
+    @Override
+    public void sync() throws IOException {
+      long startNanos = startSync();
+      try {
+        file.sync();
+      } finally {
+        endSync(startNanos);
+      }
+    }
+
+    @Override
+    public long size() throws IOException {
+      return file.size();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) throws IOException {
+      file.read(offset, target);
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) throws IOException {
+      file.write(offset, source);
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      file.truncate(size);
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+}

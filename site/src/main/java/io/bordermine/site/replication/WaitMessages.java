@@ -1,0 +1,49 @@
+package io.bordermine.site.replication;
+
+import io.bordermine.protocol.NodeAddresses;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.protocol.wire.SiteWait;
+import java.util.stream.Collectors;
+
+/** Tells an operator which machine a site waits for, and which command ends the wait. */
+final class WaitMessages {
+  private WaitMessages() {}
+
+  static String describeWait(SiteWait wait, String site) {
+    String nodes =
+        wait.getMembersList().stream()
+            .map(WaitMessages::describeMember)
+            .collect(Collectors.joining(" and "));
+    String nodeId = wait.getMembersCount() == 1 ? wait.getMembers(0).getNode().getId() : "NODE";
+    return switch (wait.getReason()) {
+      case SILENT_MEMBERS ->
+          wait.getMembersCount() == 1
+              ? "waiting for %s; start it or, if its machine is lost, run `cluster replace-node %s %s`"
+                  .formatted(nodes, site, nodeId)
+              : ("waiting for %s; start them. If one machine is lost, run `cluster replace-node %s"
+                      + " NODE`; if several are, run `cluster restore-site %s`")
+                  .formatted(nodes, site, site);
+      case NO_REPLACEMENT ->
+          "%s is lost, and the site needs a second copy; run `cluster replace-node %s %s --with ID`"
+              .formatted(nodes, site, nodeId);
+      case RESTORE ->
+          "%s are lost; run `cluster restore-site %s` to accept that their writes may be lost too"
+              .formatted(nodes, site);
+      default ->
+          ("waiting for a coordinator, because no node of the site has kept running; restore the"
+                  + " uplink or, for a new site, run `cluster add-site %s`")
+              .formatted(site);
+    };
+  }
+
+  static String describeUnlistedNode(String site, String nodeId) {
+    return ("the site does not admit this node; `cluster add-site %s` adds it as a spare, and"
+            + " `cluster replace-node %s NODE --with %s` puts it in the place of another")
+        .formatted(site, site, nodeId);
+  }
+
+  private static String describeMember(SiteMember member) {
+    return "node %s at %s"
+        .formatted(member.getNode().getId(), NodeAddresses.formatAddress(member.getNode()));
+  }
+}
