@@ -138,7 +138,7 @@ public final class SimulatedSite {
     EndedMembership.Builder ended =
         EndedMembership.newBuilder().setMember(lost).setMaxEpoch(getMaxEpochNumber());
     if (replacement != null) {
-      ended.setReplacement(replacement.getMember());
+      ended.addSuccessors(replacement.getMember());
     }
     sendDirective(directive.toBuilder().addEndedMemberships(ended));
   }

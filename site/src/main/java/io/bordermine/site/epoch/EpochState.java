@@ -185,9 +185,9 @@ public final class EpochState {
     }
   }
 
-  public void onLogRead(long generation, long length) {
+  public void onLogRead(long generation, long length, long committed) {
     requirePhase(Phase.READING_LOG);
-    own.setGeneration(generation).setLength(length).setPhase(Phase.JOINED);
+    own.setGeneration(generation).setLength(length).setCommitted(committed).setPhase(Phase.JOINED);
     advance();
   }
 

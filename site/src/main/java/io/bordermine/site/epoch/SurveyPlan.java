@@ -60,10 +60,8 @@ final class SurveyPlan {
         if (Epochs.containsMember(epoch.getMembersList(), ended.getMember())) {
           addMember(omittedMembers, ended.getMember());
         }
-        // The survivor's disk may predate the epoch that it has since had with the replacement.
-        if (ended.hasReplacement()) {
-          members.add(ended.getReplacement());
-        }
+        // The lost machine may have been the only link from this epoch to a later one.
+        members.addAll(ended.getSuccessorsList());
       }
     }
     for (SiteMember member : members) {
@@ -117,6 +115,7 @@ final class SurveyPlan {
         SiteWait.newBuilder()
             .setReason(reason)
             .addAllMembers(members)
+            .addAllAnswered(listParticipants().stream().map(NodeState::getMember).toList())
             .setMaxEpoch(getMaxEpochNumber())
             .build());
   }
@@ -171,12 +170,20 @@ final class SurveyPlan {
     ordered.sort(bestLogFirst);
     NodeState best = ordered.removeFirst();
     ordered.sort(
-        Comparator.comparing((NodeState state) -> !hearEachOther(state, best))
+        Comparator.comparingLong((NodeState state) -> -countRecordsBeyond(state, best))
+            .thenComparing(state -> !hearEachOther(state, best))
             .thenComparing(state -> state.getDisk() == DiskCondition.FAILED));
     boolean secondWasPrimary =
         Epochs.isSameMember(ordered.getFirst().getMember(), Epochs.getPrimary(epochs.getFirst()));
     ordered.add(secondWasPrimary ? 1 : 0, best);
     return ordered;
+  }
+
+  /** An interrupted reconciliation commits records without storing a generation. */
+  private static long countRecordsBeyond(NodeState state, NodeState best) {
+    return state.getEpoch().getHistoryId() < best.getEpoch().getHistoryId()
+        ? 0
+        : Math.max(0, state.getCommitted() - best.getCommitted());
   }
 
   private static boolean hearEachOther(NodeState first, NodeState second) {

@@ -81,6 +81,6 @@ final class Duties {
     pairRole =
         duty.role() == SiteRole.PRIMARY
             ? new PrimaryRole(copy, writes, epoch, knownRecord, listener)
-            : new ReplicaRole(copy, epoch, listener);
+            : new ReplicaRole(copy, epoch, knownRecord, listener);
   }
 }

@@ -300,7 +300,11 @@ final class EpochDriver implements Duties.Listener {
           runDiskTask(
               "read the log",
               () -> copy.getIndex().getTail().sequence(),
-              length -> epochs.onLogRead(copy.store().getGeneration(), length));
+              length ->
+                  epochs.onLogRead(
+                      copy.store().getGeneration(),
+                      length,
+                      copy.getIndex().getCommitted().sequence()));
       case DiskTask.StoreEpoch store ->
           runDiskTask(
               "store epoch " + store.epoch().getNumber(),

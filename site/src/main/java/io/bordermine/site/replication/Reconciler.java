@@ -70,7 +70,7 @@ final class Reconciler {
     if (holdsAbandonedHistory(reply, epoch)) {
       return ReplicationRequest.newBuilder().setArchiveLog(true);
     }
-    Transfer received = reply.getTransfer();
+    Transfer received = selectRecords(reply);
     boolean linked = transfers.applyTransfer(received);
     RecordId replicaTail = getTail(reply);
     long pushSequence = 0;
@@ -104,6 +104,26 @@ final class Reconciler {
         .setReconciledEpochId(reconciledEpochId);
   }
 
+  /**
+   * An old replica's committed records may close a gap in this log, which then shows that its other
+   * records are superseded. So those wait for the next fetch.
+   */
+  private Transfer selectRecords(ReplicationReply reply) {
+    Transfer received = reply.getTransfer();
+    long committedCount = reply.getCommittedSequence() - fetchSequence + 1;
+    if (index.isComplete()
+        || reply.getGeneration() >= store.getGeneration()
+        || !received.getBase().isEmpty()
+        || committedCount <= 0
+        || committedCount >= received.getRecordsCount()) {
+      return received;
+    }
+    return received.toBuilder()
+        .clearRecords()
+        .addAllRecords(received.getRecordsList().subList(0, (int) committedCount))
+        .build();
+  }
+
   /** Chooses the epoch's generation, or persists it once the replica has. */
   private void advanceGeneration(ReplicationReply reply, SiteEpoch epoch) throws IOException {
     long minGeneration = Epochs.getMinGeneration(epoch);
@@ -121,11 +141,7 @@ final class Reconciler {
   private void requireCommittedRecords(ReplicationReply reply, SiteEpoch epoch) throws IOException {
     requireRecord(index.getCommitted());
     requireRecord(getCommitted(reply));
-    RecordId published = knownRecord.get();
-    copy.spareRecords().requireRecords(epoch, copy.settings().getSite());
-    if (!index.containsRecord(published)) {
-      throw new IOException(SpareRecords.describeLoss(index, copy.settings().getSite(), published));
-    }
+    copy.spareRecords().requireRecords(epoch, knownRecord.get(), copy.settings().getSite());
     if (!copy.isServing() && !reply.getServing() && isTailAmbiguous(reply)) {
       throw new IOException(
           ("sequence %d may have been committed: its record and the file `committed` are damaged,"

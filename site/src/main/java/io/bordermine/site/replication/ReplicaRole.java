@@ -12,6 +12,7 @@ import io.bordermine.site.replication.wire.Exchange;
 import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,16 @@ final class ReplicaRole implements Duties.PairRole {
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private final Cancellable acceptor;
+  private final Supplier<RecordId> knownRecord;
   private final Duties.Listener listener;
   private volatile SiteEpoch epoch;
   private Cancellable timer = () -> {};
   private @Nullable Session session;
   private boolean cancelled;
 
-  ReplicaRole(Copy copy, SiteEpoch epoch, Duties.Listener listener) {
+  ReplicaRole(
+      Copy copy, SiteEpoch epoch, Supplier<RecordId> knownRecord, Duties.Listener listener) {
+    this.knownRecord = knownRecord;
     this.copy = copy;
     this.epoch = epoch;
     this.listener = listener;
@@ -84,7 +88,7 @@ final class ReplicaRole implements Duties.PairRole {
     copy.storeCommitted();
     RecordId tail = RecordId.of(index.getTail());
     if (request.getNewGeneration() != 0) {
-      copy.spareRecords().requireRecords(epoch, copy.settings().getSite());
+      copy.spareRecords().requireRecords(epoch, knownRecord.get(), copy.settings().getSite());
       index.advanceCommitted(tail);
       copy.runWrite(() -> copy.store().startGeneration(request.getNewGeneration()));
     }

@@ -56,8 +56,9 @@ final class SpareRecords {
     ownFormerLog = log;
   }
 
-  /** Throws unless this copy has every committed record that it or a spare has reported. */
-  synchronized void requireRecords(SiteEpoch epoch, String site) throws IOException {
+  /** Throws unless this copy has every committed record that it, a spare or a coordinator knows. */
+  synchronized void requireRecords(SiteEpoch epoch, RecordId known, String site)
+      throws IOException {
     removeResolvedLogs(epoch);
     if (!logsByNode.isEmpty()) {
       SpareLog log = logsByNode.values().iterator().next();
@@ -70,11 +71,14 @@ final class SpareRecords {
     if (ownFormerLog != null
         && ownFormerLog.historyEpoch >= epoch.getHistoryEpoch()
         && !index.containsRecord(ownFormerLog.committed)) {
-      throw new IOException(describeLoss(index, site, ownFormerLog.committed));
+      throw new IOException(describeLoss(site, ownFormerLog.committed));
+    }
+    if (!index.containsRecord(known)) {
+      throw new IOException(describeLoss(site, known));
     }
   }
 
-  static String describeLoss(LogIndex index, String site, RecordId lost) {
+  private String describeLoss(String site, RecordId lost) {
     return ("the log ends at sequence %d and lacks published sequence %d with chain hash %016x;"
             + " restore a later backup, or accept the loss with `cluster restore-site %s`")
         .formatted(index.getTail().sequence(), lost.sequence(), lost.chainHash(), site);

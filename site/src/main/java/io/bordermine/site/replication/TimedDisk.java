@@ -42,8 +42,11 @@ final class TimedDisk implements Disk {
   private synchronized void endSync(long startNanos) {
     runningSyncCount--;
     progressNanos = clock.nanoTime();
-    boolean slow = progressNanos - startNanos >= SLOW_SYNC_DURATION.toNanos();
-    consecutiveSlowCount = slow ? Math.min(MIN_SLOW_SYNC_COUNT, consecutiveSlowCount + 1) : 0;
+    long nanos = progressNanos - startNanos;
+    int slowCount =
+        nanos > STALL_DURATION.toNanos() ? MIN_SLOW_SYNC_COUNT : consecutiveSlowCount + 1;
+    consecutiveSlowCount =
+        nanos < SLOW_SYNC_DURATION.toNanos() ? 0 : Math.min(MIN_SLOW_SYNC_COUNT, slowCount);
   }
 
   @Override

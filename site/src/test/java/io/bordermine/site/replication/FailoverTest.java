@@ -108,7 +108,10 @@ class FailoverTest {
       }
       site.insertBatch("batch-" + step);
     }
-    assertTrue(third.getLog().isSpare());
+    for (int step = 0; step < 100 || !third.getLog().isSpare(); step++) {
+      assertTrue(step < 1000, third::toString);
+      site.insertBatch("last-" + step);
+    }
   }
 
   @Test

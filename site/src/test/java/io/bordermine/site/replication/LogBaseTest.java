@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,8 +167,10 @@ class LogBaseTest {
     site.runSeconds(200);
     site.insertBatch("acknowledged");
     site.getPrimary().restartWith(disk -> disk.restoreSnapshot(oldDisk));
-    site.waitUntil(() -> site.getPrimary().getProblem().contains("different committed histories"));
-    assertNotNull(site.getReplica().getLog().getIndex().findInsert("acknowledged"));
+    site.waitUntil(() ->
+        Stream.of(site.primary, site.replica)
+            .anyMatch(node -> node.getProblem().contains("different committed histories")));
+    assertNotNull(site.replica.getLog().getIndex().findInsert("acknowledged"));
   }
 
   @ParameterizedTest

@@ -200,11 +200,17 @@ final class SiteFaultScenario {
 
   private void checkRead(Node node) {
     long expectedSequence = acknowledgedSequence;
+    SitePosition published = served.isEmpty() ? SitePosition.ORIGIN : served.getLast().position();
     node.runOnLoop(log ->
-        log.confirmRead(confirmed ->
+        log.confirmRead(confirmed -> {
+          if (confirmed) {
             assertTrue(
-                !confirmed || node.getCommitted().sequence() >= expectedSequence,
-                () -> node + " confirms a read without sequence " + expectedSequence)));
+                node.getCommitted().sequence() >= expectedSequence,
+                () -> node + " confirms a read without sequence " + expectedSequence);
+            assertTrue(log.confirmPosition(published, true), () -> node + " lacks " + published);
+            assertTrue(node.getCommitted().sequence() >= published.sequence());
+          }
+        }));
   }
 
   private static boolean hasRejoined(Node node) {
@@ -224,12 +230,7 @@ final class SiteFaultScenario {
     if (random.nextBoolean()) {
       network.clearFaults();
     }
-    if (isCurrent(node) && !served.isEmpty()) {
-      SitePosition published = served.getLast().position();
-      assertTrue(
-          node.getLog().confirmPosition(published, true), () -> node + " lacks " + published);
-      assertTrue(node.getCommitted().sequence() >= published.sequence());
-    }
+    checkRead(node);
   }
 
   private void runChecked(Duration duration) {

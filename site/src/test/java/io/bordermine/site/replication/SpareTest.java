@@ -38,14 +38,14 @@ class SpareTest {
     "clock,false"
   })
   void damagedStateFileDoesNotCostTheOnlyCopy(String names, boolean deleted) throws IOException {
+    second.machine.crash();
+    site.waitUntilPair(first, third);
     if (names.equals("clock")) {
       // A node stores its first reading only after a coordinator's clock has confirmed it.
       long nowMillis = first.machine.getCurrentTimeMillis();
       nodes.forEach(node -> node.runOnLoop(log -> log.observeCoordinatorTime(nowMillis)));
-      site.runSeconds(10);
+      site.runSeconds(6);
     }
-    second.machine.crash();
-    site.waitUntilPair(first, third);
     insertBatches("batch", 5);
     nodes.forEach(node -> node.machine.crash());
     site.recordEpoch(first);
