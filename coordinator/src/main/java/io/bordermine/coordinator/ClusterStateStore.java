@@ -45,12 +45,6 @@ public interface ClusterStateStore {
   List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports);
 
   /**
-   * Sets the listener that runs, on any thread, when a peer reports another superseded process. It
-   * runs before the completion of each {@link #publish} that the peer confirms afterwards.
-   */
-  void setSupersessionListener(Runnable listener);
-
-  /**
    * Reports the same heartbeats while sites are uncertain. They may show that no publication was
    * lost, so that a new or restarted cluster answers before every site has started.
    */
@@ -64,13 +58,16 @@ public interface ClusterStateStore {
    */
   SiteAssignment describeLastChange(SiteAssignment assignment, List<ChangeMark> echoes);
 
-  /** Sets the listener that runs, on any thread, when the last change is a new one. */
+  /**
+   * Sets the listener that runs, on any thread, when an assignment has changed without a new
+   * membership.
+   */
   void setChangeListener(Runnable listener);
 
   /** Reports that every member has given its position, so no further echo is awaited. */
   void abandonEchoes();
 
-  /** Returns which nodes hold the copies of {@code site}; empty if it is not a member. */
+  /** Returns what the store holds for the nodes of {@code site}; empty if it is not a member. */
   Optional<SiteAssignment> findAssignment(String site);
 
   /** Receives changes of leadership and membership. */

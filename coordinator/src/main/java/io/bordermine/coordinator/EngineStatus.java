@@ -6,6 +6,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteDirective;
 import java.util.List;
 
 /** The leading coordinator's view of the cluster. */
@@ -46,9 +47,9 @@ public record EngineStatus(
    * One site.
    *
    * @param latest the newest position that either copy has reported
-   * @param committedEpoch the highest epoch of a reported commit, which the nodes may have lost
+   * @param maxHistoryId the last history with a reported commit, which the nodes may have lost
    * @param blockingReason why the site delays exact answers; empty if it does not
-   * @param epochVerified whether its nodes have ruled out an epoch that this coordinator has lost
+   * @param directive what this coordinator tells the site's nodes
    * @param publishedPositionKnown false if a client may have seen a higher sequence of the site
    *     than that in {@link EngineStatus#published}
    */
@@ -56,9 +57,9 @@ public record EngineStatus(
       String site,
       SiteHealth health,
       SitePosition latest,
-      long committedEpoch,
+      long maxHistoryId,
       String blockingReason,
-      boolean epochVerified,
+      SiteDirective directive,
       boolean publishedPositionKnown,
       List<NodeStatus> copies) {}
 
@@ -67,10 +68,11 @@ public record EngineStatus(
    *
    * @param report its last heartbeat
    * @param serving whether the copy is connected and answers requests
+   * @param replaced whether it holds a copy that writes may have bypassed
    * @param silenceMillis the time since its last heartbeat
    */
   public record NodeStatus(
-      CopyStatus report, boolean connected, boolean serving, long silenceMillis) {
+      CopyStatus report, boolean connected, boolean serving, boolean replaced, long silenceMillis) {
     public String node() {
       return report.getNode();
     }
@@ -88,8 +90,12 @@ public record EngineStatus(
       if (!connected) {
         return "not connected";
       }
-      boolean withdrawn = !report.hasCommitted() && !report.getProblem().isEmpty();
-      return serving || withdrawn || report.getHealth() != CopyHealth.REPLICATING
+      if (replaced) {
+        return "its copy has been replaced, so its answers are ignored; stop the former machine unless it is to be a spare";
+      }
+      return serving
+              || !report.getProblem().isEmpty()
+              || report.getHealth() != CopyHealth.REPLICATING
           ? report.getProblem()
           : "not serving: epoch %d, last heartbeat %d ms ago".formatted(epoch(), silenceMillis);
     }

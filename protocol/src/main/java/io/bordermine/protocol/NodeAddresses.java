@@ -12,10 +12,8 @@ public final class NodeAddresses {
     return node.getHost().toLowerCase(Locale.ROOT) + ":" + node.getNodePort();
   }
 
-  /** Returns whether {@code report} has the id of {@code node}, but another address. */
-  public static boolean isFromOtherAddress(CopyStatus report, NodeEndpoint node) {
-    return report.getNode().equals(node.getId())
-        && !report.getAddress().isEmpty()
-        && !report.getAddress().equals(formatAddress(node));
+  /** Returns whether {@code report} has the id and the address of {@code node}. */
+  public static boolean isFromNode(CopyStatus report, NodeEndpoint node) {
+    return report.getNode().equals(node.getId()) && report.getAddress().equals(formatAddress(node));
   }
 }

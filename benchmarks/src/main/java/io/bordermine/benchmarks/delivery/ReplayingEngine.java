@@ -13,6 +13,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.Cancellable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -166,7 +167,7 @@ final class ReplayingEngine implements QueryEngine {
                     site.getValue(),
                     0,
                     "",
-                    true,
+                    SiteDirective.getDefaultInstance(),
                     true,
                     List.of()))
             .toList();

@@ -88,7 +88,8 @@ final class DeploymentLayout {
       if (existing.getProcessIds().contains(ids.get(index))
           && !allSiteHosts.contains(getPreviousHost(ids.get(index)))) {
         String id = formatPackedId(host);
-        successors.put(id, createProcess(id, Role.SITE, host, known, getPrevious(ids.get(index))));
+        successors.put(
+            id, createProcess(id, Role.SITE, host, known, getPrevious(ids.get(index)), true));
       }
     }
   }
@@ -129,7 +130,8 @@ final class DeploymentLayout {
       String host = hosts.get(index);
       String id = ids.get(index);
       ProcessConfiguration replaced = previousIds.contains(id) ? getPrevious(id) : null;
-      assigned.add(createProcess(packed ? formatPackedId(host) : id, role, host, known, replaced));
+      assigned.add(
+          createProcess(packed ? formatPackedId(host) : id, role, host, known, replaced, !packed));
     }
     history.recordLine(line, assigned, known);
     List<ProcessConfiguration> ordered =
@@ -184,20 +186,25 @@ final class DeploymentLayout {
     return List.copyOf(processes.values());
   }
 
-  /** Returns the process that {@code id} has or once had on {@code host}, or else a new one. */
+  /**
+   * Returns the process that {@code id} has or once had on {@code host}, or else a new one.
+   *
+   * @param mayBeRenamed whether {@code host} may be a new name of the machine of {@code replaced}
+   */
   private ProcessConfiguration createProcess(
       String id,
       Role role,
       String host,
       List<ProcessConfiguration> known,
-      @Nullable ProcessConfiguration replaced) {
+      @Nullable ProcessConfiguration replaced,
+      boolean mayBeRenamed) {
     ProcessConfiguration current =
         findProcess(Stream.of(processes.get(id), successors.get(id), previous.get(id)), id, host);
     if (current != null) {
       return current;
     }
     ProcessConfiguration former = findProcess(known.stream(), id, host);
-    Path directory = selectDirectory(id, host, replaced, former);
+    Path directory = selectDirectory(id, host, replaced, former, mayBeRenamed);
     if (former != null && directory.equals(Path.of(former.dataDirectory()))) {
       return former;
     }
@@ -245,15 +252,20 @@ final class DeploymentLayout {
       String id,
       String host,
       @Nullable ProcessConfiguration replaced,
-      @Nullable ProcessConfiguration former) {
+      @Nullable ProcessConfiguration former,
+      boolean mayBeRenamed) {
     if (replaced == null) {
       return former != null
           ? Path.of(former.dataDirectory())
           : Objects.requireNonNullElse(dataDirectory, Path.of(DEFAULT_DATA_DIRECTORY)).resolve(id);
     }
     Path directory = Path.of(replaced.dataDirectory());
-    // A packed id changes with its host. SiblingDirectories detects that only in the same parent.
-    Path inherited = replaced.id().equals(id) ? directory : directory.resolveSibling(id);
+    // A packed id changes with its host, but a member is known by its directory.
+    Path inherited =
+        replaced.id().equals(id) || (mayBeRenamed && former == null)
+            ? directory
+            : directory.resolveSibling(
+                former == null ? Path.of(id) : Path.of(former.dataDirectory()).getFileName());
     Path earlier = former == null ? inherited : Path.of(former.dataDirectory());
     if (former != null && earlier.normalize().equals(inherited.normalize())) {
       return earlier;

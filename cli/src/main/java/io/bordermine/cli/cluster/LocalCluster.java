@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 public final class LocalCluster {
   private static final String MAIN_CLASS = "io.bordermine.cli.Main";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration PID_FILE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /** A process that can become ready without the nodes of another release needs less. */
@@ -139,6 +140,17 @@ public final class LocalCluster {
           reason = probe.fetchNotReadyReason(id);
         }
       }
+    }
+  }
+
+  /** Waits until a launched process can be found and stopped, or throws after a timeout. */
+  void waitForPidFile(String processId) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PID_FILE_TIMEOUT.toNanos();
+    while (findProcess(processId).isEmpty()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException(processId + " has not started; see " + getLogFile(processId));
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

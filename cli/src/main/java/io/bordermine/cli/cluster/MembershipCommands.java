@@ -3,6 +3,8 @@ package io.bordermine.cli.cluster;
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import java.io.IOException;
 import java.net.URI;
@@ -53,7 +55,7 @@ final class MembershipCommands {
     }
   }
 
-  /** The coordinators validate and log a change before any local process is touched. */
+  /** The coordinators validate and log a change before any local process is stopped. */
   abstract static class SiteCommand implements Callable<Integer> {
     @Mixin ConnectionOptions connection;
 
@@ -78,8 +80,12 @@ final class MembershipCommands {
     /** An interrupted command may have changed the membership, but not the file. */
     void fetchMembers(TopologyFile topology) {
       if (topology.isLocal()) {
-        recordMembers(topology, connection.callCoordinator(ApiRequest.createGet("/v1/membership")));
+        recordMembers(topology, fetchMembership());
       }
+    }
+
+    JsonNode fetchMembership() {
+      return connection.callCoordinator(ApiRequest.createGet("/v1/membership"));
     }
 
     /** Gives the site in a local cluster's file the nodes that it has in {@code membership}. */
@@ -138,7 +144,8 @@ final class MembershipCommands {
 
   @Command(
       name = "replace-node",
-      description = "Moves one copy of a site to another node, or removes a spare that is lost.")
+      description =
+          "Moves a running copy of a site to another node, or replaces a node that is lost.")
   static final class ReplaceNode extends SiteCommand {
     @Parameters(index = "1", paramLabel = "NODE", description = "The process id to replace.")
     private String nodeId;
@@ -147,7 +154,7 @@ final class MembershipCommands {
         names = "--with",
         paramLabel = "ID",
         description =
-            "A spare, a new process id in a local cluster, or NODE itself at its new address in cluster.json. Default: a running spare.")
+            "A spare, a new process id in a local cluster, or NODE for whatever has taken its place in cluster.json. Default: a running spare.")
     private @Nullable String replacementId;
 
     @Override
@@ -155,26 +162,52 @@ final class MembershipCommands {
       try (var topology = new TopologyFile(connection.getClusterPath())) {
         fetchMembers(topology);
         Map<String, Object> body = new HashMap<>(Map.of("node", nodeId));
-        if (replacementId != null) {
-          body.put("replacement", describeNode(topology.ensureReplacement(site, replacementId)));
+        String successorId = selectReplacement(topology);
+        if (successorId != null) {
+          body.put("replacement", describeNode(topology.ensureReplacement(site, successorId)));
+          topology.launchNode(site, successorId);
         }
-        JsonNode membership = sendChange("POST", "/replace", body);
-        if (replacementId == null && isSpare(membership)) {
+        JsonNode membership;
+        try {
+          membership = sendChange("POST", "/replace", body);
+        } catch (BordermineException refusal) {
+          if (successorId != null
+              && topology.isLocal()
+              && refusal.getCode() == ErrorCode.INVALID_ARGUMENT) {
+            // Stops the new process, unless the site has it by now.
+            adoptMember(topology, fetchMembership());
+            topology.applyLocally(site, List.of());
+          }
+          throw refusal;
+        }
+        if (successorId == null && listNodeIds(membership).contains(nodeId)) {
           System.err.printf("Node %s has been replaced, and stays a spare of %s.%n", nodeId, site);
         }
         adoptMember(topology, membership);
-        topology.applyLocally(site, Stream.ofNullable(replacementId).toList());
+        topology.applyLocally(site, Stream.ofNullable(successorId).toList());
       }
       return 0;
     }
 
-    private boolean isSpare(JsonNode membership) {
+    private @Nullable String selectReplacement(TopologyFile topology) {
+      if (!nodeId.equals(replacementId) || topology.hasNode(site, nodeId)) {
+        return replacementId;
+      }
+      List<String> memberIds = listNodeIds(fetchMembership());
+      // Without the node, the command is a repeat.
+      return memberIds.contains(nodeId)
+          ? topology.findSuccessor(site, memberIds).orElse(nodeId)
+          : null;
+    }
+
+    private List<String> listNodeIds(JsonNode membership) {
       return membership
           .path("sites")
           .valueStream()
           .filter(member -> member.path("site").asString().equals(site))
-          .flatMap(member -> member.path("spares").valueStream())
-          .anyMatch(spare -> spare.path("id").asString().equals(nodeId));
+          .flatMap(member -> member.findParents("id").stream())
+          .map(node -> node.path("id").asString())
+          .toList();
     }
   }
 

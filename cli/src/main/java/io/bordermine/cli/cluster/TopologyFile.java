@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,7 @@ final class TopologyFile implements Closeable {
   private final Path directory;
   private final Closeable lock;
   private final ClusterConfiguration original;
+  private ClusterConfiguration saved;
 
   /** Also those of former sites and of interrupted commands, whose ports stay reserved. */
   private final Map<String, ProcessConfiguration> knownProcesses = new HashMap<>();
@@ -47,6 +49,7 @@ final class TopologyFile implements Closeable {
     boolean local = ClusterConfiguration.readFile(clusterFile).caFile() == null;
     lock = local ? ConfigurationLock.acquireLock(directory) : () -> {};
     original = ClusterConfiguration.readForStart(clusterFile);
+    saved = original;
     original.processes().forEach(process -> knownProcesses.put(process.id(), process));
     original.sites().forEach(site -> sites.put(site.id(), site));
     if (local) {
@@ -109,8 +112,7 @@ final class TopologyFile implements Closeable {
 
   /** Returns the process {@code replacementId}: one of the site's own, or a new one. */
   ProcessConfiguration ensureReplacement(String site, String replacementId) {
-    SiteConfiguration configured = sites.get(site);
-    List<String> processIds = configured == null ? List.of() : configured.getProcessIds();
+    List<String> processIds = listNodeIds(site);
     SiteConfiguration member = knownSites.get(site);
     checkArgument(
         processIds.contains(replacementId)
@@ -125,6 +127,42 @@ final class TopologyFile implements Closeable {
                     ? ", or a new process id"
                     : ". For another host, update the host list and run 'cluster init' first"));
     return ensureProcess(replacementId);
+  }
+
+  boolean hasNode(String site, String id) {
+    return listNodeIds(site).contains(id);
+  }
+
+  /**
+   * Returns the only node of {@code site} that is not among {@code memberIds}. A node gets another
+   * id if it moves to a packed host, or to a host that has had a process of the site before.
+   */
+  Optional<String> findSuccessor(String site, List<String> memberIds) {
+    List<String> addedIds =
+        listNodeIds(site).stream().filter(id -> !memberIds.contains(id)).toList();
+    return addedIds.size() == 1 ? Optional.of(addedIds.getFirst()) : Optional.empty();
+  }
+
+  private List<String> listNodeIds(String site) {
+    SiteConfiguration configured = sites.get(site);
+    return configured == null ? List.of() : configured.getProcessIds();
+  }
+
+  /** Starts a node of {@code site} in a local cluster, because only a running one can join. */
+  void launchNode(String site, String id) throws IOException, InterruptedException {
+    SiteConfiguration configured = sites.get(site);
+    if (!isLocal() || configured == null) {
+      return;
+    }
+    List<String> ids =
+        Stream.concat(configured.getProcessIds().stream(), Stream.of(id)).distinct().toList();
+    sites.put(site, SiteConfiguration.fromProcessIds(site, ids, configured.link()));
+    saveConfiguration();
+    var cluster = new LocalCluster(directory);
+    if (cluster.findProcess(id).isEmpty()) {
+      cluster.launchProcess(id);
+      cluster.waitForPidFile(id);
+    }
   }
 
   /** Gives {@code site} the nodes and roles that were last passed to {@link #recordMember}. */
@@ -145,27 +183,29 @@ final class TopologyFile implements Closeable {
     if (!isLocal()) {
       return;
     }
-    Set<String> currentIds = collectProcessIds(sites.values());
-    List<String> removedIds =
-        collectProcessIds(original.sites()).stream()
-            .filter(id -> !currentIds.contains(id))
-            .toList();
-    List<ProcessConfiguration> processes =
-        Stream.concat(
-                original.processes().stream().map(ProcessConfiguration::id), currentIds.stream())
-            .distinct()
-            .filter(id -> !removedIds.contains(id))
-            .map(this::ensureProcess)
-            .toList();
-    ClusterConfiguration updated = original.withTopology(processes, List.copyOf(sites.values()));
-    new LocalCluster(directory).stopProcesses(removedIds);
-    FormerSites.recordRemovals(directory, original, updated);
-    JvmOptions.writeForLocalCluster(directory, updated);
-    StrictJson.writeFile(directory.resolve(ClusterConfiguration.FILE_NAME), updated);
+    saveConfiguration();
     var cluster = new LocalCluster(directory);
     cluster.stopProcessesWithoutSite(processIds, site);
     lock.close();
     cluster.startProcesses(processIds, READINESS_TIMEOUT);
+  }
+
+  private void saveConfiguration() throws IOException, InterruptedException {
+    Set<String> currentIds = collectProcessIds(sites.values());
+    List<String> removedIds =
+        collectProcessIds(saved.sites()).stream().filter(id -> !currentIds.contains(id)).toList();
+    List<ProcessConfiguration> processes =
+        Stream.concat(saved.processes().stream().map(ProcessConfiguration::id), currentIds.stream())
+            .distinct()
+            .filter(id -> !removedIds.contains(id))
+            .map(this::ensureProcess)
+            .toList();
+    ClusterConfiguration updated = saved.withTopology(processes, List.copyOf(sites.values()));
+    new LocalCluster(directory).stopProcesses(removedIds);
+    FormerSites.recordRemovals(directory, saved, updated);
+    JvmOptions.writeForLocalCluster(directory, updated);
+    StrictJson.writeFile(directory.resolve(ClusterConfiguration.FILE_NAME), updated);
+    saved = updated;
   }
 
   private static Set<String> collectProcessIds(Collection<SiteConfiguration> sites) {

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -35,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -293,10 +293,10 @@ final class ClusterInitTest {
   }
 
   @Test
-  void renamedPackedHostKeepsTheParentOfItsDirectory() throws Exception {
+  void renamedPackedHostKeepsItsDirectory() throws Exception {
     runInit("coordinator a\nsite s x y", "--data-dir=/ssd", "--pack");
     assertEquals(
-        "/ssd/sites-x2",
+        "/ssd/sites-x",
         runInit("coordinator a\nsite s x2 y").getProcess("sites-x2").dataDirectory());
   }
 
@@ -320,12 +320,19 @@ final class ClusterInitTest {
     assertEquals(7400, process.url().getPort());
   }
 
+  /** A member is a machine id and a data directory, so neither may change. */
   @Test
-  void packedSiteKeepsAMemberIfBothHostsAreRenamed() throws Exception {
-    runInit("coordinator a\nsite s x y", "--pack");
-    List<String> ids = runInit("coordinator a\nsite s x2 y2").sites().getFirst().getProcessIds();
-    assertEquals(List.of("sites-x2", "sites-y2"), ids, "O48 has changed; update this test");
-    abort("known bug O48: no process keeps an id of the membership, which replace-node needs");
+  void packedSiteKeepsItsMembersIfBothHostsAreRenamed() throws Exception {
+    List<String> expected = listSiteDirectories(runInit("coordinator a\nsite s x y", "--pack"));
+    for (String hosts : List.of("x2 y2", "x3 y3", "x2 y2", "x y")) {
+      assertEquals(expected, listSiteDirectories(runInit("coordinator a\nsite s " + hosts)));
+    }
+  }
+
+  private static List<String> listSiteDirectories(ClusterConfiguration cluster) {
+    return cluster.sites().getFirst().getProcessIds().stream()
+        .map(id -> cluster.getProcess(id).dataDirectory())
+        .toList();
   }
 
   @ParameterizedTest
@@ -345,13 +352,20 @@ final class ClusterInitTest {
     assertTrue(first.processes().containsAll(runInit("coordinator a\nsite s z y").processes()));
   }
 
-  @Test
-  void nodeThatMovesToTheHostOfARemovedSpareKeepsItsId() throws Exception {
-    runInit("coordinator a\nsite s x y z");
+  @ParameterizedTest
+  @CsvSource({
+    "--base-port=7400, s-primary, s-replica, s-spare",
+    "--pack, sites-x, sites-y, sites-z"
+  })
+  void nodeThatMovesToTheHostOfARemovedSpareIsFoundUnderItsFormerId(
+      String option, String movedId, String otherId, String expectedId) throws Exception {
+    runInit("coordinator a\nsite s x y z", option);
     runInit("coordinator a\nsite s x y");
-    List<String> ids = runInit("coordinator a\nsite s z y").sites().getFirst().getProcessIds();
-    assertEquals(List.of("s-replica", "s-spare"), ids, "O44 has changed; update this test");
-    abort("known bug O44: the node that moved from x to z has the id s-spare, not s-primary");
+    runInit("coordinator a\nsite s z y");
+    try (var topology = new TopologyFile(directory.resolve("cluster.json"))) {
+      assertFalse(topology.hasNode("s", movedId));
+      assertEquals(Optional.of(expectedId), topology.findSuccessor("s", List.of(movedId, otherId)));
+    }
   }
 
   @Test
@@ -430,7 +444,7 @@ final class ClusterInitTest {
       throws Exception {
     runInit("coordinator a\nsite t y z\nsite s x y", "--pack", "--data-dir=/ssd");
     var cluster = runInit("coordinator a\n" + firstLine + "\nsite s x2 y", "--pack");
-    assertEquals("/ssd/sites-x2", cluster.getProcess("sites-x2").dataDirectory());
+    assertEquals("/ssd/sites-x", cluster.getProcess("sites-x2").dataDirectory());
   }
 
   @Test
@@ -438,7 +452,7 @@ final class ClusterInitTest {
     runInit("coordinator a\nsite s y w", "--pack", "--data-dir=/ssd");
     runInit("coordinator a\nsite t x z\nsite u x z\nsite s y w", "--pack", "--data-dir=/disk");
     var cluster = runInit("coordinator a\nsite t y2 z\nsite u x z\nsite s y2 w");
-    assertEquals("/ssd/sites-y2", cluster.getProcess("sites-y2").dataDirectory());
+    assertEquals("/ssd/sites-y", cluster.getProcess("sites-y2").dataDirectory());
   }
 
   @Test

@@ -55,7 +55,7 @@ public final class Aggregator {
 
   public Aggregator(NodeRuntime runtime, Uplink.Parents coordinators) {
     this.runtime = runtime;
-    this.children = new ChildRegistry(runtime, _ -> Optional.empty(), _ -> Optional.empty());
+    this.children = new ChildRegistry(runtime, _ -> Optional.empty());
     this.uplink = new Uplink(runtime, coordinators, new ParentListener());
   }
 
@@ -163,11 +163,6 @@ public final class Aggregator {
     @Override
     public void onReply(Reply reply) {
       findRelay(reply.getRequestId()).ifPresent(relay -> relay.addReply(reply));
-    }
-
-    @Override
-    public boolean needsProcessId(long requestId) {
-      return findRelay(requestId).filter(Relay::isProbe).isPresent();
     }
 
     @Override

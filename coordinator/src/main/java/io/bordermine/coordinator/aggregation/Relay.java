@@ -13,7 +13,6 @@ import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,27 +65,19 @@ final class Relay {
       Optional<SiteCopy> copy =
           children.getCopies(range.getSite()).stream()
               .filter(candidate ->
-                  candidate.isConnected() && candidate.getNode().equals(range.getNode()))
-              // The former host of a moved node has the same id.
-              .max(
-                  Comparator.comparing((SiteCopy candidate) -> candidate.status().hasCommitted())
-                      .thenComparingLong(candidate -> candidate.status().getEpoch()));
+                  candidate.isConnected()
+                      && candidate.status().getMemberId() == range.getMemberId())
+              .findFirst();
       if (copy.isEmpty()) {
         parent.sendUnavailable(
-            request.getId(),
-            range.getSite(),
-            "node " + range.getNode() + " is not connected to its aggregator");
+            request.getId(), range.getSite(), "the copy is not connected to its aggregator");
       } else if (!bufferedReplies.containsKey(range.getSite())) {
         pendingSites.add(range.getSite());
         askedLinks.add(copy.get().link());
-        outgoing.sendTo(copy.get().link(), List.of(range));
+        outgoing.sendTo(copy.get().link(), List.of(range.toBuilder().clearMemberId().build()));
       }
     }
     finishIfComplete();
-  }
-
-  boolean isProbe() {
-    return request.hasProbe();
   }
 
   void addReply(Reply reply) {

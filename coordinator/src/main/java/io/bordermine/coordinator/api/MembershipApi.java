@@ -5,12 +5,12 @@ import static io.bordermine.core.Validation.checkIdentifier;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.server.Access;
 import io.bordermine.server.Routes;
 import io.javalin.http.Context;
@@ -22,28 +22,24 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Serves {@code /v1/membership}. Every reply is the membership after the request, with its log.
  *
- * @param isConfigured tests a site id and a node id against the configuration that this coordinator
- *     would start from after the loss of its disk
+ * @param configuredNodes returns a site's nodes in the configuration that this coordinator would
+ *     start from after the loss of its disk
+ * @param requiresConfiguration whether a command may only name those nodes
  */
 public record MembershipApi(
     MembershipService membership,
     LeaderRouter router,
-    BiPredicate<String, String> isConfigured,
-    RetirementRecord retirements) {
+    Function<String, List<NodeEndpoint>> configuredNodes,
+    boolean requiresConfiguration) {
   private static final int MAX_UNUSED_BODY_BYTES = 1 << 20;
   private static final String SITE_PATH = "/v1/membership/sites/{site}";
-
-  /** Stores outside the coordinator's state which of the configured sites are retired. */
-  public interface RetirementRecord {
-    void setRetired(String site, boolean retired) throws IOException;
-  }
 
   private record MembershipJson(long version, List<SiteJson> sites, List<ChangeJson> changes) {}
 
@@ -70,12 +66,13 @@ public record MembershipApi(
     routes.post(
         "/v1/membership/confirm-cut", Access.ADMINISTRATOR, createHandler(this::confirmCut));
     routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
-    routes.delete(SITE_PATH, Access.ADMINISTRATOR, createBodilessHandler(this::retireSite));
+    routes.delete(
+        SITE_PATH,
+        Access.ADMINISTRATOR,
+        createBodilessHandler(context -> membership.retireSite(getSite(context))));
     routes.post(SITE_PATH + "/replace", Access.ADMINISTRATOR, createHandler(this::replaceNode));
     routes.post(
-        SITE_PATH + "/restore",
-        Access.ADMINISTRATOR,
-        createBodilessHandler(context -> membership.restoreSite(getSite(context))));
+        SITE_PATH + "/restore", Access.ADMINISTRATOR, createBodilessHandler(this::restoreSite));
   }
 
   /** An unread body would pass for a pipelined request, and the client would repeat the change. */
@@ -126,30 +123,11 @@ public record MembershipApi(
     parameters.rejectUnknownNames();
     Validation.checkRange("the length of nodes", nodes.size(), 2, 16);
     nodes.forEach(node -> requireConfigured(getSite(context), node));
-    var site =
-        new SiteNodes(getSite(context), nodes.get(0), nodes.get(1), nodes.subList(2, nodes.size()));
-    // A member must never be recorded as retired, so the two changes have opposite orders.
-    synchronized (retirements) {
-      membership.checkAddition(site);
-      retirements.setRetired(site.site(), false);
-      return awaitChange(membership.addSite(site));
-    }
+    return membership.addSite(SiteNodes.fromList(getSite(context), nodes));
   }
 
-  private CompletableFuture<MembershipService.Snapshot> retireSite(Context context)
-      throws IOException {
-    String site = getSite(context);
-    synchronized (retirements) {
-      var result = awaitChange(membership.retireSite(site));
-      retirements.setRetired(site, true);
-      return result;
-    }
-  }
-
-  /** Waits even if the client disconnects, and throws if {@code change} fails. */
-  private static <T> CompletableFuture<T> awaitChange(CompletableFuture<T> change) {
-    change.join();
-    return change;
+  private CompletableFuture<MembershipService.Snapshot> restoreSite(Context context) {
+    return membership.restoreSite(getSite(context), configuredNodes.apply(getSite(context)));
   }
 
   private CompletableFuture<MembershipService.Snapshot> replaceNode(Context context)
@@ -166,7 +144,9 @@ public record MembershipApi(
   }
 
   private void requireConfigured(String site, NodeEndpoint node) {
-    if (!isConfigured.test(site, node.getId())) {
+    if (requiresConfiguration
+        && configuredNodes.apply(site).stream()
+            .noneMatch(known -> known.getId().equals(node.getId()))) {
       throw Validation.createError(
           "the coordinator's cluster.json has no node %s of site %s; copy its new bundle first"
               .formatted(node.getId(), site));
@@ -208,13 +188,13 @@ public record MembershipApi(
   }
 
   private static SiteJson describeSite(SiteRecord site) {
-    SiteAssignment assignment = site.getAssignment();
+    SitePair pair = site.getPair();
     return new SiteJson(
-        assignment.getSite(),
+        pair.getSite(),
         site.getJoinedVersion(),
-        assignment.getEpoch(),
-        describeNode(assignment.getPrimary()),
-        describeNode(assignment.getReplica()),
+        pair.getEpoch(),
+        describeNode(pair.getPrimary()),
+        describeNode(pair.getReplica()),
         site.getSparesList().stream().map(MembershipApi::describeNode).toList());
   }
 

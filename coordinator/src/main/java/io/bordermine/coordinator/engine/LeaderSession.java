@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine;
 
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
+import io.bordermine.coordinator.SiteEpochs;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -13,7 +14,6 @@ import io.bordermine.coordinator.engine.queries.Execution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.queries.ThresholdWatch;
 import io.bordermine.coordinator.engine.sites.CutPublisher;
-import io.bordermine.coordinator.engine.sites.EpochVerifier;
 import io.bordermine.coordinator.engine.sites.Prober;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -35,6 +35,8 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
@@ -87,14 +89,13 @@ final class LeaderSession implements ChildRegistry.Listener {
       WindowSettings windowSettings,
       EngineMetrics metrics,
       ChildRegistry children,
-      EpochVerifier epochs,
       ClusterStateStore store,
       LogReplicator replicator) {
     this.windowSettings = windowSettings;
     this.children = children;
     this.store = store;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
-    directory = new SiteDirectory(runtime.loop(), children, epochs, store);
+    directory = new SiteDirectory(runtime.loop(), children, store);
     dispatcher = new RequestDispatcher(context);
     prober = new Prober(context, directory, dispatcher);
     publisher = new CutPublisher(runtime.loop(), directory, prober, store);
@@ -183,22 +184,34 @@ final class LeaderSession implements ChildRegistry.Listener {
             .noneMatch(copy -> copy.status().hasCommitted())) {
       return Optional.empty();
     }
-    SitePosition verified =
-        directory
-            .findSite(assignment.getSite())
-            // The store knows of a restore before the directory does.
-            .filter(site -> site.getMember().epoch() >= assignment.getAcceptedLossEpoch())
-            .map(Site::getVerifiedPosition)
-            .orElse(SitePosition.ORIGIN);
-    SitePosition known =
-        Stream.of(verified, children.findCommittedPosition(assignment))
-            .reduce(Positions.decode(assignment.getPublished()), SitePosition::max);
+    SiteDirective directive = addKnownState(assignment.getSite(), assignment.getDirective());
     return Optional.of(
         store.describeLastChange(
-            assignment.toBuilder().setPublished(Positions.encode(known)).build(),
+            assignment.toBuilder().setDirective(directive).build(),
             children.getCopies(assignment.getSite()).stream()
                 .map(copy -> copy.status().getLastChange())
                 .toList()));
+  }
+
+  private SiteDirective addKnownState(String siteName, SiteDirective logged) {
+    SiteEpoch loggedEpoch = logged.getKnownEpoch();
+    // The store knows of a restore before the directory does.
+    Optional<Site> site =
+        directory
+            .findSite(siteName)
+            .filter(found -> found.getKnownEpoch().getHistoryId() == loggedEpoch.getHistoryId());
+    SitePosition known =
+        Stream.of(
+                site.map(Site::getVerifiedPosition).orElse(SitePosition.ORIGIN),
+                children.findCommittedPosition(siteName, loggedEpoch.getHistoryId()))
+            .reduce(Positions.decode(logged.getKnownPosition()), SitePosition::max);
+    return logged.toBuilder()
+        .setKnownPosition(Positions.encode(known))
+        .setKnownEpoch(
+            site.map(Site::getKnownEpoch)
+                .filter(epoch -> SiteEpochs.isSuccessor(epoch, loggedEpoch))
+                .orElse(loggedEpoch))
+        .build();
   }
 
   Templates getTemplates() {
@@ -206,7 +219,14 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   EngineStatus getStatus() {
-    return StatusReport.create(sources, executions.size());
+    return StatusReport.create(
+        sources,
+        executions.size(),
+        site ->
+            store
+                .findAssignment(site)
+                .map(assignment -> addKnownState(site, assignment.getDirective()))
+                .orElse(SiteDirective.getDefaultInstance()));
   }
 
   void submit(ClientRequest request) {
@@ -372,13 +392,6 @@ final class LeaderSession implements ChildRegistry.Listener {
           directory.updateReachability(site);
           schedulePass();
         });
-  }
-
-  /** The process may have answered the probe of an open request, so each needs a new one. */
-  @Override
-  public void onProcessSuperseded() {
-    restartExecutions();
-    schedulePass();
   }
 
   @Override

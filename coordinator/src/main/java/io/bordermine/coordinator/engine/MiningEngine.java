@@ -15,7 +15,6 @@ import io.bordermine.coordinator.engine.queries.QueryExecution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.queries.ThresholdWatch;
 import io.bordermine.coordinator.engine.queries.WindowExecution;
-import io.bordermine.coordinator.engine.sites.EpochVerifier;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.tiers.StandbyTiers;
@@ -51,7 +50,7 @@ public final class MiningEngine implements QueryEngine {
   private final StandbyTiers standby;
   private final EngineMetrics metrics;
   private final ChildRegistry children;
-  private final EpochVerifier epochs;
+
   private long term;
   private volatile @Nullable LeaderSession session;
 
@@ -69,18 +68,14 @@ public final class MiningEngine implements QueryEngine {
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
     this.metrics = EngineMetrics.register(registry);
-    this.children = new ChildRegistry(runtime, this::findAnnouncement, store::findAssignment);
+    this.children = new ChildRegistry(runtime, this::findAnnouncement);
     children.setReportExchange(store::exchangeCommitReports);
-    this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
   }
 
   private Optional<SiteAssignment> findAnnouncement(String site) {
     return session == null
         ? Optional.empty()
-        : store
-            .findAssignment(site)
-            .flatMap(session::addKnownPosition)
-            .flatMap(epochs::findAnnouncement);
+        : store.findAssignment(site).flatMap(session::addKnownPosition);
   }
 
   /** Starts accepting children and following the leadership. Any thread may call it. */
@@ -88,7 +83,7 @@ public final class MiningEngine implements QueryEngine {
     runtime.loop().execute(children::start);
     runtime.loop().execute(() -> replicator.start(standby));
     runtime.loop().execute(this::reportCopies);
-    store.setSupersessionListener(() -> runtime.loop().execute(children::exchangeCommitReports));
+
     store.subscribe(
         runtime.loop(),
         new ClusterStateStore.Listener() {
@@ -97,20 +92,14 @@ public final class MiningEngine implements QueryEngine {
             if (state.term() != term) {
               closeSession();
             }
-            epochs.updateMembership(state);
+
             if (session == null) {
               term = state.term();
               children.exchangeCommitReports();
               session =
                   new LeaderSession(
-                      runtime,
-                      settings,
-                      windowSettings,
-                      metrics,
-                      children,
-                      epochs,
-                      store,
-                      replicator);
+                      runtime, settings, windowSettings, metrics, children, store, replicator);
+
               session.start(standby, state);
             } else {
               session.updateMembership(state);
@@ -125,7 +114,7 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private void reportCopies() {
-    children.runPeriodicExchange();
+    children.exchangeCommitReports();
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children
@@ -145,7 +134,7 @@ public final class MiningEngine implements QueryEngine {
   private boolean isFromMember(CopyStatus report) {
     return store
         .findAssignment(report.getSite())
-        .map(SiteAssignment::getMemberNodesList)
+        .map(assignment -> assignment.getDirective().getNodesList())
         .filter(nodes ->
             nodes.isEmpty()
                 || nodes.stream().anyMatch(node -> node.getId().equals(report.getNode())))
@@ -169,7 +158,7 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private void closeSession() {
-    epochs.endTerm();
+
     LeaderSession closing = session;
     session = null;
     if (closing != null) {

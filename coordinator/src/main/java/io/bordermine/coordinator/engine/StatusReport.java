@@ -6,9 +6,12 @@ import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.protocol.wire.SiteDirective;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -16,7 +19,8 @@ import java.util.stream.Stream;
 final class StatusReport {
   private StatusReport() {}
 
-  static EngineStatus create(QuerySources sources, int requestCount) {
+  static EngineStatus create(
+      QuerySources sources, int requestCount, Function<String, SiteDirective> directives) {
     return new EngineStatus(
         sources.directory().getMembership(),
         sources.publisher().getDurable(),
@@ -29,7 +33,9 @@ final class StatusReport {
                     .thenComparingInt(EngineStatus.TierStatus::trackedItemsetCount))
             .toList(),
         sources.monitor().describeSets(),
-        sources.directory().getSites().stream().map(site -> describeSite(sources, site)).toList());
+        sources.directory().getSites().stream()
+            .map(site -> describeSite(sources, site, directives.apply(site.getName())))
+            .toList());
   }
 
   private static EngineStatus.TierStatus describeTier(Tier tier) {
@@ -43,20 +49,23 @@ final class StatusReport {
         tier.isServing());
   }
 
-  private static EngineStatus.SiteStatus describeSite(QuerySources sources, Site site) {
+  private static EngineStatus.SiteStatus describeSite(
+      QuerySources sources, Site site, SiteDirective directive) {
     List<EngineStatus.NodeStatus> copies =
-        Stream.concat(site.getCopies().stream(), site.listDisplacedCopies().stream())
+        site.getCopies().stream()
+            .filter(copy -> copy.isConnected() || isExpected(copy, site, directive))
             .map(copy ->
                 new EngineStatus.NodeStatus(
                     copy.status(),
                     copy.isConnected(),
-                    site.getCopies().contains(copy) && site.isServing(copy),
+                    site.isServing(copy),
+                    copy.status().hasCommitted() && site.isReplaced(copy.status()),
                     TimeUnit.NANOSECONDS.toMillis(
                         sources.context().nanoTime() - copy.heardNanos())))
             .toList();
     String reason =
         site.isUnreachable()
-            ? describeOutage(site, copies) + describeUncertainty(sources, site)
+            ? describeOutage(directive, copies) + describeUncertainty(sources, site)
             : sources
                 .dispatcher()
                 .describeLateRequest(site)
@@ -72,9 +81,9 @@ final class StatusReport {
         site.getName(),
         health,
         site.getLatestPosition(),
-        site.findCommittedEpoch(),
+        site.findHighestHistoryId(),
         reason,
-        site.isEpochVerified(),
+        directive,
         sources.publisher().isDurablePositionCertain(site),
         copies);
   }
@@ -86,13 +95,23 @@ final class StatusReport {
         : "";
   }
 
-  private static String describeOutage(Site site, List<EngineStatus.NodeStatus> copies) {
-    return (copies.isEmpty()
-            ? "no copy has connected"
-            : copies.stream().map(StatusReport::describeProblem).collect(Collectors.joining("; ")))
-        + (site.isEpochVerified()
-            ? ""
-            : "; waiting for nodes %s to report their epochs".formatted(site.getMember().nodes()));
+  /** Returns whether {@code copy} is the last machine of a listed node. */
+  private static boolean isExpected(SiteCopy copy, Site site, SiteDirective directive) {
+    return directive.getNodesList().stream().anyMatch(node -> node.getId().equals(copy.getNode()))
+        && site.getCopies().stream()
+            .filter(other -> other.getNode().equals(copy.getNode()))
+            .noneMatch(other -> other.isConnected() || other.heardNanos() > copy.heardNanos());
+  }
+
+  private static String describeOutage(
+      SiteDirective directive, List<EngineStatus.NodeStatus> copies) {
+    Stream<String> unheardNodes =
+        directive.getNodesList().stream()
+            .filter(node -> copies.stream().noneMatch(copy -> copy.node().equals(node.getId())))
+            .map(node ->
+                "%s: has not connected; start it on %s".formatted(node.getId(), node.getHost()));
+    return Stream.concat(copies.stream().map(StatusReport::describeProblem), unheardNodes)
+        .collect(Collectors.joining("; "));
   }
 
   private static String describeProblem(EngineStatus.NodeStatus copy) {

@@ -12,14 +12,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The highest committed positions of each site. They outlast a restart of its nodes, after which
- * only a coordinator may know of those writes.
+ * The highest committed position of each history of each site. They outlast a restart of its nodes,
+ * after which only a coordinator or an aggregator may know of those writes.
  */
 final class CommittedReports {
-  /**
-   * Each site's reports by epoch, with decreasing sequences. A site that has lost its disks may
-   * continue in a lower epoch, so a higher epoch alone replaces no report.
-   */
   private final Map<String, NavigableMap<Long, CopyStatus>> reportsBySite = new HashMap<>();
 
   /** Records a heartbeat, or a report from an aggregator or another coordinator. */
@@ -28,40 +24,42 @@ final class CommittedReports {
       return;
     }
     var reports = reportsBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>());
-    long sequence = status.getCommitted().getSequence();
-    var highest = reports.ceilingEntry(status.getEpoch());
-    if (highest != null && highest.getValue().getCommitted().getSequence() >= sequence) {
+    CopyStatus highest = reports.get(status.getHistoryId());
+    if (highest == null) {
+      // A restore has abandoned them. A site whose disks return to one reports it again.
+      reports.headMap(status.getHistoryId()).clear();
+    } else if (highest.getCommitted().getSequence() >= status.getCommitted().getSequence()) {
       return;
     }
-    reports
-        .headMap(status.getEpoch())
-        .values()
-        .removeIf(report -> report.getCommitted().getSequence() <= sequence);
     reports.put(
-        status.getEpoch(),
+        status.getHistoryId(),
         CopyStatus.newBuilder()
             .setSite(status.getSite())
-            .setEpoch(status.getEpoch())
+            .setHistoryId(status.getHistoryId())
             .setCommitted(status.getCommitted())
             .build());
   }
 
+  /** Lists a site's later histories first, so that the receiver keeps the earlier ones. */
   List<CopyStatus> listHighestReports(Predicate<String> isSiteSelected) {
     return reportsBySite.keySet().stream()
         .filter(isSiteSelected)
-        .flatMap(site -> getReports(site).values().stream())
+        .flatMap(site -> getReports(site).descendingMap().values().stream())
         .toList();
   }
 
-  /** Returns the highest position that a node of {@code site} has reported since an epoch. */
-  SitePosition findHighestPosition(String site, long minEpoch) {
-    var highest = getReports(site).ceilingEntry(minEpoch);
+  /**
+   * Returns the highest reported position in {@code historyId}. Without one, it is that of a later
+   * history, whose restore the coordinators have lost with a disk.
+   */
+  SitePosition findHighestPosition(String site, long historyId) {
+    var highest = getReports(site).ceilingEntry(historyId);
     return highest == null
         ? SitePosition.ORIGIN
         : Positions.decode(highest.getValue().getCommitted());
   }
 
-  long findHighestEpoch(String site) {
+  long findHighestHistoryId(String site) {
     return getReports(site).isEmpty() ? 0 : getReports(site).lastKey();
   }
 

@@ -15,13 +15,4 @@ public record SiteCopy(CopyStatus status, ChildLink link, long heardNanos, long 
   public boolean isConnected() {
     return link.isOpen() && !status.getDisconnected();
   }
-
-  /** Returns a copy that does not serve because of {@code problem}. */
-  SiteCopy withdrawPosition(String problem) {
-    return new SiteCopy(
-        status.toBuilder().clearCommitted().setProblem(problem).build(),
-        link,
-        heardNanos,
-        servingSinceNanos);
-  }
 }

@@ -17,6 +17,7 @@ import io.bordermine.coordinator.state.log.DiskWitness;
 import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.membership.MembershipEditor;
+import io.bordermine.coordinator.state.membership.NodeReplacement;
 import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.SiteNodes;
@@ -38,9 +39,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -64,6 +68,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final DocumentService documents;
   private final List<SiteNodes> initialSites;
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<String, NodeReplacement.Handover> handovers = new ConcurrentHashMap<>();
   private volatile @Nullable LeaderTerm leaderTerm;
   private volatile Set<String> foundingSites = Set.of();
   private volatile long machineId;
@@ -166,11 +171,6 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   @Override
   public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
     return log.exchangeCommitReports(reports);
-  }
-
-  @Override
-  public void setSupersessionListener(Runnable listener) {
-    log.setSupersessionListener(listener);
   }
 
   @Override
@@ -289,7 +289,30 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     LeaderTerm current = leaderTerm;
     return log.getState()
         .findAssignment(site)
+        .map(this::describeHandover)
         .map(assignment -> current == null ? assignment : current.describeLeadership(assignment));
+  }
+
+  /** Asks {@code site} for {@code handover} until that is set to null. It is not logged. */
+  void setHandover(String site, NodeReplacement.@Nullable Handover handover) {
+    if (!Objects.equals(
+        handover, handover == null ? handovers.remove(site) : handovers.put(site, handover))) {
+      changeListener.run();
+    }
+  }
+
+  private SiteAssignment describeHandover(SiteAssignment assignment) {
+    NodeReplacement.Handover handover = handovers.get(assignment.getSite());
+    if (handover == null) {
+      return assignment;
+    }
+    SiteAssignment.Builder described = assignment.toBuilder();
+    described
+        .getDirectiveBuilder()
+        .setHandoverMemberId(handover.memberId())
+        .clearNodes()
+        .addAllNodes(handover.nodes());
+    return described.build();
   }
 
   public DocumentStore getDocuments() {
@@ -325,6 +348,10 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
   }
 
   ValueFiles getAttachmentFiles() {

@@ -4,8 +4,10 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.membership.MembershipEditor;
-import io.bordermine.coordinator.state.membership.SiteObservation;
-import io.bordermine.coordinator.state.membership.SiteReports;
+import io.bordermine.coordinator.state.membership.NodeReplacement;
+import io.bordermine.coordinator.state.membership.SiteChange;
+import io.bordermine.coordinator.state.membership.SiteRestore;
+import io.bordermine.coordinator.state.membership.SiteView;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
@@ -13,39 +15,47 @@ import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes the membership for administrators, and replaces failed copies by spares. Methods are
+ * Changes the membership for administrators, and logs the failovers that sites report. Methods are
  * thread-safe and do not block. Each returns the membership after its change is durable, and fails
  * with {@code UNAVAILABLE} on a follower.
  */
 public final class MembershipService {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration FAILOVER_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
 
   /** Covers the timeout of the connections to a coordinator that lost power. */
   private static final Duration RECONNECTION_TIME = Duration.ofSeconds(12);
+
+  /** Longer than a site takes to fail over, or to report the machine for which it waits. */
+  private static final Duration SITE_CHANGE_TIMEOUT = Duration.ofSeconds(15);
 
   private final EventLoop loop;
   private final CoordinatorStore store;
   private final QueryEngine engine;
   private volatile long leadershipStartNanos;
 
-  /** The members, ordered by site id, and all changes, ordered by version. */
+  /**
+   * The members with their current roles, ordered by site id, and all changes, ordered by version.
+   */
   public record Snapshot(long version, List<SiteRecord> sites, List<MembershipEvent> events) {}
+
+  /** When {@link SiteView#measureProgress} first returned {@code value}. */
+  private record Progress(long value, long timeNanos) {}
 
   public MembershipService(CoordinatorStore store, QueryEngine engine) {
     this.loop = store.getLoop();
@@ -54,9 +64,9 @@ public final class MembershipService {
     leadershipStartNanos = loop.nanoTime();
   }
 
-  /** Starts the periodic search for failed copies. */
+  /** Starts the periodic search for failovers. */
   public void start() {
-    scheduleCheck(CHECK_INTERVAL);
+    scheduleCheck();
   }
 
   public CompletableFuture<Snapshot> readMembership() {
@@ -66,11 +76,6 @@ public final class MembershipService {
 
   public CompletableFuture<Snapshot> addSite(SiteNodes nodes) {
     return changeMembership(editor -> editor.addSite(nodes));
-  }
-
-  /** Throws if {@link #addSite} would refuse {@code nodes} in the current state. */
-  public void checkAddition(SiteNodes nodes) {
-    var _ = new MembershipEditor(store.getState(), 0).addSite(nodes);
   }
 
   public CompletableFuture<Snapshot> retireSite(String site) {
@@ -103,8 +108,7 @@ public final class MembershipService {
             })
         .thenCompose(expected ->
             expected && loop.nanoTime() - deadlineNanos < 0
-                ? createDelay(FAILOVER_CHECK_INTERVAL)
-                    .thenCompose(_ -> waitForRunningSites(deadlineNanos))
+                ? createDelay(POLL_INTERVAL).thenCompose(_ -> waitForRunningSites(deadlineNanos))
                 : CompletableFuture.completedFuture(null));
   }
 
@@ -139,124 +143,149 @@ public final class MembershipService {
     return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - leadershipStartNanos);
   }
 
-  /** Forgets the published position of {@code site}, which joins again as a new member. */
-  public CompletableFuture<Snapshot> restoreSite(String site) {
+  /**
+   * Starts a new history of {@code site}, which joins again as a new member.
+   *
+   * @param configured the site's nodes in this coordinator's configuration
+   */
+  public CompletableFuture<Snapshot> restoreSite(String site, List<NodeEndpoint> configured) {
     return observeSite(site)
-        .thenCompose(observation -> {
-          observation.requireRestorable();
-          return changeMembership(editor ->
-              editor.restoreSite(observation.record(), observation.computeRestoreEpoch()));
-        });
+        .thenComposeAsync(
+            view -> logChange(SiteRestore.planRestore(view, configured, store.getRandom())), loop)
+        .thenCompose(_ -> createSnapshot());
+  }
+
+  public CompletableFuture<Snapshot> restoreSite(String site) {
+    return restoreSite(site, List.of());
   }
 
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */
   public CompletableFuture<Snapshot> replaceNode(
       String site, String nodeId, @Nullable NodeEndpoint replacement) {
-    Supplier<CompletableFuture<Snapshot>> retryLater =
-        () -> createDelay(CHECK_INTERVAL).thenCompose(_ -> replaceNode(site, nodeId, replacement));
+    return continueReplacement(site, nodeId, replacement, new Progress(-1, loop.nanoTime()))
+        .whenComplete((_, _) -> store.setHandover(site, null))
+        .thenCompose(_ -> readMembership());
+  }
+
+  private CompletableFuture<Void> continueReplacement(
+      String site, String nodeId, @Nullable NodeEndpoint replacement, Progress previous) {
     return observeSite(site)
-        .thenCompose(observation -> {
-          if (observation.isReplacementInProgress()) {
-            return retryLater.get();
+        .thenCompose(view -> {
+          NodeEndpoint requested =
+              replacement != null
+                  ? replacement
+                  : NodeReplacement.findNewMachine(view, nodeId).orElse(null);
+          var planner = new NodeReplacement(view, nodeId, requested, store.getState().getEvents());
+          NodeReplacement.Step step = planner.planStep();
+          if (step instanceof NodeReplacement.Done) {
+            return CompletableFuture.completedFuture(null);
           }
-          return observation
-              .planReplacement(nodeId, replacement, store.getState().getEvents())
-              .map(change ->
-                  change.next().hasPending()
-                      ? freezeSite(observation, change).thenCompose(_ -> retryLater.get())
-                      : reassignSite(change))
-              .orElseGet(this::readMembership);
+          Progress progress =
+              previous.value == view.measureProgress()
+                  ? previous
+                  : new Progress(view.measureProgress(), loop.nanoTime());
+          if (loop.nanoTime() - progress.timeNanos > SITE_CHANGE_TIMEOUT.toNanos()) {
+            throw planner.createTimeoutRefusal();
+          }
+          return runStep(site, step)
+              .thenCompose(_ -> continueReplacement(site, nodeId, requested, progress));
         });
   }
 
-  /** The leader would ignore a survivor that cannot store the new epoch. */
-  private CompletableFuture<Snapshot> freezeSite(
-      SiteObservation observation, SiteObservation.Reassignment change) {
-    String survivor = change.next().getPending().getAssignment().getPrimary().getId();
-    if (observation.reports().nodes().stream()
-        .map(EngineStatus.NodeStatus::report)
-        .anyMatch(report -> report.getNode().equals(survivor) && report.getDiskProbeFailed())) {
-      throw new BordermineException(
-          ErrorCode.REPLICA_UNAVAILABLE,
-          "a test write has failed on the surviving node %s; free space on its disk first"
-              .formatted(survivor),
-          List.of(change.next().getAssignment().getSite()));
+  private CompletableFuture<Void> runStep(String site, NodeReplacement.Step step) {
+    if (step instanceof NodeReplacement.Log(SiteChange change)) {
+      return logChange(change).exceptionallyCompose(failure -> ignoreIfChanged(change, failure));
     }
-    return reassignSite(change);
+    if (step instanceof NodeReplacement.Handover handover) {
+      store.setHandover(site, handover);
+    }
+    return createDelay(POLL_INTERVAL);
   }
 
-  private CompletableFuture<Snapshot> reassignSite(SiteObservation.Reassignment change) {
-    return changeMembership(editor -> editor.reassignSite(change));
+  /** The periodic search may have logged a failover since {@code change} was planned. */
+  private CompletableFuture<Void> ignoreIfChanged(SiteChange change, Throwable failure) {
+    return store
+            .getState()
+            .findSite(change.observed().getPair().getSite())
+            .filter(change.observed()::equals)
+            .isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<Void> logChange(SiteChange change) {
+    return store.changeMembership(editor -> editor.changeSite(change));
   }
 
   private CompletableFuture<Snapshot> changeMembership(
       Function<MembershipEditor, StateChange.Builder> edit) {
-    return store
-        .changeMembership(edit)
-        .thenApply(_ -> {
+    return store.changeMembership(edit).thenCompose(_ -> createSnapshot());
+  }
+
+  /** The engine has no status just after a start, and the logged roles then stand in. */
+  private CompletableFuture<Snapshot> createSnapshot() {
+    return engine
+        .getStatus()
+        .thenApply(EngineStatus::sites)
+        .exceptionally(_ -> List.of())
+        .thenApply(statuses -> {
           ClusterState state = store.getState();
-          return new Snapshot(state.getMembership().version(), state.getSites(), state.getEvents());
+          Map<String, SiteRecord> sites = new TreeMap<>();
+          state
+              .getSites()
+              .forEach(record -> sites.put(record.getPair().getSite(), SiteView.withRoles(record)));
+          createViews(state, statuses)
+              .forEach(view -> sites.put(view.status().site(), view.describeRoles()));
+          return new Snapshot(
+              state.getMembership().version(), List.copyOf(sites.values()), state.getEvents());
         });
   }
 
-  private CompletableFuture<SiteObservation> observeSite(String site) {
+  private CompletableFuture<SiteView> observeSite(String site) {
     return engine
         .getStatus()
-        .thenApply(status ->
-            createObservation(
-                store.getState().getSite(site),
-                status.sites().stream().filter(entry -> entry.site().equals(site)).findFirst()));
+        .thenApply(status -> {
+          ClusterState state = store.getState();
+          var _ = state.getSite(site);
+          return createViews(state, status.sites())
+              .filter(view -> view.status().site().equals(site))
+              .findFirst()
+              .orElseThrow(() ->
+                  new BordermineException(
+                      ErrorCode.UNAVAILABLE, "site " + site + " has just been added"));
+        });
   }
 
-  private SiteObservation createObservation(
-      SiteRecord record, Optional<EngineStatus.SiteStatus> status) {
-    return new SiteObservation(
-        record,
-        new SiteReports(
-            record.getAssignment().getEpoch(),
-            status.map(EngineStatus.SiteStatus::copies).orElse(List.of()),
-            getLeadershipMillis()),
-        status.filter(EngineStatus.SiteStatus::epochVerified).isPresent(),
-        status.map(EngineStatus.SiteStatus::latest).orElse(SitePosition.ORIGIN),
-        status.map(EngineStatus.SiteStatus::committedEpoch).orElse(0L));
+  private Stream<SiteView> createViews(ClusterState state, List<EngineStatus.SiteStatus> statuses) {
+    return statuses.stream()
+        .flatMap(status ->
+            state
+                .findSite(status.site())
+                .map(record -> new SiteView(record, status, getLeadershipMillis()))
+                .stream());
   }
 
-  private void scheduleCheck(Duration delay) {
+  private void scheduleCheck() {
     loop.schedule(
-        delay,
+        CHECK_INTERVAL,
         () ->
             Tasks.addCallbacks(
                 engine.getStatus(),
                 loop,
-                this::replaceFailedCopies,
+                this::logReportedChanges,
                 _ -> {
                   leadershipStartNanos = loop.nanoTime();
-                  scheduleCheck(CHECK_INTERVAL);
+                  scheduleCheck();
                 }));
   }
 
-  /** A change that fails is planned again by the next check. */
-  private void replaceFailedCopies(EngineStatus status) {
-    ClusterState state = store.getState();
-    List<SiteObservation> observations =
-        status.sites().stream()
-            .flatMap(site ->
-                state
-                    .findSite(site.site())
-                    .map(record -> createObservation(record, Optional.of(site)))
-                    .stream())
-            .toList();
+  /** A change that fails is found again by the next check. */
+  private void logReportedChanges(EngineStatus status) {
     CompletableFuture<?>[] changes =
-        observations.stream()
-            .flatMap(
-                observation -> observation.planAutomaticChange().map(this::reassignSite).stream())
+        createViews(store.getState(), status.sites())
+            .flatMap(view -> view.findUnloggedChange().map(this::logChange).stream())
             .toArray(CompletableFuture<?>[]::new);
-    boolean expectsChange =
-        changes.length > 0 || observations.stream().anyMatch(SiteObservation::expectsChange);
     Tasks.addCallbacks(
-        CompletableFuture.allOf(changes),
-        loop,
-        _ -> scheduleCheck(expectsChange ? FAILOVER_CHECK_INTERVAL : CHECK_INTERVAL),
-        _ -> scheduleCheck(CHECK_INTERVAL));
+        CompletableFuture.allOf(changes), loop, _ -> scheduleCheck(), _ -> scheduleCheck());
   }
 }

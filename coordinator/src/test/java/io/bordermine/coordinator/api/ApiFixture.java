@@ -20,6 +20,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
@@ -335,7 +336,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
             new SitePosition(7, 0, reportedBasketCount, 0),
             0,
             "",
-            true,
+            SiteDirective.getDefaultInstance(),
             publishedPositionKnown,
             List.of());
     return CompletableFuture.completedFuture(

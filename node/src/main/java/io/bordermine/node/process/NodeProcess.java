@@ -47,7 +47,6 @@ public final class NodeProcess {
     if (process.role() == Role.COORDINATOR) {
       StoreLayout.checkCoordinatorCount(
           dataDirectory, cluster.listProcesses(Role.COORDINATOR).size());
-      cluster = new RetirementMarkers(file, cluster).removeRetiredSites(cluster);
     }
     NativeLibraries.selectDirectory(dataDirectory.resolve("native"), process.role() == Role.SITE);
     Thread.setDefaultUncaughtExceptionHandler(new CrashHandler());

@@ -12,6 +12,7 @@ import io.bordermine.node.SiteServices;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.Routes;
 import io.bordermine.site.ingestion.SiteRoutes;
@@ -62,8 +63,9 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
         new MembershipApi(
             services.membership(),
             router,
-            (site, node) -> isConfigured(context.cluster(), clusterFile, site, node),
-            new RetirementMarkers(clusterFile, context.cluster()));
+            site -> readConfiguredNodes(clusterFile, site),
+            // The nodes of a local cluster start from this file, so it cannot lack one.
+            context.cluster().caFile() != null);
     return new RoleEndpoints(
         routes -> {
           queries.registerRoutes(routes);
@@ -98,10 +100,11 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
     return new RoleEndpoints(routes::registerRoutes, services::getNotReadyReason);
   }
 
-  /** The nodes of a local cluster start from the coordinator's own file, so it cannot lack one. */
-  private static boolean isConfigured(
-      ClusterConfiguration cluster, Path clusterFile, String site, String node) {
-    return cluster.caFile() == null
-        || ClusterConfiguration.readFile(clusterFile).listHostedSiteIds(node).contains(site);
+  private static List<NodeEndpoint> readConfiguredNodes(Path clusterFile, String site) {
+    ClusterConfiguration cluster = ClusterConfiguration.readFile(clusterFile);
+    return cluster.sites().stream()
+        .filter(configured -> configured.id().equals(site))
+        .flatMap(configured -> cluster.createSiteNodes(configured).listNodes().stream())
+        .toList();
   }
 }

@@ -106,7 +106,7 @@ final class RequestTracker {
   }
 
   void sendReply(Uplink.Link link, Request request, Reply.Builder reply) {
-    reply.getRangesBuilder(0).clearFrom().clearBase();
+    reply.getRangesBuilder(0).clearFrom().clearBase().clearMemberId();
     UpstreamMessage message =
         UpstreamMessage.newBuilder().setReply(reply.setRequestId(request.getId())).build();
     int byteCount = message.getSerializedSize();

@@ -26,11 +26,20 @@ final class Directives {
     if (Epochs.ORDER.compare(epoch, knownEpoch) >= 0) {
       knownEpoch = epoch;
     }
-    directive.getEndedMembershipsList().stream()
-        .filter(ended -> !endedMemberships.contains(ended))
-        .forEach(endedMemberships::add);
+    directive.getEndedMembershipsList().forEach(this::addEndedMembership);
     last = directive;
     received = true;
+  }
+
+  /** A later statement on a member replaces the earlier, whose successors may never have joined. */
+  private void addEndedMembership(EndedMembership added) {
+    endedMemberships.removeIf(ended ->
+        Epochs.isSameMember(ended.getMember(), added.getMember())
+            && ended.getMaxEpoch() < added.getMaxEpoch());
+    if (endedMemberships.stream()
+        .noneMatch(ended -> Epochs.isSameMember(ended.getMember(), added.getMember()))) {
+      endedMemberships.add(added);
+    }
   }
 
   boolean isReceived() {

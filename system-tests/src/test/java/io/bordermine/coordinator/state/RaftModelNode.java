@@ -70,8 +70,6 @@ final class RaftModelNode implements StateLog {
 
   private record Vote(long term, boolean granted, LogProof proof) {}
 
-  private record RaftReply<T>(T payload, List<CopyStatus> supersessions) {}
-
   private interface ReplyHandler<T> {
     void handleReply(T reply) throws IOException;
   }
@@ -336,13 +334,13 @@ final class RaftModelNode implements StateLog {
             if (!peer.gate.allowsPeer(id)) {
               throw new IOException("the gate refuses " + id);
             }
-            return new RaftReply<>(request.executeAt(peer), peer.commitReports.listSupersessions());
+            return request.executeAt(peer);
           }),
           runtime.loop(),
           reply -> {
             if (gate.allowsPeer(channel.peerId)) {
-              commitReports.recordSupersessions(channel.peerId, reply.supersessions());
-              runUnlessDiskFails(() -> handler.handleReply(reply.payload()));
+
+              runUnlessDiskFails(() -> handler.handleReply(reply));
             }
           },
           _ -> {});
@@ -403,11 +401,6 @@ final class RaftModelNode implements StateLog {
   @Override
   public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
     return commitReports.exchangeReports(reports);
-  }
-
-  @Override
-  public void setSupersessionListener(Runnable listener) {
-    commitReports.setSupersessionListener(listener);
   }
 
   @Override

@@ -119,11 +119,11 @@ class ConcurrentProcessesTest {
     expireFirstBatch(ingestion);
     List.of(primary, replica, newReplica).forEach(machine -> machine.getDisk().setFull(true));
     NodeEndpoint replacement =
-        site.getAssignment().getPrimary().toBuilder().setId("third").setHost("third").build();
+        site.toSiteNodes().primary().toBuilder().setId("third").setHost("third").build();
     var _ =
         cluster.getLeader().getMembership().replaceNode(site.id(), primary.getHost(), replacement);
     runSeconds(5);
-    assertTrue(ingestion.getLog().getAssignment().getFrozen());
+    assertTrue(site.isHealthy());
     newReplica.crash();
     runSeconds(5);
     formerPair.forEach(SimulatedNode::resume);

@@ -148,7 +148,7 @@ final class CoordinatorScenario {
     return coordinator
         .getStore()
         .findAssignment(site.id())
-        .map(assignment -> assignment.getPublished().getSequence())
+        .map(assignment -> assignment.getDirective().getKnownPosition().getSequence())
         .orElse(0L);
   }
 

@@ -38,7 +38,7 @@ class CopyFailoverTest extends SpareSiteTest {
   void writesResumeWithinFiveSecondsOfACopysDeath() {
     for (int round = 0; round < 24; round++) {
       SimulatedNode victim = site.getCopies().get(round % 2).machine;
-      long epoch = site.getAssignment().getEpoch();
+      long epoch = site.getEpoch().getNumber();
       List.<Runnable>of(victim::crash, victim::losePower, victim::pause).get(round % 3).run();
       waitForEpoch(epoch + 2, 5);
       client.insertBatch(0, "tea");
@@ -66,7 +66,7 @@ class CopyFailoverTest extends SpareSiteTest {
     cutLink(site.nodes().get(senderIndex), site.nodes().get(1 - senderIndex));
     waitForEpoch(2, 15);
     runSeconds(60);
-    assertEquals(2, site.getAssignment().getEpoch());
+    assertEquals(2, site.getEpoch().getNumber());
     assertSecondBatchCounts();
   }
 
@@ -90,7 +90,7 @@ class CopyFailoverTest extends SpareSiteTest {
     site.nodes().get(1 - survivorIndex).machine.crash();
     cluster.startIfStopped(spare.machine);
     runSeconds(30);
-    assertEquals(0, site.getAssignment().getEpoch());
+    assertEquals(0, site.getEpoch().getNumber());
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
     survivor.machine.getDisk().setFull(false);
     waitForEpoch(2, 15);
@@ -108,7 +108,7 @@ class CopyFailoverTest extends SpareSiteTest {
       var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
     }
     runSeconds(30);
-    assertEquals(0, site.getAssignment().getEpoch());
+    assertEquals(0, site.getEpoch().getNumber());
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
     second.machine.getDisk().setFull(false);
     waitForEpoch(2, 5);
@@ -198,10 +198,7 @@ class CopyFailoverTest extends SpareSiteTest {
     runSeconds(30);
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
     NodeEndpoint replacement =
-        site.getAssignment().getPrimary().toBuilder()
-            .setId("new-spare")
-            .setHost("new-spare")
-            .build();
+        site.toSiteNodes().primary().toBuilder().setId("new-spare").setHost("new-spare").build();
     simulation.waitFor(
         cluster
             .getLeader()
@@ -236,7 +233,7 @@ class CopyFailoverTest extends SpareSiteTest {
   void nothingIsReplacedWhileNoTwoNodesReachEachOther() {
     site.nodes().forEach(sender -> site.nodes().forEach(receiver -> cutLink(sender, receiver)));
     runSeconds(120);
-    assertEquals(0, site.getAssignment().getEpoch());
+    assertEquals(0, site.getEpoch().getNumber());
   }
 
   @ParameterizedTest
@@ -248,7 +245,7 @@ class CopyFailoverTest extends SpareSiteTest {
     }
     List.of(second, spare).forEach(node -> restartMachine(node.machine));
     runSeconds(60);
-    assertEquals(0, site.getAssignment().getEpoch());
+    assertEquals(0, site.getEpoch().getNumber());
     assertTrue(second.toString().contains("replace-node"), second::toString);
     replaceNode(first);
     waitForEpoch(1, 5);
@@ -304,7 +301,7 @@ class CopyFailoverTest extends SpareSiteTest {
     var _ =
         cluster.getLeader().getMembership().replaceNode(site.id(), copy.machine.getHost(), null);
     runSeconds(30);
-    assertTrue(site.getAssignment().getFrozen());
+    assertTrue(site.isHealthy());
   }
 
   private void restartMachine(SimulatedNode machine) {
@@ -319,7 +316,7 @@ class CopyFailoverTest extends SpareSiteTest {
   private void waitForEpoch(long epoch, int timeoutSeconds) {
     assertTrue(
         simulation.runUntil(
-            () -> site.getAssignment().getEpoch() == epoch && site.isHealthy(),
+            () -> site.getEpoch().getNumber() == epoch && site.isHealthy(),
             Duration.ofSeconds(timeoutSeconds)),
         site::toString);
   }

@@ -84,6 +84,6 @@ class MembershipFaultsTest {
     cluster.waitUntilHealthy();
     client.queryCounts("0.1");
     client.checkHistory();
-    return cluster.sites.stream().mapToLong(site -> site.getAssignment().getEpoch()).sum();
+    return cluster.sites.stream().mapToLong(site -> site.getEpoch().getNumber()).sum();
   }
 }

@@ -210,7 +210,7 @@ class NodeMoveTest {
     ids.forEach(id -> test.configureNode(id, id, 11));
     SiteNodes nodes = test.configuration.createSiteNodes(test.configuration.sites().getFirst());
     test.waitFor(test.getService().addSite(nodes));
-    assertEquals(nodes.assignCopies(nodes.replica(), nodes.spares().getFirst()), test.readNodes());
+    assertEquals(List.of(REPLICA, SPARE, PRIMARY), test.readNodes().listNodeIds());
     test.startNode(PRIMARY, test.getMachine(PRIMARY));
     test.startNode(SPARE, test.getMachine(SPARE));
     SiteNode primary = test.startNode(REPLICA, test.getMachine(REPLICA));

@@ -20,12 +20,14 @@ import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
-import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.CommittedLog;
+import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.site.replication.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -34,13 +36,10 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -122,25 +121,40 @@ final class SimulatedCluster {
     }
   }
 
-  /** The roles follow the highest epoch that any of the nodes has stored. */
-  record Site(String id, List<Copy> nodes, Supplier<ClusterConfiguration> cluster) {
+  /**
+   * The roles follow the last epoch of any machine, preferably of a running one.
+   *
+   * @param nodes the nodes in the configuration
+   * @param machines those, and all others that have been set up for the site
+   */
+  record Site(
+      String id, List<Copy> nodes, List<Copy> machines, Supplier<ClusterConfiguration> cluster) {
     Copy primary() {
-      return findAssignedNode(SiteAssignment::getPrimary).orElse(nodes.get(0));
+      return findMember(0);
     }
 
     Copy replica() {
-      return findAssignedNode(SiteAssignment::getReplica).orElse(nodes.get(1));
+      return findMember(1);
     }
 
-    SiteAssignment getAssignment() {
-      return Collections.max(
-          nodes.stream().map(node -> node.getIngestion().getLog().getAssignment()).toList(),
-          Comparator.comparingLong(SiteAssignment::getEpoch));
+    SiteEpoch getEpoch() {
+      return machines.stream()
+          .filter(Copy::hasStarted)
+          .max(
+              Comparator.comparing((Copy copy) ->
+                      copy.machine.isRunning() && copy.getLog().getEpoch().getMembersCount() > 0)
+                  .thenComparing(copy -> copy.getLog().getEpoch(), Epochs.ORDER))
+          .map(copy -> copy.getLog().getEpoch())
+          .orElse(SiteEpoch.getDefaultInstance());
     }
 
-    private Optional<Copy> findAssignedNode(Function<SiteAssignment, NodeEndpoint> role) {
-      String host = role.apply(getAssignment()).getId();
-      return nodes.stream().filter(node -> node.machine.getHost().equals(host)).findFirst();
+    private Copy findMember(int index) {
+      return getEpoch().getMembersList().stream()
+          .skip(index)
+          .limit(1)
+          .flatMap(member -> machines.stream().filter(copy -> copy.getMemberId() == member.getId()))
+          .findFirst()
+          .orElse(nodes.get(index));
     }
 
     SiteNodes toSiteNodes() {
@@ -149,12 +163,12 @@ final class SimulatedCluster {
 
     private SiteConfiguration toConfiguration() {
       return SiteConfiguration.fromProcessIds(
-          id, nodes.stream().map(node -> node.machine.getHost()).toList(), null);
+          id, nodes.stream().map(node -> node.id).toList(), null);
     }
 
     @Override
     public String toString() {
-      return id + nodes;
+      return id + machines;
     }
 
     List<Copy> getCopies() {
@@ -184,7 +198,9 @@ final class SimulatedCluster {
     this.shape = shape;
     raft = shape.coordinatorCount() == 1 ? null : new RaftModel();
     for (int index = 0; index < shape.aggregatorCount(); index++) {
-      addProcess("aggregator-" + index, Role.AGGREGATOR, AggregatorServices::start);
+      String id = "aggregator-" + index;
+      addProcess(id, Role.AGGREGATOR);
+      addMachine(id, id, AggregatorServices::start);
     }
     for (int index = 0; index < shape.siteCount(); index++) {
       createSite();
@@ -206,15 +222,33 @@ final class SimulatedCluster {
   /** Creates the stopped nodes of a site. A running coordinator does not know it. */
   Site createSite() {
     String id = "site-%03d".formatted(sites.size());
-    sites.add(
-        new Site(
-            id,
-            Stream.of("-primary", "-replica", "-spare")
-                .limit(spares ? 3 : 2)
-                .map(suffix -> new Copy(id + suffix))
-                .toList(),
-            this::getConfiguration));
+    List<Copy> nodes = new ArrayList<>();
+    for (String suffix : List.of("-primary", "-replica", "-spare").subList(0, spares ? 3 : 2)) {
+      addProcess(id + suffix, Role.SITE);
+      nodes.add(new Copy(id + suffix, id + suffix));
+    }
+    sites.add(new Site(id, nodes, new ArrayList<>(nodes), this::getConfiguration));
     return sites.getLast();
+  }
+
+  /** Creates a stopped machine for the node {@code id}, which the configuration need not have. */
+  Copy addMachine(Site site, String id, String host) {
+    site.machines().add(new Copy(id, host));
+    return site.machines().getLast();
+  }
+
+  /** Gives the host name of {@code former} to a new, stopped machine with an empty disk. */
+  Copy replaceMachine(Site site, Copy former) {
+    Copy successor = addMachine(site, former.id, former.id + "-" + site.machines().size());
+    simulation.getNetwork().reassignHostName(former.id, successor.machine.getHost());
+    site.nodes().set(site.nodes().indexOf(former), successor);
+    return successor;
+  }
+
+  /** Switches {@code machine} off for good. */
+  void decommission(SimulatedNode machine) {
+    machine.losePower();
+    starters.put(machine.getHost(), () -> {});
   }
 
   void startIfStopped(SimulatedNode machine) {
@@ -278,12 +312,14 @@ final class SimulatedCluster {
     void startRole(NodeContext context) throws IOException;
   }
 
-  private SimulatedNode addProcess(String host, Role role, RoleStarter starter) {
-    SimulatedNode machine = simulation.addNode(host);
+  private void addProcess(String id, Role role) {
     processes.add(
         new ProcessConfiguration(
-            host, role, URI.create("https://" + host + ":1"), 2, null, host, host + ".pid"));
+            id, role, URI.create("https://" + id + ":1"), 2, null, id, id + ".pid"));
+  }
 
+  private SimulatedNode addMachine(String id, String host, RoleStarter starter) {
+    SimulatedNode machine = simulation.addNode(host);
     starters.put(
         host,
         () -> {
@@ -292,7 +328,7 @@ final class SimulatedCluster {
             ClusterConfiguration cluster =
                 configurationsByHost.getOrDefault(host, getConfiguration());
             starter.startRole(
-                new NodeContext(cluster, host, platform, shape.tuning(), createRegistry(host)));
+                new NodeContext(cluster, id, platform, shape.tuning(), createRegistry(host)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -328,23 +364,53 @@ final class SimulatedCluster {
   }
 
   final class Copy {
+    final String id;
     final SimulatedNode machine;
     private @Nullable SiteNode node;
 
-    Copy(String host) {
+    Copy(String id, String host) {
+      this.id = id;
       machine =
-          addProcess(
-              host, Role.SITE, context -> node = SiteServices.start(context).nodes().getFirst());
+          addMachine(id, host, context -> node = SiteServices.start(context).nodes().getFirst());
+    }
+
+    boolean hasStarted() {
+      return node != null;
+    }
+
+    long getMemberId() {
+      return SimulatedPlatform.computeMemberId(machine);
+    }
+
+    ReplicatedLog getLog() {
+      return getIngestion().getLog();
+    }
+
+    String getNotReadyReason() {
+      return requireNonNull(node).getNotReadyReason();
+    }
+
+    /** Returns whether the node votes, and has thus caught up since its start. */
+    boolean isVoter() {
+      return machine.isRunning()
+          && List.of(SiteRole.PRIMARY, SiteRole.REPLICA, SiteRole.VOTING_SPARE)
+              .contains(getLog().getRole());
     }
 
     @Override
     public String toString() {
+      if (!machine.isRunning()) {
+        return machine.getHost() + " (stopped)";
+      }
       CommittedLog.State state = getIngestion().getLog().getState();
-      return machine.isRunning()
-          ? "(epoch %d, sequence %d, serving=%s: %s)"
-              .formatted(
-                  state.epoch(), state.loggedSequence(), state.committed() != null, state.problem())
-          : "stopped";
+      return "%s (%s, epoch %d, sequence %d, serving=%s: %s)"
+          .formatted(
+              machine.getHost(),
+              getLog().getRole(),
+              state.epoch(),
+              state.loggedSequence(),
+              state.committed() != null,
+              state.problem());
     }
 
     IngestionService getIngestion() {
@@ -356,9 +422,11 @@ final class SimulatedCluster {
     }
 
     boolean isRecovered() {
+      if (!machine.isRunning()) {
+        return false;
+      }
       CommittedLog.State state = getIngestion().getLog().getState();
-      return machine.isRunning()
-          && state.committed() != null
+      return state.committed() != null
           && state.problem().matches("(the last write to the log failed: [^;]*)?");
     }
   }
@@ -368,9 +436,8 @@ final class SimulatedCluster {
     private @Nullable CoordinatorServices services;
 
     Coordinator(String host) {
-      machine =
-          addProcess(
-              host, Role.COORDINATOR, context -> services = CoordinatorServices.start(context));
+      addProcess(host, Role.COORDINATOR);
+      machine = addMachine(host, host, context -> services = CoordinatorServices.start(context));
     }
 
     MembershipService getMembership() {

@@ -262,7 +262,7 @@ class SiteOutageTest extends SimulatedClusterTest {
       case LEADER_POWER_LOSS -> leader.machine.losePower();
       case SPARE -> {
         site.primary().machine.losePower();
-        isComplete = () -> site.getAssignment().getEpoch() == 2 && site.isHealthy();
+        isComplete = () -> site.getCopies().contains(site.nodes().getLast()) && site.isHealthy();
       }
       case RETIREMENT -> {
         client.history.startAbsence(cluster.sites.getLast());

@@ -217,7 +217,7 @@ public final class Call {
             recordAttempt(pending, copy, now);
             rangesByLink
                 .computeIfAbsent(copy.link(), _ -> new ArrayList<>())
-                .add(pending.range.toBuilder().setNode(copy.getNode()).build());
+                .add(pending.range.toBuilder().setMemberId(copy.status().getMemberId()).build());
           });
     }
     rangesByLink.forEach(outgoing::sendTo);
@@ -248,7 +248,7 @@ public final class Call {
         asked == null
             ? routing
                 .preferredNodes()
-                .getOrDefault(pending.site.getName(), pending.site.primaryNode)
+                .getOrDefault(pending.site.getName(), pending.site.getPrimaryNode())
             : asked.getNode();
     for (int index = 0; index < copies.size(); index++) {
       SiteCopy copy = copies.get(index);
@@ -299,7 +299,7 @@ public final class Call {
     Map<PendingSite, SiteRange> accepted = new LinkedHashMap<>();
     for (SiteRange range : reply.getRangesList()) {
       PendingSite pending = pendingSites.get(range.getSite());
-      if (pending != null && pending.site.acceptsReply(range)) {
+      if (pending != null) {
         accepted.put(pending, range);
       }
     }

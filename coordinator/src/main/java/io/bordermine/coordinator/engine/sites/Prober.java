@@ -97,7 +97,7 @@ public final class Prober {
   }
 
   public void markChanged(Site site) {
-    site.invalidateCopies();
+    site.followCopies();
     changedSites.add(site);
     context
         .settings()
@@ -180,7 +180,7 @@ public final class Prober {
             site,
             site.getVerified().getPosition(),
             SitePosition.ORIGIN,
-            SiteRange.newBuilder().setEpoch(site.getMember().epoch())));
+            SiteRange.newBuilder().setEpoch(site.getKnownEpoch().getNumber())));
     call.start();
     return call;
   }

@@ -1,14 +1,15 @@
 package io.bordermine.coordinator.engine.sites;
 
+import io.bordermine.coordinator.SiteEpochs;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
-import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
-import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ public final class Site {
 
   private final EventLoop loop;
   private final ChildRegistry children;
-  private final EpochVerifier epochs;
+
   private final Consumer<Site> onVerified;
   private final List<VerifiedPosition> earlierPositions = new ArrayList<>();
   private Membership.Member member;
@@ -46,22 +47,21 @@ public final class Site {
   /** Every sweep reads a site's position or copies, so this measures the loop's work. */
   private long visitCount;
 
-  /** Where sites share machines, the primaries are spread evenly, so scans start there. */
-  String primaryNode = "";
+  /** The last established epoch that a node has reported, or else the logged one. */
+  private SiteEpoch knownEpoch = SiteEpoch.getDefaultInstance();
+
+  private SiteDirective loggedDirective = SiteDirective.getDefaultInstance();
 
   /** A sequence that one log did not pass when it was probed. */
   private long logEndBound = Long.MAX_VALUE;
 
   Site(
-      EventLoop loop,
-      ChildRegistry children,
-      EpochVerifier epochs,
-      Membership.Member member,
-      Consumer<Site> onVerified) {
+      EventLoop loop, ChildRegistry children, Membership.Member member, Consumer<Site> onVerified) {
+
     this.onVerified = onVerified;
     this.loop = loop;
     this.children = children;
-    this.epochs = epochs;
+
     this.member = member;
   }
 
@@ -73,9 +73,22 @@ public final class Site {
     return member;
   }
 
-  void updateMember(Membership.Member updated) {
+  void updateMember(Membership.Member updated, SiteDirective logged) {
     member = updated;
-    invalidateCopies();
+    loggedDirective = logged;
+    if (!SiteEpochs.isSuccessor(knownEpoch, logged.getKnownEpoch())) {
+      knownEpoch = logged.getKnownEpoch();
+    }
+    followCopies();
+  }
+
+  public SiteEpoch getKnownEpoch() {
+    return knownEpoch;
+  }
+
+  /** Where sites share machines, the primaries are spread evenly, so scans start there. */
+  String getPrimaryNode() {
+    return knownEpoch.getMembersCount() == 0 ? "" : knownEpoch.getMembers(0).getNode().getId();
   }
 
   /** Returns the highest verified position. Only such positions are counted or published. */
@@ -157,8 +170,7 @@ public final class Site {
    */
   public long getConfirmedMillis(SitePosition position) {
     for (SiteCopy copy : getCopies()) {
-      if (copy.status().hasCommitted()
-          && copy.status().getEpoch() >= member.epoch()
+      if (provesFreshness(copy.status())
           && copy.status().getLoggedSequence() == verified.getSequence()) {
         verified.confirm(
             0,
@@ -186,21 +198,23 @@ public final class Site {
         : SitePosition.max(counted, minimum.getPosition(getName()));
   }
 
-  void invalidateCopies() {
+  /** Takes the site's epoch from its last heartbeats, and selects the serving copies again. */
+  void followCopies() {
     servingCopies = List.of();
+    for (SiteCopy copy : getCopies()) {
+      SiteEpochs.findEstablishedEpoch(copy.status())
+          .filter(epoch -> SiteEpochs.isSuccessor(epoch, knownEpoch))
+          .filter(_ -> !SiteEpochs.hasEnded(copy.status(), loggedDirective))
+          .ifPresent(epoch -> knownEpoch = epoch);
+    }
   }
 
   public Collection<SiteCopy> getCopies() {
     return children.getCopies(getName());
   }
 
-  public long findCommittedEpoch() {
-    return children.findCommittedEpoch(getName());
-  }
-
-  /** Returns the former hosts of moved nodes, and new hosts that await {@code replace-node}. */
-  public List<SiteCopy> listDisplacedCopies() {
-    return children.listDisplacedCopies(getName());
+  public long findHighestHistoryId() {
+    return children.findHighestHistoryId(getName());
   }
 
   /** Returns the reads of this site since the last call. */
@@ -240,41 +254,25 @@ public final class Site {
     return SitePosition.max(verified.getPosition(), getReportedPosition());
   }
 
-  public boolean isEpochVerified() {
-    return epochs.isVerified(getName());
+  public boolean isServing(SiteCopy copy) {
+    return isReachable(copy) && provesFreshness(copy.status());
   }
 
-  public boolean isServing(SiteCopy copy) {
-    // After the loss of a coordinator's disk, the epoch alone does not exclude a removed node.
-    return isReachable(copy)
-        && (member.nodes().isEmpty() || member.nodes().contains(copy.getNode()))
-        && copy.status().hasCommitted()
-        && isEpochVerified()
-        && (copy.status().getEpoch() >= member.epoch() || mayLackFrozenEpoch(copy.status()));
+  private boolean provesFreshness(CopyStatus report) {
+    return report.hasCommitted() && !report.getUnconfirmed() && !isReplaced(report);
   }
 
   /**
-   * Returns whether a copy whose disk fails writes may answer in the epoch before a frozen one. No
-   * write bypasses it until the next epoch. A former machine is only compared with the processes of
-   * its own epoch, so once a copy has served in the frozen epoch, their positions must be equal.
+   * Returns whether writes may bypass the copy of {@code report}. A copy without a spare answers
+   * alone, so only the coordinators can keep a lost machine that returns from answering.
    */
-  private boolean mayLackFrozenEpoch(CopyStatus status) {
-    return member.frozen()
-        && status.getEpoch() == member.epoch() - 1
-        && status.getHealth() == CopyHealth.DISK_FAILED
-        && (findCommittedEpoch() < member.epoch()
-            || getCopies().stream()
-                .map(SiteCopy::status)
-                .filter(other -> other.getEpoch() == member.epoch() && other.hasCommitted())
-                .anyMatch(other -> other.getCommitted().equals(status.getCommitted())));
-  }
-
-  /** Returns whether the node of {@code range} may answer in the epoch of {@code range}. */
-  boolean acceptsReply(SiteRange range) {
-    return range.getEpoch() >= member.epoch()
-        || getCopies().stream()
-            .filter(copy -> copy.getNode().equals(range.getNode()))
-            .anyMatch(copy -> copy.status().getEpoch() == range.getEpoch() && isServing(copy));
+  public boolean isReplaced(CopyStatus report) {
+    return report.getHistoryId() != knownEpoch.getHistoryId()
+        || SiteEpochs.hasEnded(report, loggedDirective)
+        || (SiteEpochs.isEstablished(knownEpoch)
+            && report.getEpoch() < knownEpoch.getNumber()
+            && SiteEpochs.listCopies(knownEpoch).stream()
+                .noneMatch(copy -> SiteEpochs.isFromMember(report, copy)));
   }
 
   boolean isReachable(SiteCopy copy) {

@@ -7,6 +7,8 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +23,7 @@ import java.util.function.Predicate;
 public final class SiteDirectory {
   private final EventLoop loop;
   private final ChildRegistry children;
-  private final EpochVerifier epochs;
+
   private final ClusterStateStore store;
   private final Set<Site> changedSites = new LinkedHashSet<>();
   private final Set<Site> unreachableSites = new LinkedHashSet<>();
@@ -29,11 +31,10 @@ public final class SiteDirectory {
   private Map<String, Site> sitesByName = Map.of();
   private List<Site> sites = List.of();
 
-  public SiteDirectory(
-      EventLoop loop, ChildRegistry children, EpochVerifier epochs, ClusterStateStore store) {
+  public SiteDirectory(EventLoop loop, ChildRegistry children, ClusterStateStore store) {
     this.loop = loop;
     this.children = children;
-    this.epochs = epochs;
+
     this.store = store;
   }
 
@@ -43,14 +44,14 @@ public final class SiteDirectory {
     for (Membership.Member member : state.membership().members()) {
       Site site =
           findSite(member.site(), member.joinedVersion())
-              .orElseGet(() -> new Site(loop, children, epochs, member, changedSites::add));
-      site.updateMember(member);
-      site.acceptVerified(state.published().getPosition(member.site()), 0);
-      site.primaryNode =
+              .orElseGet(() -> new Site(loop, children, member, changedSites::add));
+      site.updateMember(
+          member,
           store
               .findAssignment(member.site())
-              .map(assignment -> assignment.getPrimary().getId())
-              .orElse("");
+              .map(SiteAssignment::getDirective)
+              .orElse(SiteDirective.getDefaultInstance()));
+      site.acceptVerified(state.published().getPosition(member.site()), 0);
       updated.put(member.site(), site);
     }
     membership = state.membership();
@@ -82,11 +83,8 @@ public final class SiteDirectory {
 
   /** Returns the last heartbeats of the member nodes of {@code site}, connected or not. */
   List<CopyStatus> listReports(Site site) {
-    List<String> nodes = site.getMember().nodes();
-    return children.getCopies(site.getName()).stream()
-        .map(SiteCopy::status)
-        .filter(status -> nodes.isEmpty() || nodes.contains(status.getNode()))
-        .toList();
+
+    return children.getCopies(site.getName()).stream().map(SiteCopy::status).toList();
   }
 
   /** Returns the members, ordered by id. */

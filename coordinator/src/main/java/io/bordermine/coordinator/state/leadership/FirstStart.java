@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.state.leadership;
 
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.Cut;
 import io.bordermine.protocol.wire.CopyStatus;
-import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,17 +29,17 @@ final class FirstStart {
     Cut published = state.getPublishedCut();
     int newSiteCount = 0;
     for (SiteRecord site : state.getSites()) {
-      SiteAssignment assignment = site.getAssignment();
-      List<CopyStatus> copies = reportsBySite.getOrDefault(assignment.getSite(), List.of());
+      SitePair pair = site.getPair();
+      List<CopyStatus> copies = reportsBySite.getOrDefault(pair.getSite(), List.of());
       List<String> newNodes =
           copies.stream()
               .filter(copy -> copy.getFirstLeadershipId() == leadershipId)
               .map(CopyStatus::getNode)
               .toList();
-      if (newNodes.contains(assignment.getPrimary().getId())
-          && newNodes.contains(assignment.getReplica().getId())) {
-        newSiteCount += foundingSites.contains(assignment.getSite()) ? 1 : 0;
-      } else if (published.getPosition(assignment.getSite()).sequence() > 0
+      if (newNodes.contains(pair.getPrimary().getId())
+          && newNodes.contains(pair.getReplica().getId())) {
+        newSiteCount += foundingSites.contains(pair.getSite()) ? 1 : 0;
+      } else if (published.getPosition(pair.getSite()).sequence() > 0
           || copies.stream().anyMatch(copy -> copy.getLoggedSequence() > 0)) {
         return false;
       }

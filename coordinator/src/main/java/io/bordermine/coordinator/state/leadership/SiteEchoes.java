@@ -2,8 +2,8 @@ package io.bordermine.coordinator.state.leadership;
 
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.LogProof;
-import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SiteRole;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -69,13 +69,6 @@ record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
   }
 
   private boolean isAssignedCopy(CopyStatus report) {
-    return state
-        .findSite(report.getSite())
-        .map(SiteRecord::getAssignment)
-        .filter(assignment -> report.getEpoch() == assignment.getEpoch())
-        .filter(assignment ->
-            List.of(assignment.getPrimary().getId(), assignment.getReplica().getId())
-                .contains(report.getNode()))
-        .isPresent();
+    return report.getRole() != SiteRole.VOTING_SPARE && report.getRole() != SiteRole.FOLLOWER;
   }
 }

@@ -49,9 +49,6 @@ public interface StateLog {
     return List.of();
   }
 
-  /** Sets the listener that runs, on any thread, when a peer reports another superseded process. */
-  default void setSupersessionListener(Runnable listener) {}
-
   /** Returns whether the last poll of {@code peerId} has failed. */
   default boolean isPeerSilent(String peerId) {
     return false;

@@ -5,13 +5,15 @@ import static io.bordermine.core.Validation.checkArgument;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteEpoch;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -29,19 +31,25 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
   public Optional<StateChange.Builder> findConfigurationChange(List<SiteNodes> configured) {
     List<SiteNodes> unknown = state.listUnknownSites(configured);
     return unknown.isEmpty()
-        ? configured.stream().flatMap(nodes -> findSiteChange(nodes).stream()).findFirst()
+        ? configured.stream().flatMap(nodes -> findSiteChange(nodes, false).stream()).findFirst()
         : Optional.of(addConfiguredSites(unknown));
   }
 
-  private Optional<StateChange.Builder> findSiteChange(SiteNodes configured) {
+  /** Only an operator lists a node again whose membership has ended. */
+  private Optional<StateChange.Builder> findSiteChange(
+      SiteNodes configured, boolean listsEndedNodes) {
     Optional<SiteRecord> record = state.findSite(configured.site());
     if (record.isEmpty()) {
-      return state
-          .findRetirement(configured.site())
-          .map(retirement ->
-              addRetiredSite(configured, retirement, "added again from the configuration"));
+      // The site is retired. If that is outdated, other sites report the lost change.
+      return Optional.empty();
     }
-    List<String> knownIds = SiteNodes.fromRecord(record.get()).listNodeIds();
+    List<String> knownIds = new ArrayList<>(SiteNodes.fromRecord(record.get()).listNodeIds());
+    if (!listsEndedNodes) {
+      record
+          .get()
+          .getEndedMembershipsList()
+          .forEach(ended -> knownIds.add(ended.getMember().getNode().getId()));
+    }
     List<NodeEndpoint> spares =
         configured.listNodes().stream().filter(node -> !knownIds.contains(node.getId())).toList();
     return spares.isEmpty()
@@ -68,7 +76,7 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
                             + " from the configuration")
                     : createEvent(
                         "create", "", "created the cluster with " + sites.size() + " sites"))
-            .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion(), 0)).toList());
+            .addAllSites(sites.stream().map(site -> site.toRecord(getNextVersion())).toList());
     return markRepeatableAddition(change, sites.stream().map(SiteNodes::site).toList());
   }
 
@@ -96,39 +104,35 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
           missingNodes.isEmpty(),
           "site %s is already a member, with other nodes: %s; `replace-node %1$s NODE --with NODE` moves a node, and `replace-node %1$s NODE` removes a lost spare"
               .formatted(site, missingNodes));
-      return findSiteChange(nodes).orElseGet(StateChange::newBuilder);
+      return findSiteChange(nodes, true).orElseGet(StateChange::newBuilder);
     }
     Optional<MembershipEvent> retirement = state.findRetirement(site);
     if (retirement.isEmpty()) {
       return markRepeatableAddition(
-          updateSite("add", "added", nodes.toRecord(getNextVersion(), 0)), List.of(site));
+          updateSite("add", "added", nodes.toRecord(getNextVersion())), List.of(site));
     }
-    SiteAssignment retired = retirement.get().getRetiredAssignment();
+    SitePair retired = retirement.get().getRetiredPair();
     List<String> copyIds = List.of(retired.getPrimary().getId(), retired.getReplica().getId());
     checkArgument(
         ids.containsAll(copyIds),
         "site %s was retired with its copies on nodes %s; include both, or use a new site id"
             .formatted(site, copyIds));
-    return addRetiredSite(nodes, retirement.get(), "added again");
+    return addRetiredSite(nodes, retirement.get());
   }
 
-  /** Any other assignment could let an outdated or empty node overwrite the retired site's data. */
-  private StateChange.Builder addRetiredSite(
-      SiteNodes nodes, MembershipEvent retirement, String summary) {
-    SiteAssignment former = retirement.getRetiredAssignment();
-    SiteAssignment retired =
-        former.toBuilder()
-            .setPrimary(updatePorts(former.getPrimary(), nodes))
-            .setReplica(updatePorts(former.getReplica(), nodes))
-            .build();
-    SiteRecord record =
+  /** The site keeps its history and its ended memberships, and gets the requested addresses. */
+  private StateChange.Builder addRetiredSite(SiteNodes nodes, MembershipEvent retirement) {
+    SitePair pair = retirement.getRetiredPair();
+    SiteEpoch copies =
+        new SiteNodes(nodes.site(), pair.getPrimary(), pair.getReplica(), List.of())
+            .createSeedEpoch();
+    SiteRecord.Builder record =
         nodes
-            .assignCopies(retired.getPrimary(), retired.getReplica())
-            .toRecord(getNextVersion(), retired.getEpoch())
-            .toBuilder()
-            .setAssignment(retired)
-            .build();
-    StateChange.Builder change = updateSite("add", summary, record);
+            .withRoles(copies)
+            .applyTo(retirement.getRetiredRecord())
+            .setJoinedVersion(getNextVersion());
+    record.getPairBuilder().setEpoch(pair.getEpoch());
+    StateChange.Builder change = updateSite("add", "added again", record.build());
     if (!retirement.hasRetiredPosition()) {
       return change.addUncertainSites(nodes.site());
     }
@@ -136,19 +140,11 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
     return change.addSiteIndexes(siteIndex).addPositions(retirement.getRetiredPosition());
   }
 
-  /** The former ports may have been reused. Another host is another disk, and needs a move. */
-  private static NodeEndpoint updatePorts(NodeEndpoint former, SiteNodes requested) {
-    return requested
-        .findNode(former.getId())
-        .filter(node -> node.getHost().equals(former.getHost()))
-        .orElse(former);
-  }
-
   public StateChange.Builder retireSite(String site) {
     if (state.findSite(site).isEmpty() && state.findRetirement(site).isPresent()) {
       return StateChange.newBuilder();
     }
-    SiteAssignment assignment = state.getSite(site).getAssignment();
+    SiteRecord record = state.getSite(site);
     checkArgument(state.getSites().size() > 1, "site " + site + " is the last member");
     return StateChange.newBuilder()
         .addEvents(
@@ -156,30 +152,28 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
                     "retire",
                     site,
                     site + ": retired at published sequence " + getPublishedSequence(site))
-                .setRetiredAssignment(assignment)
+                .setRetiredPair(SiteView.withRoles(record).getPair())
+                .setRetiredRecord(record)
                 .setRetiredPosition(Positions.encode(state.getPublishedCut().getPosition(site))))
         .addRetiredSites(site);
   }
 
-  public StateChange.Builder restoreSite(SiteRecord current, long epoch) {
-    requireUnchanged(current);
-    String site = current.getAssignment().getSite();
-    SiteRecord.Builder next =
-        SiteNodes.fromRecord(current).toRecord(getNextVersion(), epoch).toBuilder();
-    next.getAssignmentBuilder().setAcceptedLossEpoch(epoch);
+  /** Logs {@code change}. With another history, the site is a new member without a position. */
+  public StateChange.Builder changeSite(SiteChange change) {
+    requireUnchanged(change.observed());
+    if (change.next().getKnownEpoch().getHistoryId()
+        == change.observed().getKnownEpoch().getHistoryId()) {
+      return updateSite("replace", change.summary(), change.next());
+    }
+    long sequence = getPublishedSequence(change.observed().getPair().getSite());
     return updateSite(
         "restore",
-        "restored as a new member, discarding published sequence " + getPublishedSequence(site),
-        next.build());
-  }
-
-  public StateChange.Builder reassignSite(SiteObservation.Reassignment change) {
-    requireUnchanged(change.observed());
-    return updateSite("replace", change.reason(), change.next());
+        change.summary() + ", discarding published sequence " + sequence,
+        change.next().toBuilder().setJoinedVersion(getNextVersion()).build());
   }
 
   private void requireUnchanged(SiteRecord observed) {
-    String site = observed.getAssignment().getSite();
+    String site = observed.getPair().getSite();
     if (!state.getSite(site).equals(observed)) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "the nodes of site " + site + " changed concurrently");
@@ -195,17 +189,17 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
   }
 
   private StateChange.Builder updateSite(String type, String summary, SiteRecord record) {
-    SiteAssignment assignment = record.getAssignment();
+    SitePair pair = SiteView.withRoles(record).getPair();
     String description =
         "%s: %s (epoch %d, primary %s, replica %s)"
             .formatted(
-                assignment.getSite(),
+                pair.getSite(),
                 summary,
-                assignment.getEpoch(),
-                assignment.getPrimary().getId(),
-                assignment.getReplica().getId());
+                pair.getEpoch(),
+                pair.getPrimary().getId(),
+                pair.getReplica().getId());
     return StateChange.newBuilder()
-        .addEvents(createEvent(type, assignment.getSite(), description))
+        .addEvents(createEvent(type, pair.getSite(), description))
         .addSites(record);
   }
 

@@ -10,6 +10,8 @@ import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.SiteAssignment;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,14 +79,27 @@ public final class ClusterState {
     return Optional.ofNullable(members.indexes.get(site)).map(members.sites::get);
   }
 
-  /** Returns the assignment of a member as its nodes receive it, with its published position. */
+  /** Returns what the log holds for the nodes of a member. */
   public Optional<SiteAssignment> findAssignment(String site) {
     return Optional.ofNullable(members.indexes.get(site))
-        .map(index ->
-            members.sites.get(index).getAssignment().toBuilder()
-                .setPublished(Positions.encode(positions[index]))
-                .addAllMemberNodes(SiteNodes.fromRecord(members.sites.get(index)).listNodes())
-                .build());
+        .map(index -> {
+          SiteRecord record = members.sites.get(index);
+          return SiteAssignment.newBuilder()
+              .setSite(site)
+              .setDirective(
+                  SiteDirective.newBuilder()
+                      .setKnownEpoch(getLoggedEpoch(record))
+                      .setKnownPosition(Positions.encode(positions[index]))
+                      .addAllEndedMemberships(record.getEndedMembershipsList())
+                      .addAllNodes(SiteNodes.fromRecord(record).listNodes()))
+              .build();
+        });
+  }
+
+  public static SiteEpoch getLoggedEpoch(SiteRecord record) {
+    return record.hasKnownEpoch()
+        ? record.getKnownEpoch()
+        : SiteNodes.fromRecord(record).createSeedEpoch();
   }
 
   public SiteRecord getSite(String site) {
@@ -95,7 +110,7 @@ public final class ClusterState {
 
   public Optional<MembershipEvent> findRetirement(String site) {
     return members.events.reversed().stream()
-        .filter(event -> event.hasRetiredAssignment() && event.getSite().equals(site))
+        .filter(event -> event.hasRetiredPair() && event.getSite().equals(site))
         .findFirst();
   }
 
@@ -132,7 +147,7 @@ public final class ClusterState {
     return Stream.concat(
             getMembership().getSites().stream(),
             members.events.stream()
-                .filter(MembershipEvent::hasRetiredAssignment)
+                .filter(MembershipEvent::hasRetiredPair)
                 .map(MembershipEvent::getSite))
         .distinct();
   }
@@ -202,7 +217,7 @@ public final class ClusterState {
   }
 
   private SitePosition getRetainedPosition(SiteRecord site) {
-    Integer index = members.indexes.get(site.getAssignment().getSite());
+    Integer index = members.indexes.get(site.getPair().getSite());
     return index != null && members.sites.get(index).getJoinedVersion() == site.getJoinedVersion()
         ? positions[index]
         : SitePosition.ORIGIN;
@@ -211,22 +226,16 @@ public final class ClusterState {
   private Members changeMembers(StateChange change) {
     Map<String, SiteRecord> sites = new TreeMap<>();
     Stream.concat(members.sites.stream(), change.getSitesList().stream())
-        .forEach(site -> sites.put(site.getAssignment().getSite(), site));
+        .forEach(site -> sites.put(site.getPair().getSite(), site));
     change.getRetiredSitesList().forEach(sites::remove);
     List<MembershipEvent> events =
         Stream.concat(members.events.stream(), change.getEventsList().stream()).toList();
-    AcceptedLosses.applyLoggedLosses(sites, events);
+
     Map<String, Integer> indexes = new HashMap<>();
     List<Membership.Member> memberList = new ArrayList<>();
     sites.forEach((id, site) -> {
       indexes.put(id, memberList.size());
-      memberList.add(
-          new Membership.Member(
-              id,
-              site.getJoinedVersion(),
-              site.getAssignment().getEpoch(),
-              site.getAssignment().getFrozen(),
-              SiteNodes.fromRecord(site).listNodeIds()));
+      memberList.add(new Membership.Member(id, site.getJoinedVersion()));
     });
     return new Members(
         new Membership(events.getLast().getVersion(), memberList),

@@ -1,23 +1,27 @@
 package io.bordermine.coordinator.state.model;
 
+import io.bordermine.coordinator.SiteEpochs;
+import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.protocol.wire.SiteAssignment;
-import java.util.ArrayList;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The nodes of one site when it joins. A spare holds no copy until it replaces another node. */
+/** The addresses of one site's nodes. The roles are those with which a new site starts. */
 public record SiteNodes(
     String site, NodeEndpoint primary, NodeEndpoint replica, List<NodeEndpoint> spares) {
   public static SiteNodes fromRecord(SiteRecord record) {
-    SiteAssignment assignment = record.getAssignment();
+    SitePair pair = record.getPair();
     return new SiteNodes(
-        assignment.getSite(),
-        assignment.getPrimary(),
-        assignment.getReplica(),
-        record.getSparesList());
+        pair.getSite(), pair.getPrimary(), pair.getReplica(), record.getSparesList());
+  }
+
+  /** {@code nodes} lists the primary, the replica and then the spares. */
+  public static SiteNodes fromList(String site, List<NodeEndpoint> nodes) {
+    return new SiteNodes(site, nodes.get(0), nodes.get(1), nodes.stream().skip(2).toList());
   }
 
   /** Returns the primary, the replica and then the spares. */
@@ -33,39 +37,38 @@ public record SiteNodes(
     return listNodes().stream().filter(node -> node.getId().equals(id)).findFirst();
   }
 
-  /** Returns the node that holds the other copy; empty unless {@code id} holds one. */
-  public Optional<NodeEndpoint> findPeer(String id) {
-    if (id.equals(primary.getId())) {
-      return Optional.of(replica);
-    }
-    return id.equals(replica.getId()) ? Optional.of(primary) : Optional.empty();
+  /** Returns these nodes with the roles that they have in {@code epoch}. */
+  public SiteNodes withRoles(SiteEpoch epoch) {
+    Stream<NodeEndpoint> copies =
+        SiteEpochs.listCopies(epoch).stream()
+            .map(copy -> findNode(copy.getNode().getId()).orElse(copy.getNode()));
+    return fromList(site, Stream.concat(copies, listNodes().stream()).distinct().toList());
   }
 
-  /** Assigns the two copies. All other nodes become spares. */
-  public SiteNodes assignCopies(NodeEndpoint newPrimary, NodeEndpoint newReplica) {
-    List<NodeEndpoint> others = new ArrayList<>(spares);
-    others.addAll(List.of(primary, replica));
-    others.removeIf(node -> List.of(newPrimary.getId(), newReplica.getId()).contains(node.getId()));
-    return new SiteNodes(site, newPrimary, newReplica, List.copyOf(others));
-  }
-
-  /** Puts {@code endpoint} in the role of the node {@code id}. */
+  /** Puts {@code endpoint} at the index of the node {@code id}, or last if there is none. */
   public SiteNodes substituteNode(String id, NodeEndpoint endpoint) {
-    List<NodeEndpoint> nodes =
-        listNodes().stream().map(node -> node.getId().equals(id) ? endpoint : node).toList();
-    return new SiteNodes(site, nodes.get(0), nodes.get(1), nodes.subList(2, nodes.size()));
+    Stream<NodeEndpoint> nodes =
+        listNodes().stream().map(node -> node.getId().equals(id) ? endpoint : node);
+    return fromList(site, Stream.concat(nodes, Stream.of(endpoint)).distinct().toList());
   }
 
-  public SiteRecord toRecord(long joinedVersion, long epoch) {
-    return SiteRecord.newBuilder()
-        .setAssignment(
-            SiteAssignment.newBuilder()
-                .setSite(site)
-                .setEpoch(epoch)
-                .setPrimary(primary)
-                .setReplica(replica))
-        .setJoinedVersion(joinedVersion)
-        .addAllSpares(spares)
+  /** Returns the epoch from which the nodes of a new site start their first one. */
+  public SiteEpoch createSeedEpoch() {
+    return SiteEpoch.newBuilder()
+        .addMembers(SiteMember.newBuilder().setNode(primary))
+        .addMembers(SiteMember.newBuilder().setNode(replica))
         .build();
+  }
+
+  public SiteRecord toRecord(long joinedVersion) {
+    return applyTo(SiteRecord.newBuilder().setJoinedVersion(joinedVersion).build()).build();
+  }
+
+  /** Returns {@code record} with these nodes. */
+  public SiteRecord.Builder applyTo(SiteRecord record) {
+    return record.toBuilder()
+        .setPair(record.getPair().toBuilder().setSite(site).setPrimary(primary).setReplica(replica))
+        .clearSpares()
+        .addAllSpares(spares);
   }
 }

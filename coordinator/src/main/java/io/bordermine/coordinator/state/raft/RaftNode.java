@@ -97,7 +97,7 @@ public final class RaftNode implements Closeable {
     long snapshotIndex = directory.prepareFiles();
     policy = new LeadershipPolicy(settings.id());
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
-    transport = new RaftTransport(runtime, settings.peers(), gate, commitReports);
+    transport = new RaftTransport(runtime, settings.peers(), gate);
     threads = new RaftThreadGroup(settings.id());
     stateMachine = new RaftStateMachine(onRoleChange);
     Path logDirectory = settings.getLogDirectory();
@@ -306,7 +306,7 @@ public final class RaftNode implements Closeable {
       directory.syncSnapshots();
     }
     prepareAcknowledgement();
-    return reply.addAllSupersessions(commitReports.listSupersessions());
+    return reply;
   }
 
   private PeerStatus.Builder answerPoll(PeerStatusRequest request) throws IOException {

@@ -288,11 +288,6 @@ public final class RaftStateLog implements StateLog {
   }
 
   @Override
-  public void setSupersessionListener(Runnable listener) {
-    commitReports.setSupersessionListener(listener);
-  }
-
-  @Override
   public void setReachableSiteCount(int siteCount) {
     node.ifPresent(current -> current.setReachableSiteCount(siteCount));
   }

@@ -61,7 +61,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private static final Duration REJECTION_DELAY = Duration.ofMillis(200);
 
   private final RecoveryGate gate;
-  private final CommitReportExchange commitReports;
+
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
@@ -70,13 +70,9 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private long votedTerm;
   private LogProof voterProof = LogProof.POSSIBLY_STALE;
 
-  RaftTransport(
-      NodeRuntime runtime,
-      List<NodeEndpoint> peers,
-      RecoveryGate gate,
-      CommitReportExchange commitReports) {
+  RaftTransport(NodeRuntime runtime, List<NodeEndpoint> peers, RecoveryGate gate) {
     this.gate = gate;
-    this.commitReports = commitReports;
+
     peers.forEach(peer ->
         channels.put(
             peer.getId(), new PeerChannel(runtime, peer, PeerChannel.RAFT_SERVICE, CALL_TIMEOUT)));
@@ -264,7 +260,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
       throw timeout;
     }
     requireAllowedPeer(peerId);
-    commitReports.recordSupersessions(peerId, reply.getSupersessionsList());
+
     return reply;
   }
 

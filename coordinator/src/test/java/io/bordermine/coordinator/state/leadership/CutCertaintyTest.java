@@ -8,10 +8,10 @@ import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
+import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
-import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.simulation.Simulation;
 import java.io.IOException;
@@ -30,9 +30,7 @@ class CutCertaintyTest {
       ClusterState.EMPTY.applyChange(
           StateChange.newBuilder()
               .addEvents(MembershipEvent.newBuilder().setVersion(1).setSite("north"))
-              .addSites(
-                  SiteRecord.newBuilder()
-                      .setAssignment(SiteAssignment.newBuilder().setSite("north")))
+              .addSites(SiteRecord.newBuilder().setPair(SitePair.newBuilder().setSite("north")))
               .build());
 
   private int remainingFailureCount;

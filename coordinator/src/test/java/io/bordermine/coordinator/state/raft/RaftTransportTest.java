@@ -10,7 +10,6 @@ import io.bordermine.coordinator.state.io.PeerChannel;
 import io.bordermine.coordinator.state.log.LogPositions;
 import io.bordermine.coordinator.state.wire.PeerReply;
 import io.bordermine.coordinator.state.wire.PeerStatus;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
@@ -23,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -45,7 +43,6 @@ class RaftTransportTest {
 
   @AutoClose private final TcpNetwork network = new TcpNetwork("test", null, 1);
   @AutoClose private final ProcessExecutors executors = new ProcessExecutors(1, 1);
-  private final CommitReportExchange commitReports = new CommitReportExchange();
   private final NodeRuntime runtime;
   private final RaftTransport transport;
 
@@ -59,7 +56,7 @@ class RaftTransportTest {
     var gate = new RecoveryGate("a", List.of("b"), new Random(1));
     var position = LogPositions.createPosition(1, 1, 1);
     gate.recordStatus("b", PeerStatus.newBuilder().setPosition(position).build(), position);
-    transport = new RaftTransport(runtime, List.of(follower.build()), gate, commitReports);
+    transport = new RaftTransport(runtime, List.of(follower.build()), gate);
   }
 
   private void serveRejections(Executor executor) {
@@ -74,23 +71,6 @@ class RaftTransportTest {
             PeerChannel.RAFT_SERVICE,
             executor,
             _ -> PeerReply.newBuilder().setPayload(ByteString.copyFrom(rejection)));
-  }
-
-  @Test
-  void supersessionInAReplyIsReportedBeforeRatisGetsTheReply() throws IOException {
-    var report = CopyStatus.newBuilder().setSite("site").setSupersededProcessId(7).build();
-    var _ =
-        PeerChannel.serveRequests(
-            runtime,
-            PeerChannel.RAFT_SERVICE,
-            Runnable::run,
-            _ -> PeerReply.newBuilder().addSupersessions(report));
-    AtomicInteger notificationCount = new AtomicInteger();
-    commitReports.setSupersessionListener(notificationCount::incrementAndGet);
-    var _ = transport.appendEntries(REQUEST);
-    assertEquals(1, notificationCount.get());
-    commitReports.recordStatus("b", PeerStatus.getDefaultInstance());
-    assertEquals(List.of(report), commitReports.exchangeReports(List.of()));
   }
 
   @Test
