@@ -26,20 +26,17 @@ final class Directives {
     if (Epochs.ORDER.compare(epoch, knownEpoch) >= 0) {
       knownEpoch = epoch;
     }
-    directive.getEndedMembershipsList().forEach(this::addEndedMembership);
+    for (EndedMembership ended : directive.getEndedMembershipsList()) {
+      // A repeated statement about a machine replaces the earlier one.
+      endedMemberships.removeIf(earlier ->
+          Epochs.isSameMember(earlier.getMember(), ended.getMember())
+              && earlier.getMaxEpoch() <= ended.getMaxEpoch());
+      if (!hasEnded(ended.getMember(), ended.getMaxEpoch())) {
+        endedMemberships.add(ended);
+      }
+    }
     last = directive;
     received = true;
-  }
-
-  /** A later statement on a member replaces the earlier, whose successors may never have joined. */
-  private void addEndedMembership(EndedMembership added) {
-    endedMemberships.removeIf(ended ->
-        Epochs.isSameMember(ended.getMember(), added.getMember())
-            && ended.getMaxEpoch() < added.getMaxEpoch());
-    if (endedMemberships.stream()
-        .noneMatch(ended -> Epochs.isSameMember(ended.getMember(), added.getMember()))) {
-      endedMemberships.add(added);
-    }
   }
 
   boolean isReceived() {
@@ -55,10 +52,13 @@ final class Directives {
   }
 
   boolean hasEnded(SiteMember member, SiteEpoch epoch) {
+    return hasEnded(member, epoch.getNumber());
+  }
+
+  private boolean hasEnded(SiteMember member, long epochNumber) {
     return endedMemberships.stream()
         .anyMatch(ended ->
-            epoch.getNumber() <= ended.getMaxEpoch()
-                && Epochs.isSameMember(ended.getMember(), member));
+            epochNumber <= ended.getMaxEpoch() && Epochs.isSameMember(ended.getMember(), member));
   }
 
   /** Returns the number that a new epoch must exceed, so that no earlier statement covers it. */

@@ -257,6 +257,7 @@ public final class EpochState {
           case IDLE -> joinAsSpare();
           case JOINED -> surveyorId == 0 ? continueSuccession() : continueSurvey();
           case STORED -> surveyorId == 0 ? startStoredEpoch() : continueSurvey();
+          case RECONCILING -> followVoters();
           case VOTING -> acceptSuccession() || proposeSuccession();
           default -> false;
         }
@@ -519,6 +520,16 @@ public final class EpochState {
       own.setPhase(Phase.IDLE);
     }
     return true;
+  }
+
+  /** The primary votes first, and may end before it tells the replica. */
+  private boolean followVoters() {
+    boolean reconciled = peers.listHeard().stream().anyMatch(isInChange(Phase.VOTING));
+    if (reconciled) {
+      serving = true;
+      startVoting(Epochs.getMinGeneration(own.getEpoch()) + 1);
+    }
+    return reconciled;
   }
 
   private void startVoting(long generation) {

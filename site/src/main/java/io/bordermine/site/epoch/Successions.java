@@ -67,7 +67,15 @@ final class Successions {
   }
 
   private Optional<SiteEpoch.Builder> findFailover(NodeState own) {
+    // The other copy may be replacing this one, which must not win that race with a bad disk.
+    boolean partnerLeads =
+        peers
+            .findConnected(getPartnerId(own))
+            .filter(partner -> partner.getChangeId() != own.getChangeId())
+            .filter(partner -> partner.hasChange() && partner.getEngaged())
+            .isPresent();
     return findVoter(own.getEpoch().getSpareProcess(), own)
+        .filter(_ -> !partnerLeads)
         .filter(peers::isFresh)
         .filter(spare ->
             findInEpoch(getPartnerId(own), own)

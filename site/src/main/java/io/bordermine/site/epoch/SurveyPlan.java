@@ -162,7 +162,7 @@ final class SurveyPlan {
   /** Puts the best log into the pair. Reconciliation gives it to the other, in either role. */
   private List<NodeState> orderMembers() {
     Comparator<NodeState> bestLogFirst =
-        Comparator.<NodeState>comparingLong(state -> state.getEpoch().getHistoryId())
+        Comparator.comparing(this::holdsCurrentHistory)
             .thenComparingLong(NodeState::getGeneration)
             .thenComparingLong(NodeState::getLength)
             .reversed();
@@ -179,9 +179,16 @@ final class SurveyPlan {
     return ordered;
   }
 
+  private boolean holdsCurrentHistory(NodeState state) {
+    SiteEpoch epoch = state.getEpoch();
+    return historyId == 0
+        || (epoch.getHistoryId() == historyId
+            && Epochs.getReconciledEpoch(state.getGeneration()) >= epoch.getHistoryEpoch());
+  }
+
   /** An interrupted reconciliation commits records without storing a generation. */
-  private static long countRecordsBeyond(NodeState state, NodeState best) {
-    return state.getEpoch().getHistoryId() < best.getEpoch().getHistoryId()
+  private long countRecordsBeyond(NodeState state, NodeState best) {
+    return holdsCurrentHistory(best) && !holdsCurrentHistory(state)
         ? 0
         : Math.max(0, state.getCommitted() - best.getCommitted());
   }

@@ -43,7 +43,10 @@ class SlowDiskTest {
       var _ = site.primary.insertBatch("slow-" + second);
       site.runSeconds(1);
     }
-    assertEquals(SiteRole.REPLICA, site.spare.getLog().getRole());
+    assertEquals(
+        SiteRole.REPLICA,
+        site.spare.getLog().getRole(),
+        () -> List.of(site.primary, site.replica, site.spare).toString());
     for (int batch = 0; batch < 100; batch++) {
       var write = site.getPrimary().insertBatch("fast-" + batch);
       site.simulation.waitFor(write, Duration.ofMillis(200));

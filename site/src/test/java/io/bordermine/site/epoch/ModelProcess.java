@@ -1,0 +1,266 @@
+package io.bordermine.site.epoch;
+
+import static io.bordermine.site.epoch.ModelSite.isPrefix;
+
+import com.google.protobuf.TextFormat;
+import io.bordermine.protocol.wire.Position;
+import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.site.epoch.EpochState.DiskTask;
+import io.bordermine.site.epoch.EpochState.Duty;
+import io.bordermine.site.epoch.wire.DiskCondition;
+import io.bordermine.site.epoch.wire.NodeState;
+import io.bordermine.site.epoch.wire.Phase;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a real {@link EpochState}, as a node does, with a model of its log and its network. */
+final class ModelProcess {
+  private static final long TICK_MILLIS = 500;
+
+  final ModelMachine machine;
+  final EpochState epochs;
+
+  /** The real duration of a tick, since clocks may be wrong. */
+  long tickMillis = TICK_MILLIS;
+
+  DiskCondition diskCondition = DiskCondition.HEALTHY;
+  Duty duty = Duty.NONE;
+
+  /** A primary's connection, or the last one that a replica has accepted. */
+  @Nullable ModelSession session;
+
+  private final ModelSite site;
+  private final Set<String> knownNodeIds;
+  private final List<Runnable> deferredTasks = new ArrayList<>();
+  private NodeState sent;
+  private boolean paused;
+  private boolean caughtUp;
+
+  /** {@code bundle} has the node ids whose addresses the process starts with. */
+  ModelProcess(ModelSite site, ModelMachine machine, Set<String> bundle) {
+    this.site = site;
+    this.machine = machine;
+    knownNodeIds = new HashSet<>(bundle);
+    epochs = new EpochState(machine.member, site.random);
+    sent = epochs.getState();
+    schedule(
+        site.drawDelay(),
+        () -> epochs.onRecovered(machine.disk.epoch(), machine.disk.generation()));
+    schedule(1, this::runTick);
+  }
+
+  long getId() {
+    return sent.getProcessId();
+  }
+
+  void setPaused(boolean value) {
+    paused = value;
+    if (!paused) {
+      deferredTasks.forEach(task -> schedule(site.random.nextInt(3), task));
+      deferredTasks.clear();
+    }
+  }
+
+  void schedule(long delayMillis, Runnable task) {
+    site.schedule(
+        delayMillis,
+        () -> {
+          if (paused) {
+            deferredTasks.add(task);
+          } else if (machine.process == this) {
+            task.run();
+            applyState();
+          }
+        });
+  }
+
+  void receiveDirective(SiteDirective directive) {
+    directive.getNodesList().forEach(node -> knownNodeIds.add(node.getId()));
+    addAddresses(directive.getKnownEpoch());
+    epochs.onDirective(directive);
+  }
+
+  void stop() {
+    if (!paused) {
+      epochs.onStop();
+      applyState();
+    }
+  }
+
+  private void runTick() {
+    epochs.onTick(TICK_MILLIS);
+    applyState();
+    addAddresses(sent.getEpoch());
+    epochs.listHeardPeers().forEach(peer -> addAddresses(peer.getEpoch()));
+    sendState();
+    if (duty.role() == SiteRole.PRIMARY) {
+      continueSession();
+    } else if (duty.role() == SiteRole.FOLLOWER) {
+      followCopy();
+    }
+    startRead();
+    schedule(tickMillis, this::runTick);
+  }
+
+  private void addAddresses(SiteEpoch epoch) {
+    for (SiteMember member : epoch.getMembersList()) {
+      knownNodeIds.add(member.getNode().getId());
+    }
+  }
+
+  private void applyState() {
+    if (!epochs.getDuty().equals(duty)) {
+      session = epochs.getDuty().role() == duty.role() ? session : null;
+      caughtUp = false;
+      duty = epochs.getDuty();
+      if (duty.role() == SiteRole.PRIMARY) {
+        schedule(0, this::continueSession);
+      }
+    }
+    if (epochs.getState().getPhase() != Phase.STOPPED
+        && (sent.getDisk() != diskCondition || sent.getCaughtUp() != caughtUp)) {
+      epochs.onCondition(diskCondition, caughtUp);
+      schedule(0, () -> {});
+    }
+    epochs.takeDiskTask().ifPresent(this::startDiskTask);
+    if (epochs.isServing()) {
+      site.exposeLog(machine.disk.getCommittedLog());
+    }
+    if (epochs.getState().getVersion() != sent.getVersion()) {
+      Phase previous = sent.getPhase();
+      sent = epochs.getState();
+      sendState();
+      if (sent.getPhase() != previous) {
+        site.onPhaseChange.run();
+      }
+    }
+  }
+
+  private void startDiskTask(DiskTask task) {
+    schedule(
+        site.drawDelay(),
+        () -> {
+          if (task instanceof DiskTask.StoreEpoch store) {
+            machine.writeEpoch(store.epoch());
+            if (store.generation() != 0) {
+              machine.writeGeneration(store.generation());
+            }
+            schedule(site.drawDelay(), () -> epochs.onEpochStored(store.epoch()));
+          } else {
+            ModelMachine.Disk disk = machine.disk;
+            epochs.onLogRead(disk.generation(), disk.log().size(), disk.committed());
+          }
+        });
+  }
+
+  private void sendState() {
+    NodeState state = sent;
+    for (ModelProcess other : site.listProcesses()) {
+      if (other != this && (knowsAddress(other) || other.knowsAddress(this))) {
+        site.send(this, other, () -> other.epochs.onPeerState(state));
+      }
+    }
+  }
+
+  private boolean knowsAddress(ModelProcess other) {
+    return knownNodeIds.contains(other.machine.member.getNode().getId());
+  }
+
+  private void continueSession() {
+    if (duty.role() != SiteRole.PRIMARY) {
+      return;
+    }
+    if (session == null || session.hasTimedOut()) {
+      session =
+          site.findProcess(duty.epoch().getReplicaProcess())
+              .map(replica -> new ModelSession(site, this, replica))
+              .orElse(null);
+    }
+    if (session != null) {
+      session.startExchange();
+    }
+  }
+
+  private void followCopy() {
+    Duty followed = duty;
+    List<Integer> committed = machine.disk.getCommittedLog();
+    SiteEpoch epoch = followed.epoch();
+    long sourceId =
+        site.random.nextBoolean() ? epoch.getPrimaryProcess() : epoch.getReplicaProcess();
+    site.findProcess(sourceId)
+        .ifPresent(
+            source -> site.send(this, source, () -> source.feedLog(this, followed, committed)));
+  }
+
+  private void feedLog(ModelProcess follower, Duty followed, List<Integer> followerLog) {
+    if (!epochs.isServing() || duty.epoch().getId() != followed.epoch().getId()) {
+      return;
+    }
+    if (!isPrefix(followerLog, machine.disk.log())) {
+      epochs.onLogInvalid(Position.getDefaultInstance());
+      return;
+    }
+    List<Integer> log = machine.disk.getCommittedLog();
+    site.send(this, follower, () -> follower.storeFollowedLog(followed, log));
+  }
+
+  private void storeFollowedLog(Duty followed, List<Integer> log) {
+    if (!duty.equals(followed)) {
+      return;
+    }
+    if (log.size() > machine.disk.committed()) {
+      machine.writeLog(isPrefix(log, machine.disk.log()) ? machine.disk.log() : log, log.size());
+    }
+    caughtUp = true;
+    if (epochs.getVotedEpochId() == followed.epoch().getId()) {
+      site.damaged.remove(machine);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "%n%s: %s in epoch %d.%d of %s, generation %x, %s, %s"
+        .formatted(
+            machine,
+            sent.getPhase(),
+            sent.getEpoch().getHistoryId(),
+            sent.getEpoch().getNumber(),
+            sent.getEpoch().getMembersList().stream().map(SiteMember::getId).toList(),
+            machine.disk.generation(),
+            duty.role(),
+            epochs
+                .findWait()
+                .map(TextFormat.printer().emittingSingleLine(true)::printToString)
+                .orElse("no wait"));
+  }
+
+  private void startRead() {
+    List<Integer> expected = site.acknowledgedLog;
+    long epochId = epochs.getVotedEpochId();
+    if (epochs.isServing() && !epochs.needsConfirmation()) {
+      site.answerRead(machine, expected);
+    } else if (epochs.isServing() && epochId != 0) {
+      ModelProcess other = site.chooseElement(site.listProcesses());
+      Runnable answer =
+          () -> {
+            if (epochs.getVotedEpochId() == epochId) {
+              site.answerRead(machine, expected);
+            }
+          };
+      site.send(
+          this,
+          other,
+          () -> {
+            if (other != this && other.epochs.getVotedEpochId() == epochId) {
+              site.send(other, this, answer);
+            }
+          });
+    }
+  }
+}
