@@ -1,6 +1,7 @@
 package io.bordermine.site;
 
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.LogSettings;
@@ -74,6 +75,10 @@ public record SiteSettings(
   /** Returns the date of a wall-clock reading in the site's time zone. */
   public LocalDate toDate(long timeMillis) {
     return LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), timeZone);
+  }
+
+  public SiteMember getMember() {
+    return SiteMember.newBuilder().setId(memberId).setNode(node).build();
   }
 
   public String getSite() {

@@ -136,6 +136,12 @@ public final class EpochState {
     return successions.isAdmissible(own.getMember(), duty.epoch());
   }
 
+  /** Returns whether {@code member} may copy the log. The former host of a node must not. */
+  public boolean permitsFollower(SiteMember member) {
+    return directives.permitsSpare(member)
+        || Epochs.containsMember(own.getEpoch().getMembersList(), member);
+  }
+
   public Optional<SiteWait> findWait() {
     return Optional.ofNullable(wait);
   }
@@ -268,11 +274,7 @@ public final class EpochState {
     SiteEpoch epoch = own.getEpoch();
     return directives.getKnownEpoch().getHistoryId() > epoch.getHistoryId()
         || directives.hasEnded(own.getMember(), epoch)
-        || peers.listHeard().stream()
-            .anyMatch(peer ->
-                peer.getEpoch().getHistoryId() == epoch.getHistoryId()
-                    ? Epochs.getReconciledEpoch(peer.getGeneration()) > epoch.getNumber()
-                    : peer.getEpoch().getHistoryId() > epoch.getHistoryId());
+        || peers.listHeard().stream().anyMatch(peer -> Epochs.supersedes(peer, own.build()));
   }
 
   private boolean isEngaged() {

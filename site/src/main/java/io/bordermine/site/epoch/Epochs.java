@@ -2,6 +2,7 @@ package io.bordermine.site.epoch;
 
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteMember;
+import io.bordermine.site.epoch.wire.NodeState;
 import java.util.Comparator;
 import java.util.List;
 
@@ -30,6 +31,26 @@ public final class Epochs {
   /** Returns the generation of the spare of {@code epoch}. Those of its pair are higher. */
   public static long getMinGeneration(SiteEpoch epoch) {
     return epoch.getNumber() << Integer.SIZE;
+  }
+
+  /**
+   * Returns the last accepted loss in the log of {@code state}, or 0. Every later epoch repeats it,
+   * so an epoch with an earlier one is outdated, or was given up, whatever its number.
+   */
+  static long getReconciledLossEpoch(NodeState state) {
+    long lossEpoch = state.getEpoch().getAcceptedLossEpoch();
+    return getReconciledEpoch(state.getGeneration()) >= lossEpoch ? lossEpoch : 0;
+  }
+
+  /** Returns whether {@code peer} shows that a pair has gone on after the epoch of {@code own}. */
+  static boolean supersedes(NodeState peer, NodeState own) {
+    SiteEpoch epoch = own.getEpoch();
+    if (peer.getEpoch().getHistoryId() != epoch.getHistoryId()) {
+      return peer.getEpoch().getHistoryId() > epoch.getHistoryId();
+    }
+    return getReconciledLossEpoch(peer) > epoch.getAcceptedLossEpoch()
+        || (getReconciledEpoch(peer.getGeneration()) > epoch.getNumber()
+            && peer.getEpoch().getAcceptedLossEpoch() >= epoch.getAcceptedLossEpoch());
   }
 
   static boolean isInPair(long processId, SiteEpoch epoch) {

@@ -23,6 +23,7 @@ final class SurveyPlan {
   private final List<NodeState> states;
   private final Directives directives;
   private final long historyId;
+  private final long lossEpoch;
   private final long reconciledEpoch;
   private final List<SiteEpoch> epochs;
   private final List<SiteMember> requiredMembers = new ArrayList<>();
@@ -37,19 +38,28 @@ final class SurveyPlan {
                 states.stream().map(NodeState::getEpoch), Stream.of(directives.getKnownEpoch()))
             .toList();
     historyId = reported.stream().mapToLong(SiteEpoch::getHistoryId).max().orElseThrow();
-    reconciledEpoch =
+    lossEpoch =
         states.stream()
             .filter(state -> state.getEpoch().getHistoryId() == historyId)
+            .mapToLong(Epochs::getReconciledLossEpoch)
+            .reduce(0, Math::max);
+    reconciledEpoch =
+        states.stream()
+            .filter(state -> isCurrent(state.getEpoch()))
             .mapToLong(state -> Epochs.getReconciledEpoch(state.getGeneration()))
             .reduce(0, Math::max);
     // The highest epoch alone may be one that was abandoned, and lack a member.
     epochs =
         reported.stream()
-            .filter(epoch -> epoch.getHistoryId() == historyId && epoch.getMembersCount() > 0)
+            .filter(epoch -> isCurrent(epoch) && epoch.getMembersCount() > 0)
             .filter(epoch -> epoch.getNumber() >= reconciledEpoch)
             .sorted(Epochs.ORDER.reversed())
             .toList();
     epochs.forEach(this::requireMembers);
+  }
+
+  private boolean isCurrent(SiteEpoch epoch) {
+    return epoch.getHistoryId() == historyId && epoch.getAcceptedLossEpoch() >= lossEpoch;
   }
 
   private void requireMembers(SiteEpoch epoch) {
@@ -142,7 +152,11 @@ final class SurveyPlan {
             .setHistoryId(historyId)
             .setHistoryEpoch(startsHistory ? number : last.getHistoryEpoch())
             .setAcceptedLossEpoch(
-                startsHistory || !omittedMembers.isEmpty() ? number : last.getAcceptedLossEpoch())
+                startsHistory || !omittedMembers.isEmpty()
+                    ? number
+                    : epochs.stream()
+                        .mapToLong(SiteEpoch::getAcceptedLossEpoch)
+                        .reduce(0, Math::max))
             .setMigrated(
                 !directives.isReceived() && epochs.stream().allMatch(SiteEpoch::getMigrated));
     return Change.newBuilder()
@@ -181,9 +195,9 @@ final class SurveyPlan {
 
   private boolean holdsCurrentHistory(NodeState state) {
     SiteEpoch epoch = state.getEpoch();
-    return historyId == 0
-        || (epoch.getHistoryId() == historyId
-            && Epochs.getReconciledEpoch(state.getGeneration()) >= epoch.getHistoryEpoch());
+    return isCurrent(epoch)
+        && (historyId == 0
+            || Epochs.getReconciledEpoch(state.getGeneration()) >= epoch.getHistoryEpoch());
   }
 
   /** An interrupted reconciliation commits records without storing a generation. */

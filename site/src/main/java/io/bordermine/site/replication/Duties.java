@@ -2,6 +2,7 @@ package io.bordermine.site.replication;
 
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.epoch.EpochState.Duty;
@@ -21,13 +22,15 @@ final class Duties {
   /** A follower, or a copy's feed for followers. */
   private Cancellable following = () -> {};
 
-  /** Receives what a role finds, on the event loop. */
+  /** The roles' view of the epochs, on the event loop. */
   interface Listener {
     /** Both copies have stored the generation of the epoch. It may be called repeatedly. */
     void onReconciled(long epochId);
 
     /** The log lacks a committed record, or may. */
     void onLogInvalid();
+
+    boolean permitsFollower(SiteMember member);
   }
 
   /** One side of the replication between two processes. */
@@ -67,7 +70,7 @@ final class Duties {
     } else if (next.role() == SiteRole.FOLLOWER) {
       following = new LogFollower(copy, epoch, stored, knownRecord);
     } else {
-      following = new LogFeed(copy, epoch, listener::onLogInvalid);
+      following = new LogFeed(copy, epoch, listener);
       startPairRole(epoch);
     }
   }

@@ -64,10 +64,7 @@ final class EpochDriver implements Duties.Listener {
     this.disk = disk;
     settings = copy.settings();
     files = new EpochFiles(copy.runtime().disk());
-    epochs =
-        new EpochState(
-            SiteMember.newBuilder().setId(settings.memberId()).setNode(settings.node()).build(),
-            copy.runtime().random());
+    epochs = new EpochState(settings.getMember(), copy.runtime().random());
     duties = new Duties(copy, writes, this, () -> knownRecord);
     channel = new PeerChannel(copy, epochs.getState(), this::handleMessage);
     reads = new ReadConfirmations(epochs, channel::sendToAll);
@@ -150,6 +147,11 @@ final class EpochDriver implements Duties.Listener {
       epochs.onReconciled(epochId, copy.store().getGeneration());
       applyState();
     }
+  }
+
+  @Override
+  public boolean permitsFollower(SiteMember member) {
+    return epochs.permitsFollower(member);
   }
 
   @Override

@@ -23,18 +23,15 @@ import java.util.Set;
 final class LogFeed implements Cancellable {
   private final Copy copy;
   private final SiteEpoch epoch;
-  private final Runnable onMissingRecord;
+  private final Duties.Listener epochs;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Cancellable listener;
 
-  /**
-   * {@code onMissingRecord} runs on the event loop when a spare has a record that this copy lacks.
-   */
-  LogFeed(Copy copy, SiteEpoch epoch, Runnable onMissingRecord) {
+  LogFeed(Copy copy, SiteEpoch epoch, Duties.Listener epochs) {
     this.epoch = epoch;
-    this.onMissingRecord = onMissingRecord;
+    this.epochs = epochs;
     this.copy = copy;
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
     transfers = copy.createTransfer();
@@ -64,12 +61,13 @@ final class LogFeed implements Cancellable {
     }
     var committed = new RecordId(request.getCommittedSequence(), request.getCommittedHash());
     var spareLog =
-        new SpareRecords.SpareLog(request.getNode(), committed, request.getHistoryEpoch());
+        new SpareRecords.SpareLog(
+            request.getMember().getNode().getId(), committed, request.getHistoryEpoch());
     State state = copy.state().getPublished();
     long firstSequence = 0;
     if (sameEpoch && copy.spareRecords().addLog(spareLog, epoch)) {
       if (state.committed() != null) {
-        copy.runtime().loop().execute(onMissingRecord);
+        copy.runtime().loop().execute(epochs::onLogInvalid);
       }
     } else if (sameEpoch && state.committed() != null) {
       RecordId start = RecordId.of(Positions.decode(request.getStart()));
@@ -99,6 +97,10 @@ final class LogFeed implements Cancellable {
       }
       try {
         FollowRequest request = FollowRequest.parseFrom(message);
+        if (!epochs.permitsFollower(request.getMember())) {
+          connection.close();
+          return;
+        }
         copy.queue()
             .submitTask(() -> executeRequest(request), this::sendReply, _ -> connection.close());
       } catch (InvalidProtocolBufferException e) {

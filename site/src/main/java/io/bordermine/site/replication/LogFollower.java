@@ -40,7 +40,9 @@ final class LogFollower implements Cancellable {
     this.publishedRecord = publishedRecord;
     this.copy = copy;
     this.epoch = epoch;
-    holdsEarlierHistory = stored.getHistoryId() < epoch.getHistoryId();
+    holdsEarlierHistory =
+        stored.getHistoryId() < epoch.getHistoryId()
+            || stored.getAcceptedLossEpoch() < epoch.getAcceptedLossEpoch();
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
     transfers = copy.createTransfer();
     copy.state().setFollowedNode("");
@@ -93,7 +95,7 @@ final class LogFollower implements Cancellable {
         .setCommittedSequence(committed.sequence())
         .setCommittedHash(committed.chainHash())
         .setHistoryEpoch(getHistoryEpoch())
-        .setNode(copy.settings().node().getId())
+        .setMember(copy.settings().getMember())
         .setTransfer(
             transfers.readTransfer(
                 reply.getTransfer(), findMissingSequence(reply), start.sequence()))

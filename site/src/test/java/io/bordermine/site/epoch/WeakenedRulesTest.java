@@ -57,7 +57,9 @@ class WeakenedRulesTest {
             .getConstructor();
     var check = (LongFunction<?>) constructor.newInstance();
     assertTrue(
-        LongStream.rangeClosed(1, MAX_SEED_COUNT).parallel().anyMatch(seed -> !"".equals(check.apply(seed))),
+        LongStream.rangeClosed(1, MAX_SEED_COUNT)
+            .parallel()
+            .anyMatch(seed -> !"".equals(check.apply(seed))),
         "no violation if " + name);
   }
 
