@@ -2,6 +2,8 @@ package io.bordermine.systemtests.simulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.node.configuration.ClusterConfiguration;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.simulation.SimulatedDisk;
@@ -14,16 +16,19 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Draws faults. They overlap freely, except that at any time only one copy of a site and one of the
- * coordinators have lost data, a machine has only one corrupt state file, and only one clock is
+ * Draws faults. They overlap freely, except that at any time only one machine of a site and one of
+ * the coordinators have lost data, a machine has only one corrupt state file, and only one clock is
  * wrong.
  */
 final class FaultInjector {
@@ -32,9 +37,10 @@ final class FaultInjector {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final SimulatedNetwork network;
-  private final List<SimulatedNode> machines;
+
   private final Map<String, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
   private final Map<String, Copy> damagedCopies = new HashMap<>();
+  private final Set<String> sitesUnderRepair = new HashSet<>();
   private final List<ByteString> corruptContents = new ArrayList<>();
   private @Nullable Coordinator damagedCoordinator;
 
@@ -42,7 +48,10 @@ final class FaultInjector {
     this.cluster = cluster;
     this.random = cluster.simulation.getRandom();
     this.network = cluster.simulation.getNetwork();
-    this.machines = cluster.simulation.getNodes();
+  }
+
+  private List<SimulatedNode> listMachines() {
+    return cluster.simulation.getNodes();
   }
 
   <T> T chooseElement(List<T> elements) {
@@ -50,7 +59,7 @@ final class FaultInjector {
   }
 
   void injectFault() {
-    SimulatedNode machine = chooseElement(machines);
+    SimulatedNode machine = chooseElement(listMachines());
     int faultIndex = random.nextInt(19);
     LOGGER.info(
         "Fault {} for {} at {} ms",
@@ -67,12 +76,13 @@ final class FaultInjector {
       }
       case 3 -> machine.pause();
       case 4 -> machine.getDisk().setFull(true);
-      case 5 -> network.cutLink(machine.getHost(), chooseElement(machines).getHost());
+      case 5 -> network.cutLink(machine.getHost(), chooseElement(listMachines()).getHost());
       case 6 -> network.isolateHost(machine.getHost());
       case 7 -> network.setFaultRates(random.nextDouble(0.1), 0.3, 0.3);
       case 8 -> machine.setMaxWorkerDelay(Duration.ofSeconds(3));
       case 9 ->
-          machines.forEach(node -> snapshots.put(node.getHost(), node.getDisk().takeSnapshot()));
+          listMachines()
+              .forEach(node -> snapshots.put(node.getHost(), node.getDisk().takeSnapshot()));
       case 10, 11 -> failCoordinator();
       case 12 -> corruptStateFile(machine);
       case 13 -> setWrongClock(random.nextBoolean() ? machine : cluster.getLeader().machine);
@@ -84,7 +94,7 @@ final class FaultInjector {
   }
 
   void healOneMachine() {
-    healMachine(chooseElement(machines));
+    healMachine(chooseElement(listMachines()));
     if (random.nextInt(3) == 0) {
       network.clearFaults();
     }
@@ -92,7 +102,7 @@ final class FaultInjector {
 
   void healAll() {
     network.clearFaults();
-    machines.forEach(this::healMachine);
+    listMachines().forEach(this::healMachine);
   }
 
   void healMachine(SimulatedNode machine) {
@@ -152,7 +162,7 @@ final class FaultInjector {
   }
 
   private void setWrongClock(SimulatedNode machine) {
-    machines.forEach(node -> node.setClockSkew(Duration.ZERO));
+    listMachines().forEach(node -> node.setClockSkew(Duration.ZERO));
     long maxSeconds = 1L << random.nextInt(4, 30);
     machine.setClockSkew(Duration.ofSeconds(random.nextLong(-maxSeconds, maxSeconds)));
   }
@@ -195,16 +205,40 @@ final class FaultInjector {
     copies.forEach(copy -> corruptStateFile(copy.machine));
   }
 
-  /** Returns the one copy of {@code site} that may lose its data now. */
-  Copy selectDamagedCopy(Site site) {
+  /** Returns the one node of {@code site} that may lose its data now, unless an operator has it. */
+  Optional<Copy> selectDamagedCopy(Site site) {
+    if (sitesUnderRepair.contains(site.id())) {
+      return Optional.empty();
+    }
     Copy damaged = damagedCopies.get(site.id());
-    Copy copy = damaged != null && !site.isHealthy() ? damaged : chooseElement(site.getCopies());
+    Copy copy =
+        damaged != null && !hasCaughtUp(damaged, site) ? damaged : chooseElement(site.nodes());
     damagedCopies.put(site.id(), copy);
-    return copy;
+    return Optional.of(copy);
+  }
+
+  private static boolean hasCaughtUp(Copy copy, Site site) {
+    return site.isHealthy()
+        && copy.isVoter()
+        && copy.getLog().getEpoch().getId() == site.getEpoch().getId()
+        && copy.getLog().getState().problem().isEmpty();
+  }
+
+  /** Makes {@code copy} the damaged node of {@code site}, and no disk is lost there meanwhile. */
+  void startRepair(Site site, Copy copy) {
+    damagedCopies.put(site.id(), copy);
+    sitesUnderRepair.add(site.id());
+  }
+
+  void endRepair(Site site) {
+    sitesUnderRepair.remove(site.id());
   }
 
   private void damageCopy(Site site) {
-    Copy copy = selectDamagedCopy(site);
+    selectDamagedCopy(site).ifPresent(this::damageDisk);
+  }
+
+  private void damageDisk(Copy copy) {
     if (random.nextInt(3) == 0) {
       LOGGER.info("Corrupting a file of {}", copy.machine.getHost());
       copy.machine.crash();
@@ -225,6 +259,25 @@ final class FaultInjector {
       LOGGER.info("Wiping the disk of {}", machine.getHost());
       machine.getDisk().wipe();
     }
+    replaceBundle(machine);
     healMachine(machine);
+  }
+
+  /** Gives {@code machine} the current configuration, or one from before the sites had spares. */
+  private void replaceBundle(SimulatedNode machine) {
+    cluster.configurationsByHost.remove(machine.getHost());
+    ClusterConfiguration current = cluster.getConfiguration();
+    if (!current.sites().getFirst().spares().isEmpty()
+        && !machine.getHost().contains("-spare")
+        && random.nextBoolean()) {
+      LOGGER.info("Restoring an old bundle of {}", machine.getHost());
+      List<SiteConfiguration> pairs =
+          current.sites().stream()
+              .map(site ->
+                  new SiteConfiguration(site.id(), site.primary(), site.replica(), List.of(), null))
+              .toList();
+      cluster.configurationsByHost.put(
+          machine.getHost(), current.withTopology(current.processes(), pairs));
+    }
   }
 }

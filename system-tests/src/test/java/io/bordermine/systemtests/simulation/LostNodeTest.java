@@ -2,6 +2,7 @@ package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,11 +43,44 @@ class LostNodeTest extends SpareSiteTest {
   }
 
   @Test
-  void copyIsNotDeclaredLostIfTheSurvivorKnowsThatItsDiskIsOld() {
+  void lossOfACopyAcceptsNoLossThatTheSurvivorKnowsOf() {
     loseWriteThatOnlySharedMemoryKnows();
     cluster.startIfStopped(spare.machine);
     runSeconds(30);
-    assertRefused("has an empty, old or damaged disk", second, null);
+    var _ = cluster.getLeader().getMembership().replaceNode(site.id(), second.id, null);
+    runSeconds(30);
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    assertTrue(site.toString().contains("restore-site"), site::toString);
+  }
+
+  @Test
+  void copyIsNotDeclaredLostWhileOnlyItHasAKnownRecord() {
+    spare.machine.losePower();
+    runSeconds(15);
+    replaceNode(spare, null);
+    SimulatedDisk.Snapshot oldDisk = first.machine.getDisk().takeSnapshot();
+    client.insertBatch(0, "jam");
+    runSeconds(1);
+    site.nodes().forEach(node -> node.machine.losePower());
+    first.machine.getDisk().restoreSnapshot(oldDisk);
+    List.of(first.machine, spare.machine).forEach(cluster::startIfStopped);
+    runSeconds(30);
+    assertRefused("an empty, old or damaged disk", second, site.toSiteNodes().spares().getFirst());
+    cluster.startIfStopped(second.machine);
+    assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
+  }
+
+  @Test
+  void twoLostMachinesNeedRestoreSite() {
+    site.nodes().forEach(node -> node.machine.losePower());
+    Copy successor = cluster.replaceMachine(site, first);
+    List.of(successor.machine, second.machine).forEach(cluster::startIfStopped);
+    runSeconds(15);
+    assertRefused("waiting for node site-000-spare", first, site.toSiteNodes().primary());
+    assertRefused("restore-site", spare, null);
+    assertFalse(second.getLog().isReplicating());
+    restoreSite();
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
   @ParameterizedTest
@@ -66,11 +100,11 @@ class LostNodeTest extends SpareSiteTest {
             .setUrl("https://new-host:1")
             .setNodePort(2)
             .build();
-    assertRefused("may hold the only copy of a later epoch", spare, replacement);
+    assertRefused("may hold the only complete copy", spare, replacement);
   }
 
   @Test
-  void restoreIsRefusedWhileASpareHoldsAnotherLogOfEqualLength() {
+  void backupOfEqualLengthDoesNotDisplaceTheLogOfASpare() {
     Map<SimulatedNode, SimulatedDisk.Snapshot> initialDisks = takeSnapshots(simulation.getNodes());
     client.insertBatch(0, "rye");
     SimulatedDisk.Snapshot backup = first.machine.getDisk().takeSnapshot();
@@ -88,14 +122,12 @@ class LostNodeTest extends SpareSiteTest {
     }
     simulation.getNodes().forEach(cluster::startIfStopped);
     runSeconds(30);
-    String message = assertThrows(CompletionException.class, this::restoreSite).toString();
-    assertTrue(message.contains("holds other committed records"), message);
-
+    restoreSite();
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    assertTrue(site.toString().contains("different committed histories"), site::toString);
     spare.machine.crash();
     spare.machine.getDisk().wipe();
     cluster.startIfStopped(spare.machine);
-    runSeconds(30);
-    restoreSite();
     assertEquals(Map.of("tea", 1L, "rye", 1L), client.queryCounts("0.1"));
   }
 
@@ -126,11 +158,7 @@ class LostNodeTest extends SpareSiteTest {
 
   private void replaceNode(Copy node, @Nullable NodeEndpoint replacement) {
     simulation.waitFor(
-        cluster
-            .getLeader()
-            .getMembership()
-            .replaceNode(site.id(), node.machine.getHost(), replacement),
-        TIMEOUT);
+        cluster.getLeader().getMembership().replaceNode(site.id(), node.id, replacement), TIMEOUT);
   }
 
   private void assertRefused(

@@ -3,7 +3,6 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
@@ -38,25 +37,17 @@ class MembershipFaultsTest {
     client.history.startAbsence(transientSite);
     FaultInjector faults = new FaultInjector(cluster);
     faults.healAll();
+    var administrator = new RandomAdministrator(cluster, client, faults);
     Simulation simulation = cluster.simulation;
     RandomGenerator random = simulation.getRandom();
     for (int step = 0; step < 150; step++) {
       Site site = faults.chooseElement(cluster.sites);
-      MembershipService membership = cluster.getLeader().getMembership();
+
       switch (random.nextInt(20)) {
         case 0, 1 -> faults.injectFault();
         case 2 -> faults.healAll();
         case 3, 4 -> faults.healOneMachine();
-        case 5, 6 -> {
-          var _ =
-              switch (random.nextInt(4)) {
-                case 0 -> membership.addSite(transientSite.toSiteNodes());
-                case 1 -> membership.retireSite(transientSite.id());
-                default ->
-                    membership.replaceNode(
-                        site.id(), faults.chooseElement(site.nodes()).machine.getHost(), null);
-              };
-        }
+        case 5, 6 -> administrator.sendCommand();
         case 7, 8, 9, 10, 11 ->
             client.sendQuery(
                 cluster.getLeader().getEngine(),
@@ -73,10 +64,7 @@ class MembershipFaultsTest {
     }
     faults.healAll();
     simulation.runFor(Duration.ofSeconds(30));
-    simulation.waitFor(
-        cluster.getLeader().getMembership().addSite(transientSite.toSiteNodes()),
-        SimulatedCluster.TIMEOUT);
-    client.history.endAbsence(transientSite);
+    administrator.completeMembership();
     simulation.runFor(Duration.ofSeconds(30));
     for (int index = 0; index < cluster.sites.size(); index++) {
       client.insertBatch(index, "tea jam");

@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
@@ -50,11 +52,16 @@ class MembershipSimulationTest {
         .getCode();
   }
 
-  private void waitForEpoch(long epoch, Duration timeout) {
+  private void waitForCopies(Copy first, Copy second, Duration timeout) {
     assertTrue(
         simulation.runUntil(
-            () -> site.getEpoch().getNumber() == epoch && site.isHealthy(), timeout),
+            () -> site.getCopies().containsAll(List.of(first, second)) && site.isHealthy(),
+            timeout),
         site::toString);
+  }
+
+  private void waitUntilHealthy() {
+    assertTrue(simulation.runUntil(site::isHealthy, MINUTE), site::toString);
   }
 
   private void restartWithEmptyDisk(SimulatedNode machine) {
@@ -70,19 +77,23 @@ class MembershipSimulationTest {
     disk.corruptFile(segment, requireNonNull(disk.takeSnapshot().files().get(segment)).length - 1);
   }
 
-  /** Replaces the first primary by a spare that the survivor cannot reach. */
-  private void assignUnreachableSpare() {
+  /** Replaces the first primary by a spare to which the survivor cannot send its log. */
+  private void assignEmptySpare() {
+    keepSpareEmpty();
     client.insertBatch(0, "tea");
-    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
-    replaceNode(firstPrimary);
-    simulation.runFor(Duration.ofSeconds(3));
+    var _ = cluster.getLeader().getMembership().replaceNode(site.id(), firstPrimary.id, null);
+    simulation.waitUntil(() -> site.getCopies().contains(spare), MINUTE);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(0, spare.getLog().getState().loggedSequence());
   }
 
-  /** A spare that followed the log would repair a corrupt batch. */
+  /** The spare still votes. If it followed the log, it would repair a corrupt batch. */
   private void keepSpareEmpty() {
-    site.getCopies()
-        .forEach(copy ->
-            simulation.getNetwork().cutLink(copy.machine.getHost(), spare.machine.getHost()));
+    simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.target().equals(spare.id)
+                && message.service().matches("(follow|replication)/.*"));
   }
 
   private void replaceNode(Copy copy) {
@@ -97,24 +108,27 @@ class MembershipSimulationTest {
 
   @Test
   void replacedNodeRepairsBatchThatIsCorruptedBeforeTheSpareCopiesIt() {
-    assignUnreachableSpare();
+    assignEmptySpare();
     corruptLastBatch(firstReplica);
     simulation.getNetwork().clearFaults();
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
   @Test
-  void deadCopyIsNotReplacedWhileTheSurvivorHasUndetectedCorruption() {
+  void deadCopyRepairsUndetectedCorruptionOfTheSurvivorWhenItReturns() {
     keepSpareEmpty();
     client.insertBatch(0, "tea");
     simulation.runFor(Duration.ofSeconds(5));
     corruptLastBatch(firstReplica);
     firstPrimary.machine.crash();
     simulation.runFor(MINUTE);
-    assertEquals(List.of(firstPrimary, firstReplica), site.getCopies());
+    simulation.getNetwork().clearFaults();
+    simulation.runFor(MINUTE);
     cluster.startIfStopped(firstPrimary.machine);
-    waitForEpoch(2, MINUTE);
+    simulation.runFor(MINUTE);
+    waitUntilHealthy();
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
   @Test
@@ -126,33 +140,33 @@ class MembershipSimulationTest {
     corruptLastBatch(firstReplica);
     firstPrimary.machine.crash();
     simulation.runFor(MINUTE);
+    simulation.getNetwork().clearFaults();
     restartWithEmptyDisk(firstPrimary.machine);
     simulation.runFor(MINUTE);
     client.expireBatch(0, batchId);
-    waitForEpoch(2, MINUTE);
+    waitUntilHealthy();
     assertEquals(Map.of("jam", 1L), client.queryCounts("0.1"));
   }
 
   @Test
-  void returningNodeKeepsTheOnlyOtherCopy() {
-    assignUnreachableSpare();
-    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), firstPrimary.machine.getHost());
-    replaceNode(spare);
-    simulation.runFor(Duration.ofSeconds(3));
+  void replacedNodeKeepsTheOnlyOtherCopy() {
+    assignEmptySpare();
+    simulation.getNetwork().cutLink(firstReplica.id, firstPrimary.id);
+    simulation.runFor(Duration.ofSeconds(20));
     restartWithEmptyDisk(firstReplica.machine);
     simulation.getNetwork().clearFaults();
-    waitForEpoch(4, MINUTE);
+    waitUntilHealthy();
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
   @Test
-  void replacedNodeTakesOverAfterASecondReplacementIsCancelled() {
-    assignUnreachableSpare();
-    var _ =
-        cluster.getLeader().getMembership().replaceNode(site.id(), spare.machine.getHost(), null);
-    simulation.waitUntil(() -> false, MINUTE);
+  void replacedNodeTakesOverIfTheSurvivorLosesItsDiskDuringASecondReplacement() {
+    assignEmptySpare();
+    var _ = cluster.getLeader().getMembership().replaceNode(site.id(), spare.id, null);
+    simulation.runFor(Duration.ofSeconds(1));
     restartWithEmptyDisk(firstReplica.machine);
-    waitForEpoch(5, MINUTE);
+    simulation.getNetwork().clearFaults();
+    waitUntilHealthy();
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
@@ -160,7 +174,7 @@ class MembershipSimulationTest {
   void replacedCopyDoesNotPairWithEmptyDiskWhileTheOtherCopyIsSilent() {
     client.insertBatch(0, "tea");
     simulation.getNetwork().isolateHost(firstPrimary.machine.getHost());
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     client.insertBatch(0, "tea");
     spare.machine.crash();
     restartWithEmptyDisk(cluster.getLeader().machine);
@@ -174,11 +188,11 @@ class MembershipSimulationTest {
   }
 
   @Test
-  void restartedCoordinatorReplacesDeadCopy() {
+  void deadCopyIsReplacedWhileTheCoordinatorRestarts() {
     client.insertBatch(0, "tea");
     firstPrimary.machine.crash();
     restartWithEmptyDisk(cluster.getLeader().machine);
-    waitForEpoch(2, Duration.ofSeconds(20));
+    waitForCopies(firstReplica, spare, Duration.ofSeconds(20));
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
@@ -205,14 +219,15 @@ class MembershipSimulationTest {
     firstPrimary.machine.pause();
     CompletableFuture<Void> fencedWrite =
         client.sendWrite(site, client.createBatch(site, List.of(List.of("jam"))), true);
-    waitForEpoch(2, Duration.ofSeconds(20));
+    waitForCopies(firstReplica, spare, Duration.ofSeconds(20));
     assertEquals(List.of(firstReplica, spare), site.getCopies());
     client.insertBatch(0, "tea");
 
     firstPrimary.machine.resume();
     assertThrows(CompletionException.class, () -> simulation.waitFor(fencedWrite, TIMEOUT));
+    simulation.waitUntil(firstPrimary.getLog()::isSpare, Duration.ofSeconds(10));
     firstReplica.machine.losePower();
-    waitForEpoch(4, Duration.ofSeconds(20));
+    waitForCopies(spare, firstPrimary, Duration.ofSeconds(20));
     assertEquals(List.of(spare, firstPrimary), site.getCopies());
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
     client.checkHistory();
@@ -227,30 +242,34 @@ class MembershipSimulationTest {
 
   @Test
   void copyIsNotReplacedWhileItsPeerMayHaveAnOldDisk() {
+    keepSpareEmpty();
     client.insertBatch(0, "tea");
+    simulation.runFor(Duration.ofSeconds(1));
     firstPrimary.machine.crash();
     restartWithEmptyDisk(firstReplica.machine);
+    simulation.getNetwork().clearFaults();
     simulation.runFor(MINUTE);
+    NodeEndpoint replacement = site.toSiteNodes().spares().getFirst();
     assertEquals(
         ErrorCode.REPLICA_UNAVAILABLE,
-        getErrorCode(
-            service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null)));
-    assertEquals(0, site.getEpoch().getNumber());
+        getErrorCode(service -> service.replaceNode(site.id(), firstPrimary.id, replacement)));
+    assertFalse(firstReplica.getLog().isReplicating());
     cluster.startIfStopped(firstPrimary.machine);
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
   @Test
   void survivorThatLosesItsDiskDoesNotPairWithTheEmptySpare() {
+    keepSpareEmpty();
     client.insertBatch(0, "tea");
     firstPrimary.machine.crash();
-    simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
-    simulation.waitUntil(() -> site.getEpoch().getNumber() == 2, MINUTE);
+    simulation.waitUntil(() -> site.getCopies().contains(spare), MINUTE);
     restartWithEmptyDisk(firstReplica.machine);
     simulation.getNetwork().clearFaults();
     simulation.runFor(MINUTE);
     assertTrue(
-        firstReplica.toString().contains("sequence 1 was committed"), firstReplica::toString);
+        firstReplica.toString().contains("waiting for node " + firstPrimary.id),
+        firstReplica::toString);
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
 
     cluster.startIfStopped(firstPrimary.machine);
@@ -262,20 +281,22 @@ class MembershipSimulationTest {
     client.insertBatch(0, "tea");
     for (int attempt = 0; attempt < 2; attempt++) {
       assertEquals(
-          3,
+          2,
           callService(
                   service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null))
               .version());
     }
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     client.insertBatch(0, "tea");
     restartWithEmptyDisk(cluster.getLeader().machine);
     restartWithEmptyDisk(spare.machine);
-    waitForEpoch(2, MINUTE);
-    assertEquals(List.of(firstReplica, spare), site.getCopies());
+    simulation.runFor(MINUTE);
+    waitUntilHealthy();
+    SitePair pair = callService(MembershipService::readMembership).sites().getFirst().getPair();
     assertEquals(
-        site.toString(),
-        callService(MembershipService::readMembership).sites().getFirst().toString());
+        List.of(site.primary().id, site.replica().id),
+        List.of(pair.getPrimary().getId(), pair.getReplica().getId()));
+    assertEquals(site.getEpoch().getNumber(), pair.getEpoch());
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
   }
 
@@ -283,7 +304,7 @@ class MembershipSimulationTest {
   void coordinatorWithEmptyDiskDoesNotAnswerFromReplacedCopy() {
     client.insertBatch(0, "tea");
     simulation.getNetwork().isolateHost(firstPrimary.machine.getHost());
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     client.insertBatch(0, "tea");
     cluster.getLeader().machine.crash();
     simulation.runFor(MINUTE);
@@ -299,16 +320,16 @@ class MembershipSimulationTest {
   @Test
   void retiredSiteReturnsWithTheRolesThatHoldItsData() {
     callService(service -> service.replaceNode(site.id(), firstPrimary.machine.getHost(), null));
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     client.insertBatch(0, "tea");
     client.insertBatch(1, "jam");
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(4, callService(service -> service.retireSite(site.id())).version());
+      assertEquals(3, callService(service -> service.retireSite(site.id())).version());
     }
     assertEquals(Map.of("jam", 1L), client.queryCounts("0.1"));
     assertEquals(ErrorCode.NOT_FOUND, getErrorCode(service -> service.retireSite("unknown")));
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(5, callService(service -> service.addSite(site.toSiteNodes())).version());
+      assertEquals(4, callService(service -> service.addSite(site.toSiteNodes())).version());
     }
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
     assertEquals(List.of(firstReplica, spare), site.getCopies());
@@ -317,7 +338,7 @@ class MembershipSimulationTest {
   @Test
   void coordinatorWithEmptyDiskAddsARetiredSiteWithoutANewEpoch() {
     replaceNode(firstPrimary);
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     client.insertBatch(0, "tea");
     site.nodes().forEach(node -> node.machine.pause());
     restartWithEmptyDisk(cluster.getLeader().machine);
@@ -332,22 +353,15 @@ class MembershipSimulationTest {
   }
 
   @Test
-  void coordinatorWithEmptyDiskAdoptsAnEpochThatOnlyTheSpareReceived() {
+  void coordinatorWithEmptyDiskFollowsAnEpochThatOnlyTheSpareReports() {
     client.insertBatch(0, "tea");
-    site.getCopies()
-        .forEach(copy -> simulation.getNetwork().cutLink("coordinator-0", copy.machine.getHost()));
-    var _ =
-        cluster
-            .getLeader()
-            .getMembership()
-            .replaceNode(site.id(), firstPrimary.machine.getHost(), null);
-    simulation.waitUntil(() -> false, MINUTE);
+    site.getCopies().forEach(copy -> simulation.getNetwork().cutLink(copy.id, "coordinator-0"));
+    firstPrimary.machine.pause();
     restartWithEmptyDisk(cluster.getLeader().machine);
-    simulation.runFor(Duration.ofSeconds(1));
-    assertEquals(0, firstReplica.getIngestion().getLog().getEpoch().getNumber());
-    simulation.getNetwork().clearFaults();
-    waitForEpoch(2, MINUTE);
-    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    waitForCopies(firstReplica, spare, MINUTE);
+    client.insertBatch(0, "tea");
+    firstPrimary.machine.resume();
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
   }
 
   @Test
@@ -356,7 +370,7 @@ class MembershipSimulationTest {
     SimulatedDisk.Snapshot backup = firstReplica.machine.getDisk().takeSnapshot();
     client.insertBatch(0, "jam");
     replaceNode(firstPrimary);
-    waitForEpoch(2, MINUTE);
+    waitForCopies(firstReplica, spare, MINUTE);
     simulation.runFor(Duration.ofSeconds(5));
     firstPrimary.machine.losePower();
     simulation.getNetwork().cutLink(firstReplica.machine.getHost(), spare.machine.getHost());
@@ -386,7 +400,7 @@ class MembershipSimulationTest {
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
 
     callService(service -> service.restoreSite(site.id()));
-    waitForEpoch(1, MINUTE);
+    waitUntilHealthy();
     client.insertBatch(0, "rye");
     var stream = client.runQuery("0.1", AllowLag.NONE);
     assertEquals(Map.of("tea", 1L, "rye", 1L), stream.getCounts());

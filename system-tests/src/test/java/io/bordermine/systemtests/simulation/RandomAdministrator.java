@@ -7,8 +7,11 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,10 @@ final class RandomAdministrator {
   private final RandomGenerator random;
   private final Site transientSite;
   private final List<CompletableFuture<?>> retirements = new ArrayList<>();
+
+  /** The machines that have lost their host names, and may return. */
+  private final Map<Copy, Site> formerMachines = new LinkedHashMap<>();
+
   private boolean retired;
 
   RandomAdministrator(SimulatedCluster cluster, RecordingClient client, FaultInjector faults) {
@@ -37,19 +44,68 @@ final class RandomAdministrator {
 
   void sendCommand() {
     CompletableFuture<?> result =
-        random.nextBoolean() ? replaceNode() : retired ? addSite() : retireSite();
+        switch (random.nextInt(8)) {
+          case 0, 1 -> changeNode(this::replaceNode);
+          case 2 -> changeNode(this::replaceMachine);
+          case 3 -> listSpares();
+          default -> retired ? addSite() : retireSite();
+        };
     if (random.nextBoolean()) {
       simulation.runUntil(result::isDone, Duration.ofMillis(random.nextInt(200)));
       faults.changeLeader();
     }
   }
 
-  private CompletableFuture<?> replaceNode() {
+  /** A command may declare the disk of its node lost. */
+  private CompletableFuture<?> changeNode(BiFunction<Site, Copy, CompletableFuture<?>> command) {
     Site site = faults.chooseElement(cluster.sites);
-    // The command declares the disk of a silent node lost.
-    String host = faults.selectDamagedCopy(site).machine.getHost();
-    LOGGER.info("Replacing {}", host);
-    return getMembership().replaceNode(site.id(), host, null);
+    return faults
+        .selectDamagedCopy(site)
+        .<CompletableFuture<?>>map(copy -> command.apply(site, copy))
+        .orElseGet(this::listSpares);
+  }
+
+  private CompletableFuture<?> replaceNode(Site site, Copy copy) {
+    LOGGER.info("Replacing {}", copy.id);
+    faults.startRepair(site, copy);
+    if (random.nextBoolean()) {
+      silenceMachine(copy);
+    }
+    return getMembership()
+        .replaceNode(site.id(), copy.id, null)
+        .whenComplete((_, _) -> faults.endRepair(site));
+  }
+
+  /** The former machine counts as the site's lost disk until {@link #completeMembership}. */
+  private CompletableFuture<?> replaceMachine(Site site, Copy former) {
+    LOGGER.info("Replacing the machine {}", former.machine.getHost());
+    Copy successor = cluster.replaceMachine(site, former);
+    formerMachines.put(former, site);
+    faults.startRepair(site, successor);
+    cluster.startIfStopped(successor.machine);
+    silenceMachine(former);
+    return declareLost(site, former);
+  }
+
+  private void silenceMachine(Copy copy) {
+    if (random.nextBoolean()) {
+      copy.machine.pause();
+    } else {
+      faults.stopMachine(copy.machine);
+    }
+    simulation.runFor(Duration.ofMillis(random.nextInt(10_000)));
+  }
+
+  private CompletableFuture<?> declareLost(Site site, Copy former) {
+    return getMembership()
+        .replaceNode(site.id(), former.id, cluster.getConfiguration().createEndpoint(former.id));
+  }
+
+  /** Lists the removed nodes of a site that is never retired. */
+  private CompletableFuture<?> listSpares() {
+    Site site = faults.chooseElement(cluster.sites.subList(0, cluster.sites.size() - 1));
+    LOGGER.info("Adding the spares of {}", site.id());
+    return getMembership().addSite(site.toSiteNodes());
   }
 
   private CompletableFuture<?> retireSite() {
@@ -68,8 +124,10 @@ final class RandomAdministrator {
     return addRetiredSite();
   }
 
-  /** Makes every site a member. The coordinators must be healthy. */
+  /** Makes every site a member with all its nodes. The coordinators must be healthy. */
   void completeMembership() {
+    formerMachines.keySet().forEach(former -> cluster.decommission(former.machine));
+    simulation.runFor(Duration.ofSeconds(formerMachines.isEmpty() ? 0 : 20));
     if (simulation
             .waitFor(getMembership().readMembership(), SimulatedCluster.TIMEOUT)
             .sites()
@@ -77,6 +135,13 @@ final class RandomAdministrator {
         < cluster.sites.size()) {
       simulation.waitFor(addRetiredSite(), SimulatedCluster.TIMEOUT);
     }
+    for (Site site : cluster.sites) {
+      simulation.waitFor(getMembership().addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
+    }
+    formerMachines.forEach(
+        (former, site) -> simulation.waitFor(declareLost(site, former), SimulatedCluster.TIMEOUT));
+    formerMachines.clear();
+    cluster.sites.forEach(faults::endRepair);
     retired = false;
     retirements.clear();
     client.history.endAbsence(transientSite);

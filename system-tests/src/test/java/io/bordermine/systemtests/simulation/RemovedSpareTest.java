@@ -1,110 +1,225 @@
 package io.bordermine.systemtests.simulation;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
-import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.coordinator.state.MembershipService;
-import io.bordermine.coordinator.state.model.SiteNodes;
-import io.bordermine.node.configuration.ClusterConfiguration;
-import io.bordermine.node.configuration.SiteConfiguration;
-import io.bordermine.simulation.SimulatedNode;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A site serves again once its dead spare has been removed. */
-class RemovedSpareTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, Shape.createFlat(2), true);
-  private final RecordingClient client = new RecordingClient(cluster);
-  private final SimulatedCluster.Site site = cluster.sites.getFirst();
+/** A site serves again once its dead spare has been removed, and that spare changes nothing. */
+class RemovedSpareTest extends MembershipScenario {
+  private void startWithDeadSpare(Shape shape) {
+    startCluster(shape, true);
+    cutPower(SPARE);
+    runSeconds(10);
+  }
 
-  @BeforeEach
-  void stopSpare() {
-    client.insertBatch(0, "tea");
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    site.nodes().getLast().machine.losePower();
-    cluster.simulation.runFor(Duration.ofSeconds(10));
+  private void rebootHosts(String... hosts) {
+    cutPower(hosts);
+    startHosts(hosts);
+    runSeconds(20);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void removalEndsTheInquiryAfterAReboot(int rebootedCopyCount) {
-    List<SimulatedNode> machines =
-        List.of(cluster.getLeader().machine, site.primary().machine, site.replica().machine)
-            .subList(0, 1 + rebootedCopyCount);
-    machines.forEach(SimulatedNode::losePower);
-    machines.forEach(cluster::startIfStopped);
-    cluster.simulation.runFor(Duration.ofSeconds(20));
-    removeSpare();
-    assertServing();
+  void spareIsRemovedAfterAReboot(int rebootedCopyCount) {
+    startWithDeadSpare(Shape.createFlat(2));
+    rebootHosts(Arrays.copyOf(new String[] {COORDINATOR, PRIMARY, REPLICA}, 1 + rebootedCopyCount));
+    replaceNode(SPARE, null);
+    assertNextWriteCounts();
+  }
+
+  @Test
+  void spareThatDoesNotReturnFromAPowerCutIsAwaitedUntilItIsRemoved() {
+    startCluster(FLAT, true);
+    cutPower(SPARE);
+    rebootHosts(COORDINATOR, PRIMARY, REPLICA);
+    assertFalse(takesWrites());
+    assertStatusContains(
+        "node site-000-spare at site-000-spare:2", "replace-node site-000 site-000-spare");
+    assertEquals(replaceNode(SPARE, null), replaceNode(SPARE, null));
+    assertEquals(List.of(PRIMARY, REPLICA), readNodeIds());
+    assertNextWriteCounts();
+    startHosts(SPARE);
+    runSeconds(10);
+    assertTrue(getCopy(SPARE).getNotReadyReason().contains("add-site"), site::toString);
+    addSite();
+    cutPower(PRIMARY);
+    runSeconds(10);
+    client.insertBatch(0, "tea");
+    cutPower(REPLICA);
+    runSeconds(30);
+    assertTeaCount(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PRIMARY, SPARE})
+  void droppedNodeIsNotAwaitedAfterAPowerCut(String lost) {
+    startCluster(FLAT, true);
+    cutPower(lost);
+    runSeconds(30);
+    rebootHosts(COORDINATOR, lost.equals(SPARE) ? PRIMARY : SPARE, REPLICA);
+    assertNextWriteCounts();
+    assertEquals(replaceNode(lost, null), replaceNode(lost, null));
+    assertFalse(readNodeIds().contains(lost));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void siteIsRestoredWithoutItsLostSpare(boolean formerCopy) {
+    startCluster(FLAT, true);
+    if (formerCopy) {
+      replaceNode(PRIMARY, null);
+    }
+    assertTeaCount(1);
+    String lost = formerCopy ? PRIMARY : SPARE;
+    getMachine(lost).crash();
+    runSeconds(6);
+    for (Copy copy : site.getCopies()) {
+      copy.machine.losePower();
+      copy.machine.getDisk().wipe();
+      cluster.startIfStopped(copy.machine);
+    }
+    runSeconds(10);
+    assertRefused(lost, this::restoreSite);
+    replaceNode(lost, null);
+    restoreSite();
+    client.insertBatch(0, "jam");
+    assertEquals(Map.of("jam", 1L), client.queryCounts("0.1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void spareThatIsAddedAgainCanBeRemovedAgain(boolean otherSpareAdded) {
+    startWithDeadSpare(FLAT.withThreeCoordinators());
+    replaceNode(SPARE, null);
+    if (otherSpareAdded) {
+      configureNode("other", "other-host");
+      configureSite(PRIMARY, REPLICA, SPARE, "other");
+    }
+    addSite();
+    replaceNode(SPARE, null);
+    assertFalse(readNodeIds().contains(SPARE));
   }
 
   @Test
   void siteIsAddedAgainWithoutItsRemovedSpare() {
-    SiteNodes nodes = SiteNodes.fromRecord(removeSpare().sites().getFirst());
-    runCommand(service -> service.retireSite(site.id()));
-    for (SimulatedNode machine : List.of(site.primary().machine, site.replica().machine)) {
-      machine.crash();
-      cluster.startIfStopped(machine);
+    startWithDeadSpare(Shape.createFlat(2));
+    replaceNode(SPARE, null);
+    waitFor(getService().retireSite(SITE));
+    for (String host : List.of(PRIMARY, REPLICA)) {
+      getMachine(host).crash();
+      startHosts(host);
     }
-    runCommand(service -> service.addSite(nodes));
-    assertServing();
+    configureSite(PRIMARY, REPLICA);
+    addSite();
+    assertNextWriteCounts();
   }
 
   @Test
-  void copyThatMissedTheRemovalDoesNotKeepTheInquiryOpen() {
-    SimulatedNode leader = cluster.getLeader().machine;
-    cluster.simulation.getNetwork().cutLink(leader.getHost(), site.replica().machine.getHost());
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-    removeSpare();
-    // A single coordinator would add a listed spare again.
-    ClusterConfiguration configuration = cluster.getConfiguration();
-    List<SiteConfiguration> sites = new ArrayList<>(configuration.sites());
-    sites.set(
-        0,
-        SiteConfiguration.fromProcessIds(
-            site.id(), sites.getFirst().getProcessIds().subList(0, 2), null));
-    cluster.configurationsByHost.put(
-        leader.getHost(), configuration.withTopology(configuration.processes(), sites));
-    List<SimulatedNode> machines = List.of(leader, site.primary().machine);
-    machines.forEach(SimulatedNode::losePower);
-    cluster.simulation.getNetwork().clearFaults();
-    cluster.startIfStopped(leader);
-    cluster.simulation.runFor(Duration.ofSeconds(20));
-    cluster.startIfStopped(site.primary().machine);
-    cluster.simulation.runFor(Duration.ofSeconds(60));
-    boolean acceptsWrites = site.primary().getIngestion().getLog().isReplicating();
-    site.replica().machine.crash();
-    cluster.startIfStopped(site.replica().machine);
-    cluster.simulation.runFor(Duration.ofSeconds(20));
-    assertServing();
-    expectFailure("C52", () -> assertTrue(acceptsWrites));
+  void copyThatMissedTheRemovalDelaysNoWrite() {
+    startWithDeadSpare(FLAT);
+    simulation.getNetwork().cutLink(COORDINATOR, REPLICA);
+    runSeconds(1);
+    replaceNode(SPARE, null);
+    // A single coordinator would list a configured spare again.
+    configureSite(PRIMARY, REPLICA);
+    cluster.configurationsByHost.put(COORDINATOR, configuration);
+    cutPower(COORDINATOR, PRIMARY);
+    simulation.getNetwork().clearFaults();
+    rebootHosts(COORDINATOR);
+    rebootHosts(PRIMARY);
+    assertNextWriteCounts();
   }
 
-  private MembershipService.Snapshot removeSpare() {
-    return runCommand(service -> service.replaceNode(site.id(), site.id() + "-spare", null));
+  /** Afterwards only the silent spare has the later epoch and the batch that was written in it. */
+  private void loseReplacementOfReplica(boolean sparePauses) {
+    Runnable restoreDisks = saveDisks(COORDINATOR, PRIMARY);
+    cutPower(REPLICA);
+    runSeconds(30);
+    client.insertBatch(0, "jam");
+    if (sparePauses) {
+      getMachine(SPARE).pause();
+    } else {
+      cutPower(SPARE);
+    }
+    restoreDisks.run();
+    startHosts(COORDINATOR, PRIMARY, REPLICA);
+    runSeconds(30);
   }
 
-  private MembershipService.Snapshot runCommand(
-      Function<MembershipService, CompletableFuture<MembershipService.Snapshot>> command) {
-    MembershipService.Snapshot snapshot =
-        cluster.simulation.waitFor(command.apply(cluster.getLeader().getMembership()), TIMEOUT);
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-    return snapshot;
+  private void assertReturnOfSpareChangesNothing() {
+    client.insertBatch(0, "rye");
+    List<String> expected = readNodeIds();
+    assertFalse(expected.contains(SPARE));
+    getMachine(SPARE).resume();
+    startHosts(SPARE);
+    runSeconds(30);
+    assertEquals(expected, readNodeIds());
+    assertEquals(Map.of("tea", 1L, "rye", 1L), client.queryCounts("0.1"));
+    rebootHosts(COORDINATOR, PRIMARY, REPLICA);
+    client.insertBatch(0, "rye");
+    assertEquals(Map.of("tea", 1L, "rye", 2L), client.queryCounts("0.1"));
   }
 
-  private void assertServing() {
-    client.insertBatch(0, "tea");
-    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedSpareDoesNotImposeItsEpoch(boolean sparePauses) {
+    startCluster(FLAT, true);
+    loseReplacementOfReplica(sparePauses);
+    replaceNode(SPARE, null);
+    assertReturnOfSpareChangesNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedSpareDoesNotImposeItsEpoch(boolean replacementRuns) {
+    startCluster(FLAT, true);
+    loseReplacementOfReplica(false);
+    Copy other = addMachine("other", "other-host");
+    configureSite(PRIMARY, REPLICA, SPARE, "other");
+    if (replacementRuns) {
+      startNode(other);
+    }
+    replaceNode(SPARE, "other");
+    startNode(other);
+    assertReturnOfSpareChangesNothing();
+  }
+
+  @Test
+  void spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch() {
+    startCluster(FLAT, true);
+    Copy other = addMachine("other", "other-host");
+    configureSite(PRIMARY, REPLICA, SPARE, "other");
+    addSite();
+    loseReplacementOfReplica(false);
+    replaceNode(SPARE, null);
+    startNode(other);
+    assertReturnOfSpareChangesNothing();
+  }
+
+  @Test
+  void removedSpareDoesNotImposeAnEpochFromAfterAnEarlierRemoval() {
+    startCluster(FLAT, true);
+    Runnable restoreDisks = saveDisks(COORDINATOR, PRIMARY, REPLICA);
+    loseReplacementOfReplica(false);
+    replaceNode(SPARE, null);
+    startHosts(SPARE);
+    runSeconds(10);
+    addSite();
+    replaceNode(REPLICA, SPARE);
+    cutPower(SPARE);
+    restoreDisks.run();
+    startHosts(COORDINATOR, PRIMARY, REPLICA);
+    runSeconds(30);
+    replaceNode(SPARE, null);
+    assertReturnOfSpareChangesNothing();
   }
 }

@@ -200,7 +200,7 @@ final class SimulatedCluster {
     for (int index = 0; index < shape.aggregatorCount(); index++) {
       String id = "aggregator-" + index;
       addProcess(id, Role.AGGREGATOR);
-      addMachine(id, id, AggregatorServices::start);
+      addMachine(() -> id, id, AggregatorServices::start);
     }
     for (int index = 0; index < shape.siteCount(); index++) {
       createSite();
@@ -318,7 +318,7 @@ final class SimulatedCluster {
             id, role, URI.create("https://" + id + ":1"), 2, null, id, id + ".pid"));
   }
 
-  private SimulatedNode addMachine(String id, String host, RoleStarter starter) {
+  private SimulatedNode addMachine(Supplier<String> id, String host, RoleStarter starter) {
     SimulatedNode machine = simulation.addNode(host);
     starters.put(
         host,
@@ -328,7 +328,7 @@ final class SimulatedCluster {
             ClusterConfiguration cluster =
                 configurationsByHost.getOrDefault(host, getConfiguration());
             starter.startRole(
-                new NodeContext(cluster, id, platform, shape.tuning(), createRegistry(host)));
+                new NodeContext(cluster, id.get(), platform, shape.tuning(), createRegistry(host)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -364,14 +364,20 @@ final class SimulatedCluster {
   }
 
   final class Copy {
-    final String id;
     final SimulatedNode machine;
+
+    /** The node id with which the machine starts next. */
+    String id;
+
     private @Nullable SiteNode node;
 
     Copy(String id, String host) {
       this.id = id;
       machine =
-          addMachine(id, host, context -> node = SiteServices.start(context).nodes().getFirst());
+          addMachine(
+              () -> this.id,
+              host,
+              context -> node = SiteServices.start(context).nodes().getFirst());
     }
 
     boolean hasStarted() {
@@ -437,7 +443,8 @@ final class SimulatedCluster {
 
     Coordinator(String host) {
       addProcess(host, Role.COORDINATOR);
-      machine = addMachine(host, host, context -> services = CoordinatorServices.start(context));
+      machine =
+          addMachine(() -> host, host, context -> services = CoordinatorServices.start(context));
     }
 
     MembershipService getMembership() {

@@ -196,15 +196,20 @@ public record NodeReplacement(
     if (site.isRunning(lost)) {
       throw createRunningRefusal(lost);
     }
-    if (site.streamMemberReports().noneMatch(this::hasKnownRecords)) {
+    boolean requestedRuns = requested != null && site.isRunning(requested);
+    if (!hasIntactSurvivors(requestedRuns)) {
       return planRemovalBeforeRestore();
     }
     List<SiteMember> successors = listOtherMembers(lost);
-    NodeEndpoint replacement = requested;
-    if (successors.size() < 2) {
-      successors.add(selectReplacement(successors));
-      replacement = successors.getLast().getNode();
+    Optional<SiteMember> newMember =
+        successors.size() < 2 || requestedRuns ? findReplacement(successors) : Optional.empty();
+    if (successors.size() < 2 && newMember.isEmpty()) {
+      checkArgument(requested != null, describeMissingSpare());
+      var _ = requireRunning(requireNonNull(requested));
+      throw createOtherCopyError(requested);
     }
+    newMember.ifPresent(successors::add);
+    NodeEndpoint replacement = newMember.map(SiteMember::getNode).orElse(requested);
     SiteNodes nodes =
         replacement != null && (!isListed(replacement) || replacement.getId().equals(nodeId))
             ? site.getNodes().substituteNode(nodeId, replacement)
@@ -241,22 +246,46 @@ public record NodeReplacement(
     return members;
   }
 
-  private SiteMember selectReplacement(List<SiteMember> members) {
-    for (NodeEndpoint node : requested == null ? site.getNodes().listNodes() : List.of(requested)) {
-      for (CopyStatus report : site.streamRunningReports(node).toList()) {
-        if (members.stream().noneMatch(member -> SiteEpochs.isFromMember(report, member))) {
-          return SiteMember.newBuilder().setId(report.getMemberId()).setNode(node).build();
-        }
-      }
-    }
-    checkArgument(requested != null, describeMissingSpare());
-    var _ = requireRunning(requireNonNull(requested));
-    throw createOtherCopyError(requested);
+  /** Returns a running machine that is not among {@code members}. It may bring the lost disk. */
+  private Optional<SiteMember> findReplacement(List<SiteMember> members) {
+    return (requested == null ? site.getNodes().listNodes() : List.of(requested))
+        .stream()
+            .flatMap(node ->
+                site.streamRunningReports(node)
+                    .filter(report ->
+                        members.stream()
+                            .noneMatch(member -> SiteEpochs.isFromMember(report, member)))
+                    .map(report ->
+                        SiteMember.newBuilder().setId(report.getMemberId()).setNode(node).build()))
+            .findFirst();
   }
 
   private BordermineException createOtherCopyError(NodeEndpoint node) {
     return Validation.createError(
         "node " + node.getId() + " holds the other copy of site " + site.status().site());
+  }
+
+  /** Returns false if the lost disk is evidently not the only one. */
+  private boolean hasIntactSurvivors(boolean requestedRuns) {
+    List<SiteMember> answered =
+        site.listWaits().stream().flatMap(wait -> wait.getAnsweredList().stream()).toList();
+    boolean hasEmptyMember =
+        site.streamMemberReports()
+            .filter(report ->
+                answered.stream().anyMatch(member -> SiteEpochs.isFromMember(report, member)))
+            .filter(report -> !isSuccessor(report))
+            .anyMatch(report -> report.getEpoch() == 0 && report.getLoggedSequence() == 0);
+    return !answered.isEmpty()
+        && (requestedRuns || !hasEmptyMember)
+        && site.streamMemberReports().anyMatch(this::hasKnownRecords);
+  }
+
+  /** A machine that replaces another is empty until it has joined. */
+  private boolean isSuccessor(CopyStatus report) {
+    return site.record().getEndedMembershipsList().stream()
+        .filter(ended -> ended.getMaxEpoch() >= site.getEpoch().getNumber())
+        .flatMap(ended -> ended.getSuccessorsList().stream())
+        .anyMatch(successor -> SiteEpochs.isFromMember(report, successor));
   }
 
   private boolean hasKnownRecords(CopyStatus report) {
@@ -269,13 +298,17 @@ public record NodeReplacement(
   private Step planRemovalBeforeRestore() {
     if (requested != null || !canLeaveList()) {
       throw site.createRefusal(
-          ("node %s may hold the only complete copy, because the other nodes have an empty, old or"
+          ("node %s may hold the only complete copy, because another node is lost too, or has an empty, old or"
                   + " damaged disk. Start it. If its disk is lost too, run restore-site")
               .formatted(nodeId));
     }
     return site.getNodes().findNode(nodeId).isEmpty()
         ? new Done()
-        : createLogStep(removeFromList().applyTo(site.record()), "removed lost node " + nodeId);
+        : createLogStep(
+            removeFromList().applyTo(site.record()),
+            "removed lost node "
+                + nodeId
+                + ", but no other disk is known to be complete; run restore-site");
   }
 
   private boolean canLeaveList() {
