@@ -398,6 +398,7 @@ public final class EpochState {
     if (own.getPhase() == Phase.JOINED && mayStore(own.getProcessId(), change)) {
       // A copy that was omitted as lost has missed the writes of a later epoch.
       serving &= own.getEpoch().getNumber() >= change.getReconciledEpoch();
+      serving &= own.getLength() >= change.getCommitted();
       addKnownPosition(change.getSuccessor().getHistoryId(), change.getKnownPosition());
       return storeEpoch(change.getSuccessor(), 0);
     }

@@ -163,6 +163,7 @@ final class SurveyPlan {
         .setStep(Change.Step.STORE_AT_MEMBERS)
         .setSuccessor(successor)
         .setReconciledEpoch(reconciledEpoch)
+        .setCommitted(Math.max(ordered.get(0).getCommitted(), ordered.get(1).getCommitted()))
         .addAllReplacements(
             ordered.stream().filter(this::isReplacement).map(NodeState::getProcessId).toList())
         .build();

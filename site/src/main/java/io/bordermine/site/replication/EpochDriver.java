@@ -317,6 +317,10 @@ final class EpochDriver implements Duties.Listener {
 
   private SiteEpoch storeEpoch(DiskTask.StoreEpoch task) throws IOException {
     files.writeEpoch(task.epoch());
+    if (task.epoch().getNumber() == task.epoch().getHistoryEpoch()) {
+      // If all disks were lost, the restored site's numbers may be below the witness's.
+      copy.spareRecords().setOwnFormerLog(null);
+    }
     if (task.generation() != 0) {
       copy.store().startGeneration(task.generation());
     }

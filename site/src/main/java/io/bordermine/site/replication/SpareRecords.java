@@ -52,7 +52,7 @@ final class SpareRecords {
   }
 
   /** Records the log that this node had before its restart; see {@link CommitWitness}. */
-  synchronized void setOwnFormerLog(SpareLog log) {
+  synchronized void setOwnFormerLog(@Nullable SpareLog log) {
     ownFormerLog = log;
   }
 

@@ -1,23 +1,19 @@
 package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.core.BordermineException;
-import io.bordermine.node.NodeContext;
-import io.bordermine.node.SiteNode;
-import io.bordermine.node.SiteServices;
+import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyHealth;
-import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,32 +24,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Machines are replaced under their host names while their former processes keep running. */
+/** New machines take the host names of a site's copies, whose processes have not ended. */
 @ParameterizedClass
 @CsvSource({"1, 0", "2, 0", "3, 0", "1, 1", "2, 1", "1, 2", "2, 2"})
 class ConcurrentProcessesTest {
   private static final Map<String, Long> BEFORE_WRITE = Map.of("tea", 1L, "jam", 1L);
   private static final Map<String, Long> AFTER_WRITE = Map.of("jam", 1L);
 
-  private final Shape shape;
   private final SimulatedCluster cluster;
   private final RecordingClient client;
   private final SimulatedCluster.Site site;
-  private final SimulatedNode primary;
-  private final SimulatedNode replica;
-  private final SimulatedNode newPrimary;
-  private final SimulatedNode newReplica;
+  private final Copy primary;
+  private final Copy replica;
   private final String firstBatchId;
 
   ConcurrentProcessesTest(long seed, int aggregatorCount) {
-    shape = Shape.createFlat(1).withAggregators(aggregatorCount);
-    cluster = new SimulatedCluster(seed, shape);
+    cluster = new SimulatedCluster(seed, Shape.createFlat(1).withAggregators(aggregatorCount));
     client = new RecordingClient(cluster);
     site = cluster.sites.getFirst();
-    primary = site.nodes().getFirst().machine;
-    replica = site.nodes().getLast().machine;
-    newPrimary = cluster.simulation.addNode("new-primary");
-    newReplica = cluster.simulation.addNode("new-replica");
+    primary = site.nodes().getFirst();
+    replica = site.nodes().getLast();
     firstBatchId = client.insertBatch(0, "tea");
     client.insertBatch(0, "jam");
     assertEquals(BEFORE_WRITE, client.queryCounts("0.1"));
@@ -61,83 +51,65 @@ class ConcurrentProcessesTest {
   }
 
   @Test
-  void onlyCurrentCopiesServeAfterARollingRestart() throws IOException {
+  void clonesTakeNoRoleWhileTheFormerPairRuns() {
+    List<Copy> clones = List.of(startClone(primary), startClone(replica));
+    runSeconds(15);
+    restartAggregatorsAndLeader();
+    assertTrue(clones.stream().noneMatch(Copy::isVoter), site::toString);
+    expireFirstBatch(primary);
+    assertEquals(AFTER_WRITE, client.queryCounts("0.1"));
+  }
+
+  @Test
+  void onlyCurrentCopiesServeAfterARollingRestart() {
     replaceReplicaAndRestartOtherNodes();
     for (int step = 0; step < 50; step++) {
       cluster.simulation.runFor(Duration.ofMillis(100));
       assertEquals(List.of(CopyHealth.REPLICATING, CopyHealth.REPLICATING), listServingHealths());
     }
-    primary.crash();
+    primary.machine.crash();
     runSeconds(15);
     assertEquals(BEFORE_WRITE, client.queryCounts("0.1"));
   }
 
   @Test
-  void formerReplicaStaysWithdrawnWhenTheCurrentCopiesPause() throws IOException {
-    replaceReplicaAndRestartOtherNodes();
-    expireFirstBatch(site.primary().getIngestion());
-    primary.pause();
-    newReplica.pause();
+  void formerReplicaAnswersNothingWhenTheCurrentCopiesPause() {
+    Copy newReplica = replaceReplicaAndRestartOtherNodes();
+    expireFirstBatch(primary);
+    primary.machine.pause();
+    newReplica.machine.pause();
     runSeconds(15);
-    assertRefused();
-  }
-
-  @Test
-  void neitherPairServesUntilOneIsStopped() throws IOException {
-    SiteNode successor = replaceBothMachines();
-    for (int step = 0; step < 50; step++) {
-      cluster.simulation.runFor(Duration.ofMillis(100));
-      assertEquals(List.of(), listServingHealths());
-    }
-    expireFirstBatch(successor.getIngestion());
-    assertRefused();
-    primary.crash();
-    replica.crash();
-    assertEquals(AFTER_WRITE, client.queryCounts("0.1"));
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void formerPairStaysWithdrawnWhenCurrentCopiesStop(boolean bothStop) throws IOException {
-    expireFirstBatch(replaceBothMachines().getIngestion());
-    runSeconds(3);
-    newPrimary.crash();
-    if (bothStop) {
-      newReplica.crash();
+  @ValueSource(ints = {0, 1, 2})
+  void formerPairAnswersNothingAfterARestore(int stoppedCount) {
+    List<Copy> formerPair = List.of(primary, replica);
+    formerPair.forEach(copy -> copy.machine.pause());
+    List<Copy> clones = List.of(startClone(primary), startClone(replica));
+    runSeconds(15);
+    assertTrue(clones.getFirst().toString().contains("restore-site"), site::toString);
+    cluster.simulation.waitFor(cluster.getLeader().getMembership().restoreSite(site.id()), TIMEOUT);
+    cluster.waitUntilHealthy();
+    expireFirstBatch(site.primary());
+    for (Copy former : formerPair) {
+      clones.forEach(clone -> cutLinks(former.machine, clone.machine));
+      former.machine.getDisk().setFull(true);
     }
-    runSeconds(20);
-    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
-  }
-
-  /** The survivor's full disk keeps the site frozen. Only the new primary stores that epoch. */
-  @Test
-  void formerPairWithFullDisksDoesNotAnswerDuringAReplacement() throws IOException {
-    List<SimulatedNode> formerPair = List.of(primary, replica);
-    formerPair.forEach(SimulatedNode::pause);
-    IngestionService ingestion = replaceBothMachines().getIngestion();
+    clones.stream().limit(stoppedCount).forEach(clone -> clone.machine.crash());
     restartAggregatorsAndLeader();
-    expireFirstBatch(ingestion);
-    List.of(primary, replica, newReplica).forEach(machine -> machine.getDisk().setFull(true));
-    NodeEndpoint replacement =
-        site.toSiteNodes().primary().toBuilder().setId("third").setHost("third").build();
-    var _ =
-        cluster.getLeader().getMembership().replaceNode(site.id(), primary.getHost(), replacement);
-    runSeconds(5);
-    assertTrue(site.isHealthy());
-    newReplica.crash();
-    runSeconds(5);
-    formerPair.forEach(SimulatedNode::resume);
-    for (int step = 0; step < 150; step++) {
-      cluster.simulation.runFor(Duration.ofMillis(100));
-      assertFalse(listServingHealths().contains(CopyHealth.DISK_FAILED));
+    formerPair.forEach(copy -> copy.machine.resume());
+    if (stoppedCount < clones.size()) {
+      assertEquals(AFTER_WRITE, client.queryCounts("0.1"));
+    } else {
+      assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
     }
-    newPrimary.pause();
-    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
   }
 
   @Test
   void restartedCopyServesAtOnce() {
-    for (SimulatedNode machine : List.of(primary, replica, primary)) {
+    for (SimulatedNode machine : List.of(primary.machine, replica.machine, primary.machine)) {
       machine.crash();
       cluster.simulation.runFor(Duration.ofMillis(100));
       cluster.startIfStopped(machine);
@@ -149,12 +121,37 @@ class ConcurrentProcessesTest {
     }
   }
 
-  private void replaceReplicaAndRestartOtherNodes() throws IOException {
-    startSuccessor(replica, newReplica);
-    primary.crash();
-    cluster.startIfStopped(primary);
+  /** The former replica then hears nothing, but the coordinators hear it. */
+  private Copy replaceReplicaAndRestartOtherNodes() {
+    replica.machine.pause();
+    Copy successor = cluster.replaceMachine(site, replica);
+    cluster.startIfStopped(successor.machine);
+    runSeconds(15);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().replaceNode(site.id(), replica.id, null), TIMEOUT);
+    List.of(primary, successor).forEach(copy -> cutLinks(copy.machine, replica.machine));
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.target().equals(replica.machine.getHost())
+                && message.service().equals(Uplink.SERVICE)
+                && isAssignment(message.payload()));
+    replica.machine.resume();
+    primary.machine.crash();
+    cluster.startIfStopped(primary.machine);
     runSeconds(15);
     restartAggregatorsAndLeader();
+    return successor;
+  }
+
+  private static boolean isAssignment(byte[] payload) {
+    return assertDoesNotThrow(() -> DownstreamMessage.parseFrom(payload)).hasAssignment();
+  }
+
+  private void cutLinks(SimulatedNode first, SimulatedNode second) {
+    cluster.simulation.getNetwork().cutLink(first.getHost(), second.getHost());
+    cluster.simulation.getNetwork().cutLink(second.getHost(), first.getHost());
   }
 
   private void restartAggregatorsAndLeader() {
@@ -170,30 +167,16 @@ class ConcurrentProcessesTest {
     }
   }
 
-  private SiteNode replaceBothMachines() throws IOException {
-    newPrimary.getDisk().restoreSnapshot(primary.getDisk().takeSnapshot());
-    newReplica.getDisk().restoreSnapshot(replica.getDisk().takeSnapshot());
-    startSuccessor(replica, newReplica);
-    SiteNode successor = startSuccessor(primary, newPrimary);
-    runSeconds(15);
-    return successor;
+  /** Starts another machine with the name and a copy of the disk of {@code former}. */
+  private Copy startClone(Copy former) {
+    Copy clone = cluster.replaceMachine(site, former);
+    clone.machine.getDisk().restoreSnapshot(former.machine.getDisk().takeSnapshot());
+    cluster.startIfStopped(clone.machine);
+    return clone;
   }
 
-  private SiteNode startSuccessor(SimulatedNode former, SimulatedNode machine) throws IOException {
-    cluster.simulation.getNetwork().reassignHostName(former.getHost(), machine.getHost());
-    var platform = new SimulatedPlatform(machine, machine.start(), null);
-    var context =
-        new NodeContext(
-            site.cluster().get(),
-            former.getHost(),
-            platform,
-            shape.tuning(),
-            new SimpleMeterRegistry());
-    return SiteServices.start(context).nodes().getFirst();
-  }
-
-  private void expireFirstBatch(IngestionService ingestion) {
-    cluster.simulation.waitFor(ingestion.expireBatch(firstBatchId), TIMEOUT);
+  private void expireFirstBatch(Copy copy) {
+    cluster.simulation.waitFor(copy.getIngestion().expireBatch(firstBatchId), TIMEOUT);
   }
 
   private List<CopyHealth> listServingHealths() {
@@ -201,12 +184,6 @@ class ConcurrentProcessesTest {
         .filter(NodeStatus::serving)
         .map(copy -> copy.report().getHealth())
         .toList();
-  }
-
-  private void assertRefused() {
-    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
-    String reason = client.getStatus().sites().getFirst().blockingReason();
-    assertTrue(reason.contains("stop the former machine"), reason);
   }
 
   private void runSeconds(int seconds) {

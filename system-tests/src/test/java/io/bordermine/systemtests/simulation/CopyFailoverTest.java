@@ -1,15 +1,13 @@
 package io.bordermine.systemtests.simulation;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.bordermine.coordinator.EngineStatus.NodeStatus;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.simulation.SimulatedDisk;
@@ -19,7 +17,7 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,9 +36,9 @@ class CopyFailoverTest extends SpareSiteTest {
   void writesResumeWithinFiveSecondsOfACopysDeath() {
     for (int round = 0; round < 24; round++) {
       SimulatedNode victim = site.getCopies().get(round % 2).machine;
-      long epoch = site.getEpoch().getNumber();
       List.<Runnable>of(victim::crash, victim::losePower, victim::pause).get(round % 3).run();
-      waitForEpoch(epoch + 2, 5);
+      waitUntilHealthy(
+          5, () -> site.getCopies().stream().noneMatch(copy -> copy.machine == victim));
       client.insertBatch(0, "tea");
       victim.resume();
       cluster.startIfStopped(victim);
@@ -55,7 +53,7 @@ class CopyFailoverTest extends SpareSiteTest {
   void spareReplacesACopyWhoseDiskFailsWrites(int copyIndex) {
     site.nodes().get(copyIndex).machine.getDisk().setFull(true);
     var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
-    waitForEpoch(2, 5);
+    waitForSpareAsCopy(5);
     assertEquals(List.of(site.nodes().get(1 - copyIndex), spare), site.getCopies());
     assertSecondBatchCounts();
   }
@@ -64,9 +62,10 @@ class CopyFailoverTest extends SpareSiteTest {
   @ValueSource(ints = {0, 1})
   void spareReplacesACopyWhenTheLinkBetweenTheCopiesFails(int senderIndex) {
     cutLink(site.nodes().get(senderIndex), site.nodes().get(1 - senderIndex));
-    waitForEpoch(2, 15);
+    waitForSpareAsCopy(5);
+    List<Copy> copies = site.getCopies();
     runSeconds(60);
-    assertEquals(2, site.getEpoch().getNumber());
+    assertEquals(copies, site.getCopies());
     assertSecondBatchCounts();
   }
 
@@ -74,33 +73,35 @@ class CopyFailoverTest extends SpareSiteTest {
   @ValueSource(ints = {0, 1})
   void copyThatReachesOnlyTheCoordinatorIsTheOneReplaced(int copyIndex) {
     site.nodes().forEach(node -> cutLink(site.nodes().get(copyIndex), node));
-    waitForEpoch(2, 15);
+    waitForSpareAsCopy(5);
     assertEquals(List.of(site.nodes().get(1 - copyIndex), spare), site.getCopies());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered(int survivorIndex) {
+  void survivorWithAFullDiskAnswersAndWritesOnceItHasSpace(int survivorIndex) {
     Copy survivor = site.nodes().get(survivorIndex);
+    Copy lost = site.nodes().get(1 - survivorIndex);
     spare.machine.crash();
-    runSeconds(10);
+    runSeconds(15);
     survivor.machine.getDisk().setFull(true);
     var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
     runSeconds(1);
-    site.nodes().get(1 - survivorIndex).machine.crash();
+    lost.machine.crash();
     cluster.startIfStopped(spare.machine);
     runSeconds(30);
-    assertEquals(0, site.getEpoch().getNumber());
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    assertTrue(survivor.toString().contains("replace-node " + site.id() + " " + lost.id));
     survivor.machine.getDisk().setFull(false);
-    waitForEpoch(2, 15);
+    replaceNode(lost);
+    waitForSpareAsCopy(5);
     assertEquals(List.of(survivor, spare), site.getCopies());
     assertSecondBatchCounts();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void copyWhoseDiskIsFullBeforeAnyWriteStartsNoReplacement(boolean primaryDies) {
+  void fullCopiesAnswerAndWriteOnceOneHasSpace(boolean primaryDies) {
     List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
     if (primaryDies) {
       first.machine.crash();
@@ -108,14 +109,11 @@ class CopyFailoverTest extends SpareSiteTest {
       var _ = client.sendWrite(site, client.createBatch(site, List.of()), true);
     }
     runSeconds(30);
-    assertEquals(0, site.getEpoch().getNumber());
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
     second.machine.getDisk().setFull(false);
-    waitForEpoch(2, 5);
     assertSecondBatchCounts();
   }
 
-  /** The command may be refused, or wait for space. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void manualReplacementWithAFullSurvivorKeepsExactAnswers(boolean primaryDies) {
@@ -146,7 +144,7 @@ class CopyFailoverTest extends SpareSiteTest {
     List<Copy> fullNodes = List.of(site.nodes().get(survivorIndex), spare);
     Copy replaced = site.nodes().get(1 - survivorIndex);
     fullNodes.forEach(node -> node.machine.getDisk().setFull(true));
-    startBlockedReplacement(replaced);
+    startReplacement(replaced);
     replaced.machine.crash();
     runSeconds(30);
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
@@ -158,25 +156,18 @@ class CopyFailoverTest extends SpareSiteTest {
   }
 
   @Test
-  void replacedCopyWithoutTheFrozenEpochAnswersNothingInTheNextEpoch() {
-    List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
-    startBlockedReplacement(first);
-    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
-    simulation.getNetwork().cutLink(cluster.getLeader().machine.getHost(), first.machine.getHost());
-    second.machine.getDisk().setFull(false);
-    waitForEpoch(2, 5);
-    assertEquals(
-        List.of(false),
-        client.getStatus().sites().getFirst().copies().stream()
-            .filter(copy -> copy.epoch() == 0 && copy.report().hasCommitted())
-            .map(NodeStatus::serving)
-            .toList());
+  void replacedCopyThatHearsNobodyButTheCoordinatorAnswersNoProbe() {
+    site.nodes().forEach(node -> cutLink(node, first));
+    waitForSpareAsCopy(5);
+    client.insertBatch(0, "tea");
+    List.of(second, spare).forEach(node -> node.machine.pause());
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
   }
 
   @Test
   void fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement() {
     List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(true));
-    startBlockedReplacement(first);
+    startReplacement(first);
     restartMachine(cluster.getLeader().machine);
     runSeconds(30);
     AnswerStream query =
@@ -187,8 +178,7 @@ class CopyFailoverTest extends SpareSiteTest {
     second.machine.getDisk().setFull(false);
     runSeconds(30);
     assertSecondBatchCounts();
-    expectFailure(
-        "C14", () -> assertEquals(Map.of("tea", 1L), assertDoesNotThrow(query::getCounts)));
+    assertEquals(Map.of("tea", 1L), query.getCounts());
   }
 
   @Test
@@ -214,8 +204,7 @@ class CopyFailoverTest extends SpareSiteTest {
     List.of(first, second).forEach(copy -> copy.machine.getDisk().setFull(false));
     runSeconds(30);
     assertSecondBatchCounts();
-    expectFailure(
-        "C14", () -> assertEquals(Map.of("tea", 1L), assertDoesNotThrow(query::getCounts)));
+    assertEquals(Map.of("tea", 1L), query.getCounts());
   }
 
   @Test
@@ -232,8 +221,9 @@ class CopyFailoverTest extends SpareSiteTest {
   @Test
   void nothingIsReplacedWhileNoTwoNodesReachEachOther() {
     site.nodes().forEach(sender -> site.nodes().forEach(receiver -> cutLink(sender, receiver)));
+    long epoch = site.getEpoch().getNumber();
     runSeconds(120);
-    assertEquals(0, site.getEpoch().getNumber());
+    assertEquals(epoch, site.getEpoch().getNumber());
   }
 
   @ParameterizedTest
@@ -245,15 +235,15 @@ class CopyFailoverTest extends SpareSiteTest {
     }
     List.of(second, spare).forEach(node -> restartMachine(node.machine));
     runSeconds(60);
-    assertEquals(0, site.getEpoch().getNumber());
+    assertFalse(second.isVoter());
     assertTrue(second.toString().contains("replace-node"), second::toString);
     replaceNode(first);
-    waitForEpoch(1, 5);
+    waitForSpareAsCopy(5);
     assertSecondBatchCounts();
   }
 
   @Test
-  void spareExposesTheOldDiskOfTheSurvivorOfAPowerCut() {
+  void spareMakesUpForTheOldDiskOfTheSurvivorOfAPowerCut() {
     SimulatedDisk.Snapshot old = second.machine.getDisk().takeSnapshot();
     cluster.getLeader().machine.crash();
     client.insertBatch(0, "tea");
@@ -263,9 +253,7 @@ class CopyFailoverTest extends SpareSiteTest {
     List.of(cluster.getLeader().machine, second.machine, spare.machine)
         .forEach(this::restartMachine);
     runSeconds(60);
-    String message = assertThrows(CompletionException.class, () -> replaceNode(first)).toString();
-    assertTrue(message.contains("old or damaged disk"), message);
-    cluster.startIfStopped(first.machine);
+    replaceNode(first);
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
   }
 
@@ -281,7 +269,7 @@ class CopyFailoverTest extends SpareSiteTest {
     assertFalse(simulation.runUntil(first.getIngestion().getLog()::isReplicating, TIMEOUT));
     simulation.waitUntil(() -> first.toString().contains("restore-site"), TIMEOUT);
     simulation.waitFor(cluster.getLeader().getMembership().restoreSite(site.id()), TIMEOUT);
-    waitForEpoch(1, 5);
+    waitUntilHealthy(5, () -> true);
     assertSecondBatchCounts();
   }
 
@@ -296,8 +284,7 @@ class CopyFailoverTest extends SpareSiteTest {
         TIMEOUT);
   }
 
-  /** The survivor's disk must be full, so that the site stays in the frozen epoch. */
-  private void startBlockedReplacement(Copy copy) {
+  private void startReplacement(Copy copy) {
     var _ =
         cluster.getLeader().getMembership().replaceNode(site.id(), copy.machine.getHost(), null);
     runSeconds(30);
@@ -313,11 +300,14 @@ class CopyFailoverTest extends SpareSiteTest {
     simulation.getNetwork().cutLink(sender.machine.getHost(), receiver.machine.getHost());
   }
 
-  private void waitForEpoch(long epoch, int timeoutSeconds) {
+  private void waitForSpareAsCopy(int timeoutSeconds) {
+    waitUntilHealthy(timeoutSeconds, () -> site.getCopies().contains(spare));
+  }
+
+  private void waitUntilHealthy(int timeoutSeconds, BooleanSupplier condition) {
     assertTrue(
         simulation.runUntil(
-            () -> site.getEpoch().getNumber() == epoch && site.isHealthy(),
-            Duration.ofSeconds(timeoutSeconds)),
+            () -> condition.getAsBoolean() && site.isHealthy(), Duration.ofSeconds(timeoutSeconds)),
         site::toString);
   }
 }

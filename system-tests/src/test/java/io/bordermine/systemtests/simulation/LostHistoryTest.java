@@ -1,6 +1,5 @@
 package io.bordermine.systemtests.simulation;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -163,10 +162,7 @@ class LostHistoryTest extends SimulatedClusterTest {
     site.nodes().forEach(node -> node.machine.crash());
     site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
     runSeconds(30);
-    boolean replicating = site.primary().getIngestion().getLog().isReplicating();
-    cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
-    expectFailure("C42", () -> assertTrue(replicating, "the site needs a second restore-site"));
+    assertTrue(site.primary().getLog().isReplicating(), site::toString);
   }
 
   @Test
@@ -224,7 +220,8 @@ class LostHistoryTest extends SimulatedClusterTest {
     cluster.startIfStopped(coordinator);
     runSeconds(90);
     coordinator.setMaxWorkerDelay(Duration.ZERO);
-    assertEquals(List.of(), client.runQuery("0.1", AllowLag.UNREACHABLE).answers);
+    assertEquals(
+        Map.of("milk", 1L, "coffee", 2L), client.runQuery("0.1", AllowLag.UNREACHABLE).getCounts());
 
     coordinator.losePower();
     coordinator.getDisk().restoreSnapshot(currentDisk);

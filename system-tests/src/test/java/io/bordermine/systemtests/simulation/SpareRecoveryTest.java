@@ -82,9 +82,8 @@ class SpareRecoveryTest extends SpareSiteTest {
     cluster.startIfStopped(spare.machine);
     runSeconds(10);
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
-    assertTrue(first.toString().contains("committed sequence 5"), first::toString);
+    assertTrue(site.toString().contains("different committed histories"), site::toString);
     assertEquals(5, spare.getIngestion().getLog().getIndex().getTail().sequence());
-    assertRestoreRefused("holds sequence 5");
 
     restartWithEmptyDisk(spare);
     runSeconds(10);
@@ -99,7 +98,7 @@ class SpareRecoveryTest extends SpareSiteTest {
     spare.machine.crash();
     restartCopiesWithOldDisks();
     runSeconds(30);
-    assertRestoreRefused("holds sequence 3");
+    assertRestoreRefused("does not run");
     cluster.startIfStopped(spare.machine);
     assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
   }
@@ -112,7 +111,7 @@ class SpareRecoveryTest extends SpareSiteTest {
     spare.machine.crash();
     restartCopiesWithOldDisks();
     runSeconds(30);
-    assertRestoreRefused("has not reported its log");
+    assertRestoreRefused("does not run");
     simulation.getNetwork().clearFaults();
     cluster.startIfStopped(spare.machine);
     assertEquals(Map.of("tea", 1L, "jam", 4L), client.queryCounts("0.1"));
@@ -120,7 +119,7 @@ class SpareRecoveryTest extends SpareSiteTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreIsRefusedWhileTheSparesLogIsDamaged(boolean truncated) {
+  void restoreTakesNoEffectWhileTheSparesLogIsDamaged(boolean truncated) {
     client.queryCounts("0.1");
     spare.machine.crash();
     SimulatedDisk disk = spare.machine.getDisk();
@@ -135,7 +134,10 @@ class SpareRecoveryTest extends SpareSiteTest {
     restartCopiesWithOldDisks();
     cluster.startIfStopped(spare.machine);
     runSeconds(30);
-    assertRestoreRefused(truncated ? "holds sequence 3" : "has not reported its log");
+    var _ = cluster.getLeader().getMembership().restoreSite(site.id());
+    assertFalse(simulation.runUntil(site::isHealthy, Duration.ofMinutes(1)));
+    assertTrue(
+        site.toString().contains(truncated ? "sequence 3" : "node " + spare.id), site::toString);
   }
 
   @Test
@@ -157,12 +159,10 @@ class SpareRecoveryTest extends SpareSiteTest {
   @Test
   void restoredSiteNamesTheLostSpareThatItWaitsFor() {
     String lostNode = second.machine.getHost();
-    Runnable replaceNode =
-        () ->
-            simulation.waitFor(
-                cluster.getLeader().getMembership().replaceNode(site.id(), lostNode, null),
-                SimulatedCluster.TIMEOUT);
-    replaceNode.run();
+    simulation.waitFor(
+        cluster.getLeader().getMembership().replaceNode(site.id(), lostNode, null),
+        SimulatedCluster.TIMEOUT);
+    runSeconds(3);
     client.queryCounts("0.1");
     SimulatedDisk.Snapshot backup = first.machine.getDisk().takeSnapshot();
     backup.files().keySet().removeIf(name -> !name.endsWith(".log"));
@@ -174,11 +174,8 @@ class SpareRecoveryTest extends SpareSiteTest {
         .forEach(cluster::startIfStopped);
     runSeconds(30);
 
-    String expected = "spare " + lostNode + " has not reported its epoch. Start it";
-    String message = assertThrows(CompletionException.class, replaceNode::run).toString();
-    assertTrue(message.contains(expected), message);
-    assertRestoreRefused(expected);
-    assertTrue(first.toString().contains("nodes [" + lostNode + "]"), first::toString);
+    assertRestoreRefused("node " + lostNode + " at " + lostNode + " does not run");
+    assertTrue(first.toString().contains("waiting for node " + lostNode), first::toString);
     cluster.startIfStopped(second.machine);
     runSeconds(10);
     assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
@@ -215,10 +212,14 @@ class SpareRecoveryTest extends SpareSiteTest {
     assertEquals(Map.of("tea", 1L, "jam", 2L), client.queryCounts("0.1"));
   }
 
-  /** The copies serve only if the coordinator and their shared memory do not know the writes. */
+  /** The copies serve only if their old disks, the coordinator and shared memory know no better. */
   private void loseWritesThatOnlyTheStoppedSpareKnows() {
+    spare.machine.crash();
+    runSeconds(15);
     simulation.getNetwork().setDropFilter(message -> message.service().equals(Uplink.SERVICE));
     takeSnapshotsAndInsertBatches();
+    cluster.startIfStopped(spare.machine);
+    runSeconds(3);
     spare.machine.crash();
     site.getCopies().forEach(copy -> copy.machine.losePower());
     simulation.getNetwork().setDropFilter(_ -> false);
