@@ -10,6 +10,7 @@ import io.bordermine.site.epoch.wire.Change;
 import io.bordermine.site.epoch.wire.Change.Step;
 import io.bordermine.site.epoch.wire.DiskCondition;
 import io.bordermine.site.epoch.wire.NodeState;
+import io.bordermine.site.epoch.wire.NodeStateOrBuilder;
 import io.bordermine.site.epoch.wire.Phase;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * STORING         the epoch is durable                                 STORED
  * STORED          all have stored it                                   RECONCILING in the pair,
  *                                                                      VOTING as spare, or IDLE
- * RECONCILING     both copies have stored the epoch as generation      VOTING
+ * RECONCILING     both have stored its generation, or another votes    VOTING
  * any             the change has failed, or the epoch is superseded    IDLE
  * </pre>
  *
@@ -219,7 +220,7 @@ public final class EpochState {
     serving = false;
     duty = Duty.NONE;
     own.setSurvivor(false);
-    if (!isAwaitingDisk()) {
+    if (!awaitsDisk(own)) {
       abandonChange();
     }
     advance();
@@ -239,14 +240,16 @@ public final class EpochState {
     if (own.getPhase() != Phase.RECOVERING && isSuperseded()) {
       serving = false;
     }
-    while (!isAwaitingDisk() && applyTransition()) {
+    while (!awaitsDisk(own) && applyTransition()) {
       stalledMillis = 0;
     }
     own.setEngaged(isEngaged());
     wait = null;
-    if (own.getEngaged() || peers.listHeard().stream().anyMatch(NodeState::getEngaged)) {
+    // A process whose disk has stalled must not keep the others from a survey without it.
+    if (own.getEngaged()
+        || peers.listHeard().stream().anyMatch(peer -> peer.getEngaged() && !awaitsDisk(peer))) {
       stalledMillis = 0;
-    } else if (!isAwaitingDisk()) {
+    } else if (!awaitsDisk(own)) {
       startSurveyOrWait();
     }
     if (own.getPhase() == Phase.IDLE || own.getEpoch().getSpareProcess() == own.getProcessId()) {
@@ -359,7 +362,10 @@ public final class EpochState {
     List<NodeState> participants = plan.listParticipants();
     int rank =
         participants.stream().map(NodeState::getProcessId).toList().indexOf(own.getProcessId());
-    if (wait == null && rank >= 0 && stalledMillis >= rank * SURVEY_DELAY_MILLIS) {
+    if (wait == null
+        && rank >= 0
+        && participants.stream().noneMatch(NodeState::getEngaged)
+        && stalledMillis >= rank * SURVEY_DELAY_MILLIS) {
       Change.Builder change = Change.newBuilder().setStep(Step.SURVEY);
       participants.stream()
           .filter(state -> state.getProcessId() != own.getProcessId())
@@ -562,8 +568,8 @@ public final class EpochState {
     }
   }
 
-  private boolean isAwaitingDisk() {
-    Phase phase = own.getPhase();
+  private static boolean awaitsDisk(NodeStateOrBuilder state) {
+    Phase phase = state.getPhase();
     return phase == Phase.RECOVERING || phase == Phase.READING_LOG || phase == Phase.STORING;
   }
 

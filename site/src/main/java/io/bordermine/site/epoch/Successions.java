@@ -37,7 +37,7 @@ final class Successions {
         .forEach(member ->
             next.put(member.getId(), absentMillis.getOrDefault(member.getId(), 0L) + millis));
     peers.listConnected().stream()
-        .filter(peer -> peer.getPhase() != Phase.RECOVERING)
+        .filter(peer -> peer.getPhase() != Phase.RECOVERING && peer.getPhase() != Phase.STORING)
         .filter(peer -> peer.getDisk() != DiskCondition.FAILED)
         .forEach(peer -> next.remove(peer.getMember().getId()));
     absentMillis = next;

@@ -127,6 +127,16 @@ class FailoverTest {
     assertEquals(batchCount, first.getCommitted().sequence());
   }
 
+  @Test
+  void spareWhoseDiskStallsAtItsAdmissionDelaysNoLaterRestart() {
+    third.restartWith(_ -> {});
+    site.waitUntil(() -> third.getLog().getRole() == SiteRole.FOLLOWER);
+    third.machine.setSyncDuration(Duration.ofHours(1));
+    site.runSeconds(15);
+    first.restartWith(_ -> {});
+    writeWithin(Duration.ofSeconds(2));
+  }
+
   /** Refutes "a peer that never stopped can confirm the epoch". */
   @Test
   void replacedCopyNeitherReadsNorPairsWithAnOldDisk() {
