@@ -172,6 +172,12 @@ public final class EpochState {
     return true;
   }
 
+  /** The process has probably ended, so its silence need not be awaited. */
+  public void onPeerLost(long processId) {
+    peers.markSilent(processId);
+    advance();
+  }
+
   public void onDirective(SiteDirective directive) {
     directives.addDirective(directive);
     addKnownPosition(directive.getKnownEpoch().getHistoryId(), directive.getKnownPosition());
@@ -224,14 +230,6 @@ public final class EpochState {
       abandonChange();
     }
     advance();
-  }
-
-  /** Lets the other voters go on at once. No event may follow. */
-  public void onStop() {
-    abandonChange();
-    serving = false;
-    own.setPhase(Phase.STOPPED);
-    publishState();
   }
 
   private void advance() {

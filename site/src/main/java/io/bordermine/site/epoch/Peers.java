@@ -1,7 +1,6 @@
 package io.bordermine.site.epoch;
 
 import io.bordermine.site.epoch.wire.NodeState;
-import io.bordermine.site.epoch.wire.Phase;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +11,7 @@ import java.util.TreeMap;
  * time, so a process that was paused does not blame its peers.
  */
 final class Peers {
-  static final long SILENCE_TIMEOUT_MILLIS = 2500;
+  private static final long SILENCE_TIMEOUT_MILLIS = 2500;
 
   /** A voter leaves its epoch only for a process that has missed no heartbeat. */
   private static final long MAX_FRESH_MILLIS = 1000;
@@ -27,7 +26,7 @@ final class Peers {
     long silentMillis;
 
     boolean isHeard() {
-      return silentMillis < SILENCE_TIMEOUT_MILLIS && state.getPhase() != Phase.STOPPED;
+      return silentMillis < SILENCE_TIMEOUT_MILLIS;
     }
   }
 
@@ -46,12 +45,20 @@ final class Peers {
     // A member runs one process at a time.
     for (Peer other : peersByProcess.values()) {
       if (other.state.getMember().getId() == state.getMember().getId()) {
-        other.silentMillis = Math.max(other.silentMillis, SILENCE_TIMEOUT_MILLIS);
+        markSilent(other.state.getProcessId());
       }
     }
     peer.state = state;
     peer.silentMillis = 0;
     return changed;
+  }
+
+  /** The process counts as silent until its next message. */
+  void markSilent(long processId) {
+    Peer peer = peersByProcess.get(processId);
+    if (peer != null) {
+      peer.silentMillis = Math.max(peer.silentMillis, SILENCE_TIMEOUT_MILLIS);
+    }
   }
 
   void advanceTime(long millis) {

@@ -163,7 +163,11 @@ final class SurveyPlan {
         .setStep(Change.Step.STORE_AT_MEMBERS)
         .setSuccessor(successor)
         .setReconciledEpoch(reconciledEpoch)
-        .setCommitted(Math.max(ordered.get(0).getCommitted(), ordered.get(1).getCommitted()))
+        .setCommitted(
+            ordered.stream()
+                .filter(this::holdsCurrentHistory)
+                .mapToLong(NodeState::getCommitted)
+                .reduce(0, Math::max))
         .addAllReplacements(
             ordered.stream().filter(this::isReplacement).map(NodeState::getProcessId).toList())
         .build();

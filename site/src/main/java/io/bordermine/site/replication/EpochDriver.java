@@ -66,7 +66,7 @@ final class EpochDriver implements Duties.Listener {
     files = new EpochFiles(copy.runtime().disk());
     epochs = new EpochState(settings.getMember(), copy.runtime().random());
     duties = new Duties(copy, writes, this, () -> knownRecord);
-    channel = new PeerChannel(copy, epochs.getState(), this::handleMessage);
+    channel = new PeerChannel(copy, epochs.getState(), this::handleMessage, this::handleLoss);
     reads = new ReadConfirmations(epochs, channel::sendToAll);
   }
 
@@ -91,12 +91,12 @@ final class EpochDriver implements Duties.Listener {
 
   void close() {
     if (!closed) {
-      epochs.onStop();
-      applyState();
       closed = true;
+      copy.state().setEpoch(epoch.getNumber(), false, false);
       duties.applyDuty(Duty.NONE, epoch);
       timer.cancel();
       channel.cancel();
+      reads.refuseReads();
     }
   }
 
@@ -138,7 +138,11 @@ final class EpochDriver implements Duties.Listener {
   }
 
   void confirmRead(Consumer<Boolean> callback) {
-    reads.confirmRead(callback);
+    if (closed) {
+      callback.accept(false);
+    } else {
+      reads.confirmRead(callback);
+    }
   }
 
   @Override
@@ -202,6 +206,11 @@ final class EpochDriver implements Duties.Listener {
       case CONFIRMATION -> reads.acceptConfirmation(message.getConfirmation());
       default -> {} // A message of a newer protocol version.
     }
+  }
+
+  private void handleLoss(long processId) {
+    epochs.onPeerLost(processId);
+    applyState();
   }
 
   /** Reports a change of the disk's or the follower's condition without waiting for a tick. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one connection to each other node of the site, for states and confirmations of reads. */
@@ -26,12 +27,19 @@ final class PeerChannel implements Cancellable {
   private final PeerConnections peers;
   private final String ownAddress;
   private final BiConsumer<PeerMessage, Connection> receiver;
+  private final LongConsumer onLoss;
   private final List<Link> links = new ArrayList<>();
   private Cancellable listener = () -> {};
   private final Set<String> unauthorizedAddresses = new TreeSet<>();
   private NodeState state;
 
-  PeerChannel(Copy copy, NodeState state, BiConsumer<PeerMessage, Connection> receiver) {
+  /** {@code onLoss} receives each process whose connection closed, and that refuses a new one. */
+  PeerChannel(
+      Copy copy,
+      NodeState state,
+      BiConsumer<PeerMessage, Connection> receiver,
+      LongConsumer onLoss) {
+    this.onLoss = onLoss;
     this.state = state;
     this.receiver = receiver;
     peers = new PeerConnections(copy, PeerConnections.EPOCH);
@@ -60,10 +68,16 @@ final class PeerChannel implements Cancellable {
   /** Connects to those of {@code nodes} that have no connection in either direction. */
   void connectNodes(Collection<NodeEndpoint> nodes) {
     for (NodeEndpoint node : nodes) {
-      String address = NodeAddresses.formatAddress(node);
-      if (!address.equals(ownAddress) && links.stream().noneMatch(link -> link.reaches(address))) {
-        new Link(node).connection.send(GREETING);
-      }
+      connectNode(node, 0);
+    }
+  }
+
+  private void connectNode(NodeEndpoint node, long formerProcessId) {
+    String address = NodeAddresses.formatAddress(node);
+    if (!address.equals(ownAddress) && links.stream().noneMatch(link -> link.reaches(address))) {
+      Link link = new Link(node);
+      link.formerProcessId = formerProcessId;
+      link.connection.send(GREETING);
     }
   }
 
@@ -102,6 +116,9 @@ final class PeerChannel implements Cancellable {
 
     /** The first state that has arrived. */
     @Nullable NodeState peer;
+
+    /** The process whose closed connection this one replaces, or 0. */
+    long formerProcessId;
 
     boolean authorized;
     long silentMillis;
@@ -169,7 +186,14 @@ final class PeerChannel implements Cancellable {
 
     @Override
     public void onClose(String reason) {
-      links.remove(this);
+      if (!links.remove(this)) {
+        return;
+      }
+      if (peer != null) {
+        connectNode(peer.getMember().getNode(), peer.getProcessId());
+      } else if (formerProcessId != 0 && !authorized) {
+        onLoss.accept(formerProcessId);
+      }
     }
 
     void close() {

@@ -41,7 +41,7 @@ final class ReadConfirmations {
       return;
     }
     if (!epochs.isServing() || !epochs.canConfirmReads()) {
-      completeReads(lastNumber, false);
+      refuseReads();
     } else if (!epochs.needsConfirmation()) {
       completeReads(lastNumber, true);
     } else if (requestedEpochId != epochs.getVotedEpochId()) {
@@ -53,6 +53,10 @@ final class ReadConfirmations {
               .setNumber(lastNumber);
       sender.accept(PeerMessage.newBuilder().setConfirmationRequest(request).build().toByteArray());
     }
+  }
+
+  void refuseReads() {
+    completeReads(lastNumber, false);
   }
 
   /** Repeats the request, for a voter that has joined the epoch since. */

@@ -25,7 +25,7 @@ final class EpochScenario {
 
   private enum Fault {
     CRASH(2),
-    STOP(0.5),
+    CLOSE_CONNECTIONS(1),
     START(4),
     PAUSE(1),
     ISOLATE(3),
@@ -166,9 +166,9 @@ final class EpochScenario {
       return;
     }
     switch (fault) {
-      case STOP -> {
-        process.stop();
-        machine.process = null;
+      case CLOSE_CONNECTIONS -> {
+        process.reportLoss();
+        machine.process = random.nextBoolean() ? process : null;
       }
       case PAUSE -> process.setPaused(true);
       case HANDOVER -> operator.requestHandover(process);

@@ -86,11 +86,10 @@ final class ModelProcess {
     epochs.onDirective(directive);
   }
 
-  void stop() {
-    if (!paused) {
-      epochs.onStop();
-      applyState();
-    }
+  /** Tells the others that this process has ended, which need not be true. */
+  void reportLoss() {
+    site.listProcesses()
+        .forEach(other -> site.send(this, other, () -> other.epochs.onPeerLost(getId())));
   }
 
   private void runTick() {
@@ -123,8 +122,7 @@ final class ModelProcess {
         schedule(0, this::continueSession);
       }
     }
-    if (epochs.getState().getPhase() != Phase.STOPPED
-        && (sent.getDisk() != diskCondition || sent.getCaughtUp() != caughtUp)) {
+    if (sent.getDisk() != diskCondition || sent.getCaughtUp() != caughtUp) {
       epochs.onCondition(diskCondition, caughtUp);
       schedule(0, () -> {});
     }

@@ -87,7 +87,6 @@ class FailoverTest {
   void writesContinueThroughRollingRestarts(boolean wipesDisks) {
     for (int round = 0; round < 3; round++) {
       for (Node node : nodes) {
-        site.waitFor(node.getService().close());
         node.machine.crash();
         writeWithin(Duration.ofMillis(500));
         node.restartWith(wipesDisks ? SimulatedDisk::wipe : _ -> {});

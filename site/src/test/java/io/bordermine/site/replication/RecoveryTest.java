@@ -527,7 +527,8 @@ class RecoveryTest {
     replica.restartWith(disk -> disk.restoreSnapshot(earlierHistory));
     site.waitUntil(() -> primary.getProblem().contains("different committed histories"));
     assertFalse(replica.isServing());
-    assertEquals("new", primary.getCommittedHeaders().getLast().batchId());
+    assertEquals("new", primary.getLog().getIndex().getHeader(1).batchId());
+    assertEquals(5, replica.getLog().getIndex().getTail().sequence());
   }
 
   @Test
