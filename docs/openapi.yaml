@@ -416,7 +416,10 @@ paths:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       tags: [coordinator]
-      summary: Replace one copy of a site (administrator)
+      summary: Move a running copy to a spare, or replace a lost node (administrator)
+      description: >-
+        The reply follows the move. A replacement for a copy must be running. If the site waits for the node, its membership ends;
+        503 means that it was heard in the last 5 s, that the other disks lack a known write, or that the site makes no progress.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NodeReplacement"}}}

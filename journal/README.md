@@ -15,6 +15,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Coordinator recovery from an old or empty disk](decisions/coordinator-recovery.md)
 - [Checkpoints and attachments outside the Raft log](decisions/coordinator-values.md)
 - [Replacing a site copy](decisions/copy-replacement.md)
+- [Replacing a machine when the site is the authority](decisions/replacing-a-machine.md)
 - [The count codec](decisions/count-codec.md)
 - [The counting kernel](decisions/counting-kernel.md)
 - [Credentials](decisions/credentials.md)

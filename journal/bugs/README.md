@@ -26,7 +26,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L18 | [The console deletes a site group, or loses an edit or a save](console/l18-console-lost-work.md) | Fixed | `concurrent-edits.test.js` |
 | L19 | [A failed replacement or a restore lost a saved result](results/l19-failed-replace.md) | Fixed | `SingleDiskErrorTest` |
 | L20 | [No directory below raft/ was synced](coordinators/l20-raft-directory-syncs.md) | Fixed | `RaftDirectorySyncTest` |
-| L21 | [Declaring a copy lost discarded the records of a stopped spare](membership/l21-lost-copy-beside-silent-spare.md) | Fixed | `NodeMoveTest.copyIsNotDeclaredLostUntilTheSpareHasReportedOrIsRemoved` |
+| L21 | [Declaring a copy lost discarded the records of a stopped spare](membership/l21-lost-copy-beside-silent-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `LostNodeTest.twoLostMachinesNeedRestoreSite` |
 | L22 | [An undated correction was dropped](loading/l22-undated-correction.md) | Fixed | `IngestCommandTest.undatedReceiptWhoseIdHasOtherItemsOnOneOfSeveralDatesIsRefused` |
 | L23 | [Separate tables with `--source` lost baskets](loading/l23-separate-tables-with-source.md) | Fixed | `IngestCommandTest.separateTablesShareANamedSource` |
 | L24 | [Renamed hosts exchanged their process ids](membership/l24-renamed-hosts.md) | Fixed | `ClusterInitTest` |
@@ -55,8 +55,8 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | L50, O100, O97 | [Only the leader was asked about a clock jump](clocks/l50-jump-known-to-another-node.md) | O97 fixed; L50, a part of L13, and O100 open | `ClockJumpTest`; expected to fail: `ClockJumpTest.oneRunningNodePreventsExpiry`, `ClockJumpTest.jumpOfOnlyTheLeaderDoesNotSuspendExpiryAfterItsCorrection` |
 | L52 | [An outdated reading of the coordinator's clock misdated a batch](clocks/l52-outdated-coordinator-clock.md) | Fixed | `ClusterSimulationTest.outdatedCoordinatorReadingMisdatesNoBatch`, `AutomaticWindowTest.threeDifferentClocksWithoutACorroboratedReadingDateNoBatch` |
 | L53 | [Replacing the authority as printed shortened the window](security/l53-new-authority-procedure.md) | Fixed in the documents | `ClusterInitTest.newAuthorityKeepsTheSettingsAndTheIdsOfRemovedSites` |
-| L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.primaryWhoseOldConfigurationLacksTheSpareWaitsForIt`; expected to fail: `oldPrimaryWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
-| L64 | [Removing a former spare abandons the writes of its successor](membership/l64-removal-of-a-former-spare.md) | Open | Expected to fail: `NodeMoveTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
+| L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.spareIsNotAdmittedWhileACopyIsIsolated` |
+| L64 | [Removing a former spare abandons the writes of its successor](membership/l64-removal-of-a-former-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
 | L60 | [An id of several columns depended on their order](loading/l60-basket-column-order.md) | Partly fixed | `CompositeIdTest.otherColumnOrderIsRefused`; expected to fail: `CompositeIdTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
 | L61 | [A staged part that was resent with another date replaced its first date](loading/l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
 | L48 | [A correction overwrote the previous day after an upgrade](loading/l48-correction-overwrote-previous-day.md) | Fixed | `ArrivalDateTest.correctionDoesNotOverwriteThePreviousDay` |
@@ -96,7 +96,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W30 | [Python turned wrong options into other queries](clients/w30-python-options.md) | Fixed | `test_errors.py` |
 | W31 | [The former host of a moved primary acted as a second primary](membership/w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
 | W132 | [A change of an outdated state could be lost without a refusal](coordinators/w132-change-while-outdated.md) | Fixed | `LostChangesTest.catalogChangeOfAnOutdatedStateIsNotLostUnnoticed`, `additionToAnOutdatedStateIsNotLostUnnoticed` |
-| W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Partly fixed | `NodeMoveTest`; expected to fail: `NodeMoveTest.replacedMachineGivesNoOutdatedAnswerIfTheLeaderHearsNoCurrentCopy` |
+| W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
 | W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
@@ -114,7 +114,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W49 | [A directory of small files counted twice](loading/w49-directory-of-small-files.md) | Fixed | `IngestCommandTest.renamedDirectoryOfSmallFilesIsRecognized` |
 | W50 | [A loaded prefix counted twice beside its appended version](loading/w50-loaded-prefix.md) | Fixed | `IngestCommandTest.loadedPrefixWithASmallFirstBatchCountsOnceBesideItsAppendedVersion` |
 | W51 | [Removed files returned with `--additional`](loading/w51-removed-files-return.md) | Fixed | `IngestCommandTest.directoryOfRemovedFilesIsSkippedOrWithANewFileRefused` |
-| W52 | [A former copy made a superseded process serve again](membership/w52-former-copy-undoes-supersession.md) | Fixed | `NodeMoveTest.formerReplicaDoesNotUndoASupersession` |
+| W52 | [A former copy made a superseded process serve again](membership/w52-former-copy-undoes-supersession.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest.copyThatASpareReplacedUnheardGivesNoOutdatedAnswer` |
 | W53 | [`status` showed a lower cut while a site was uncertain](queries/w53-uncertain-status-cut.md) | Fixed | `MonotonicCutTest.statusAndWatchNameTheUncertainSite` |
 | W54 | [Small files counted twice if new ones sorted between them](loading/w54-interleaved-small-files.md) | Partly fixed | `IngestCommandTest.interleavedSmallFilesCountOnce`; expected to fail: `IngestCommandTest.repeatOfFewerThanEightBasketsCountsOnce` |
 | W55 | [The files of a directory that 0.3.0 loaded counted twice beside a new file](loading/w55-listed-files-of-one-batch.md) | Fixed | `IngestCommandTest.filesOfOneBatchAreRecognizedBesideANewFile`, `IngestCommandTest.manyInterleavedFilesOfOneBatchCountOnce` |
@@ -133,12 +133,12 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W75 | [Receipts at 24:00 counted twice after the upgrade](loading/w75-hour-24-after-upgrade.md) | Fixed | `IngestCommandTest.receiptsAtHour24ThatAnEarlierReleaseDatedADayEarlierAreRefused` |
 | W87 | [Plain ids counted again beside ids with marks](loading/w87-plain-ids-beside-marked-ids.md) | Fixed | `test_plain_id_after_a_kept_one_counts_once`, `IngestCommandTest.plainIdAfterAnotherClientsMarkedIdIsRefused` |
 | W97 | [Concurrent loads of two spellings of an id counted twice](loading/w97-concurrent-id-spellings.md) | Fixed | `PartialOverlapTest.concurrentLoadsOfTwoSpellingsOfAnIdCountOnce` |
-| W107 | [A coordinator's old configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Partly fixed | `NodeMoveTest.coordinatorWhoseOldConfigurationLacksTheSpareDistrustsTheReplacedCopy`; expected to fail: `oldCoordinatorWaitsForASpareThatTheReplacedCopyNeverHeardOf` |
+| W107 | [A coordinator's old configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.spareIsNotAdmittedWhileACopyIsIsolated` |
 | W122 | [A time in a receipt id has another text in each reader](loading/w122-time-in-receipt-id.md) | Open | Expected to fail: `CompositeIdTest.otherSpellingOfATimeCountsOnce` |
 | W123 | [Expiring a superseded replacement let removed receipts return](loading/w123-superseded-replacement.md) | Fixed | `DateReplacementTest.lastReplacementKeepsTheOriginalOutdated` |
 | W124 | [Receipts of small undated batches counted twice](loading/w124-small-undated-batches.md) | Fixed | `ArrivalDateTest.receiptsOfSmallUndatedBatchesAreRefused` |
 | W125 | [A refused undated load inserted its new ids](loading/w125-refused-undated-night.md) | Fixed | `ArrivalDateTest.conflictOfTwoUndatedNightsOnOneDayInsertsNothing` |
-| W131 | [An old primary that reported first paired with its replaced replica](membership/w131-primary-reports-first.md) | Open | Expected to fail: `NodeMoveTest.primaryThatReportsFirstDoesNotVouchForTheReplacedCopy` |
+| W131 | [An old primary that reported first paired with its replaced replica](membership/w131-primary-reports-first.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.primaryDoesNotVouchForTheReplacedCopy` |
 | W76 | [A view whose type was in capitals was ignored](results/w76-view-type-in-capitals.md) | Fixed | `SavedResultsTest.describesTheViewTypeInLowerCase` |
 | W80, W81 | [A replaced process answered beside the current copies](membership/w80-w81-concurrent-processes.md) | Fixed | `ConcurrentProcessesTest` |
 | W82 | [`status` counted an infrequent itemset after a site returned](queries/w82-status-counts-upper-bound.md) | Fixed | `OutdatedCountsTest.statusDoesNotCountAnUpperBoundAfterASiteReturns` |
@@ -225,23 +225,23 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | C27 | [A refused step blocked the warm queries of its tier](queries/c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
 | C28 | [One large plan ends a packed site process](sites/c28-large-plan-in-packed-process.md) | Fixed | `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
 | C29 | [Bulk loads discard the tier that a slow site needs](queries/c29-bulk-loads-with-slow-site.md) | Fixed | `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
-| C30 | [A removed spare undid its removal and stopped the site](membership/c30-removed-spare-epoch.md) | Fixed | `NodeMoveTest.removedSpareDoesNotImposeItsEpoch` |
+| C30 | [A removed spare undid its removal and stopped the site](membership/c30-removed-spare-epoch.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.removedSpareDoesNotImposeItsEpoch` |
 | C31 | [Reloading the date of a corrupt batch stopped exact answers](sites/c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |
 | C32 | [The itemsets of expired baskets refused a query](queries/c32-obsolete-itemsets.md) | Fixed | `TierMemoryTest.obsoleteItemsetsDoNotRefuseAQuery` |
 | C33 | [A Python program aborted at its exit](clients/c33-python-abort-at-exit.md) | Fixed | `test_parquet_threads.py` |
 | C34 | [A cache held the values of collected keys](results/c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
 | C39 | [Retiring a packed site as printed stopped its other sites at a restart](membership/c39-packed-retirement.md) | Fixed | None: documents only |
-| C41 | [A replaced spare returned with its epoch and stopped the site](membership/c41-replaced-spare-epoch.md) | Partly fixed | `NodeMoveTest.replacedSpareDoesNotImposeItsEpoch`; expected to fail: `NodeMoveTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
+| C41 | [A replaced spare returned with its epoch and stopped the site](membership/c41-replaced-spare-epoch.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
 | C40 | [The scans of several threads exhausted the heap](sites/c40-scan-threads-exhaust-heap.md) | Fixed | `MatchBufferTest`, `ScanSchedulerTest.smallHeapLimitsTheScanThreads` |
 | C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](membership/c42-aggregator-epoch-defeats-restore.md) | Partly fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`; expected to fail: `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
 | C43 | [A truncated `revoked.pem` stopped the node's next start](security/c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
 | C44 | [A coordinator never rejoined after a pause of a minute](coordinators/c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
-| C45 | [A copy's own delayed heartbeat withdrew it](membership/c45-delayed-heartbeat-of-a-former-process.md) | Partly fixed | `DelayedHeartbeatTest.replicaServesUnlessItsFormerProcessHasALaterCommit`; expected to fail: `knownBugReplicaServesAfterTheHeartbeatOfAnUnreportedFormerProcess` |
+| C45 | [A copy's own delayed heartbeat withdrew it](membership/c45-delayed-heartbeat-of-a-former-process.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest.delayedHeartbeatOfAFormerProcessWithdrawsNoCopy` |
 | C46 | [The old counts of a slow site refused a query whose result fits](queries/c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
 | C47 | [A default query waits if most of its sites are slow](queries/c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](coordinators/c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
-| C52 | [A removed node kept the inquiry about the epoch open](membership/c52-removed-spare-count.md) | Partly fixed | `RemovedSpareTest`; expected to fail: `RemovedSpareTest.copyThatMissedTheRemovalDoesNotKeepTheInquiryOpen` |
-| C53 | [The upgrade steps stopped a site whose spare was off](membership/c53-upgrade-with-stopped-spare.md) | Fixed in the upgrade steps | `RemovedSpareTest.removalEndsTheInquiryAfterAReboot` |
+| C52 | [A removed node kept the inquiry about the epoch open](membership/c52-removed-spare-count.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.copyThatMissedTheRemovalDelaysNoWrite` |
+| C53 | [The upgrade steps stopped a site whose spare was off](membership/c53-upgrade-with-stopped-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareIsRemovedAfterAReboot` |
 | C54 | [A site process halted when it could not open a socket](sites/c54-socket-cannot-be-opened.md) | Fixed | `TcpNetworkTest.closesAConnectionWhoseSocketCannotBeOpened` |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
@@ -270,14 +270,14 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O20 | [Millions of distinct items ended both copies of a site](readers/o20-distinct-items.md) | Fixed | `SiteRoutesTest.newItemsAreRefusedWhileTheWindowHasTooMany` |
 | O21 | [`rules` refused required items](results/o21-rules-required-items.md) | Fixed | `CommandArgumentsTest.rulesTakeSeveralRequiredItems` |
 | O22 | [Rules expire when their batches are reclaimed](results/o22-reclaimed-subsets.md) | Open | expected to fail: `ScopeResolutionTest.subsetsAreCountedAfterTheirBatchesAreReclaimed` |
-| O23 | [A copy with an empty disk was ready](membership/o23-empty-copy-ready.md) | Fixed | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyWithoutItsAssignment` |
+| O23 | [A copy with an empty disk was ready](membership/o23-empty-copy-ready.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyBeforeItHasCaughtUp` |
 | O24 | [The second failure of an aggregator cut off its sites](membership/o24-shared-aggregator.md) | Fixed | `SiteAvailabilityTest.aggregatorsFailInTurnWithoutCuttingOffASite` |
 | O25 | [A nightly dated file was refused after the upgrade](loading/o25-nightly-file-after-upgrade.md) | Fixed | `IngestCommandTest.nightlyFileWithADateColumnIsAcceptedAfterUpgrade` |
 | O26 | [A site that was down delayed the others in loads without ids](loading/o26-down-site-delays-loads.md) | Partly fixed | `IngestCommandTest.outdatedSiteIsPlannedAgainWhileAnotherIsDown`; expected to fail: `IngestCommandTest.spreadLoadReachesTheOtherSitesWhileOneIsDown` |
 | O27 | [`expire --source` was refused because of its own batches](loading/o27-expire-own-replacement.md) | Fixed | `IngestCommandTest.sourceWithManyLoadsExpiresWithItsCorrection` |
 | O28 | [Clean input that 0.3.0 read was refused](readers/o28-clean-input-newly-refused.md) | Partly fixed | `InputOptionsTest.readsDirectoryOfRotatedOrSplitFiles`; expected to fail: `AmbiguousInputTest` |
 | O29 | [A repeated `replace-node` removed the spare of a busy site](membership/o29-repeated-replacement.md) | Fixed | `NodeMoveTest.repeatedReplacementUnderLoadKeepsTheFormerCopy` |
-| O30 | [The second lost spare of a site could not be removed](membership/o30-second-lost-spare.md) | Fixed | `NodeMoveTest.spareThatIsAddedAgainCanBeRemovedAgain` |
+| O30 | [The second lost spare of a site could not be removed](membership/o30-second-lost-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareThatIsAddedAgainCanBeRemovedAgain` |
 | O31 | [A site that an earlier release had retired could not return](membership/o31-reused-ports.md) | Fixed | `NodeMoveTest.retiredSiteReturnsWithOtherPorts` |
 | O33 | [`restore-site` succeeded, and the site stayed stopped](membership/o33-restore-epoch.md) | Fixed | `SpareRecoveryTest.oneRestoreSufficesAfterAllDisksLostTheEpoch` |
 | O34 | [A moved coordinator stayed unready until its peers restarted](coordinators/o34-moved-coordinator.md) | Fixed | `RecoveryGateTest.movedCoordinatorNamesThePeersThatPollItsFormerAddress` |
@@ -287,13 +287,13 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | O38 | [A restarted coordinator waits for an absent site if the other sites have rebooted](coordinators/o38-rebooted-sites-prove-no-disk.md) | Open | expected to fail: `MonotonicCutTest.restartDoesNotWaitForAnAbsentSiteAfterTheOthersHaveRebooted` |
 | O39 | [`backup` and `restore` in a copied local directory used the original](sites/o39-backup-in-copied-directory.md) | Fixed | `MembershipCommandsTest.movedClusterKeepsItsDataAndACopyIsRefused` |
 | O40 | [A saved result that was corrupt on all three disks kept both followers unready](results/o40-saved-result-corrupt-everywhere.md) | Fixed | `DocumentStoreTest.attachmentThatIsCorruptOnAllDisksKeepsNoCoordinatorUnready` |
-| O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](membership/o41-read-only-retirement-marker.md) | Fixed | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
+| O41 | [`retire-site` with a read-only `credentials/` gave "internal error"](membership/o41-read-only-retirement-marker.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `MembershipCommandsTest.retirementOutlastsRestartsUntilTheSiteIsAddedAgain` |
 | O43 | [Files that `--replace-dates` loaded together are refused afterwards](loading/o43-replaced-tables-refused.md) | Fixed | `IngestCommandTest.appendedFileOfAReplacementIsAccepted` |
-| O44 | [A node that moves to a removed spare's host gets the spare's id](membership/o44-move-to-former-host.md) | Open | expected to fail: `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareKeepsItsId` |
+| O44 | [A node that moves to a removed spare's host gets the spare's id](membership/o44-move-to-former-host.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareIsFoundUnderItsFormerId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](membership/o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
 | O46 | [A watch waited for a site without naming it](queries/o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
 | O47 | [A refused `expire` did not report the batches that it had removed](loading/o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
-| O48 | [A packed site stays down after both of its hosts are renamed](membership/o48-renamed-packed-hosts.md) | Open | expected to fail: `ClusterInitTest.packedSiteKeepsAMemberIfBothHostsAreRenamed` |
+| O48 | [A packed site stays down after both of its hosts are renamed](membership/o48-renamed-packed-hosts.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `NodeMoveTest.bothMachinesAreRenamedAtOnce` |
 | O49 | [One client's large watches refused other large requests](queries/o49-large-watches.md) | Fixed | `RequestMemoryTest.largeWatchesOfOneClientDoNotRefuseAnother` |
 | O50 | [One unreadable payload stopped the compaction of all segments](sites/o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |
 | O51 | [A restored site waited for its lost spare, and no message said so](membership/o51-hidden-wait-for-lost-spare.md) | Fixed | `SpareRecoveryTest.restoredSiteNamesTheLostSpareThatItWaitsFor` |

@@ -23,6 +23,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +72,8 @@ class MembershipCommandsTest {
           Stream.of(
               "1\t.*created the cluster.*",
               "2\t.*north: added.*",
-              "3\t.*replacing node north-primary by north-new.*",
-              "4\t.*primary north-replica, replica north-new.*",
+              "3\t.*replaced node north-primary by north-new.*",
+              "4\t.*moved the copy of north-primary.*primary north-replica, replica north-new.*",
               "5\t.*site-000: retired.*"),
           runCommand("membership").assertSuccess().lines());
     }
@@ -86,13 +87,57 @@ class MembershipCommandsTest {
       load.waitForProgress("start");
       cluster.killProcess("site-000-primary");
       load.waitForProgress("primary killed");
-      assertTrue(
-          runCommand("membership")
-              .assertSuccess()
-              .contains("automatically replacing silent node site-000-primary"));
+      ClusterFixture.waitUntil(
+          "the failover is logged",
+          () ->
+              runCommand("membership")
+                  .assertSuccess()
+                  .contains("moved the copy of site-000-primary"));
       cluster.startProcesses();
       load.waitForProgress("return of the replaced node");
       load.checkHistory();
+    }
+  }
+
+  @Test
+  void machineThatDoesNotReturnIsReplacedAsStatusSays() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--site-ids=north")) {
+      insertBasket(cluster, "north", "first");
+      cluster.killProcess("north-primary");
+      cluster.killProcess("north-replica");
+      cluster.launchProcess("north-replica");
+      ClusterFixture.waitUntil(
+          "status names the command",
+          () ->
+              Commands.runBordermine("status", "--cluster", directory)
+                  .assertSuccess()
+                  .contains("cluster replace-node north north-primary"));
+      runCommand("replace-node", "north", "north-primary").assertFailure(2, "name a replacement");
+      runCommand("replace-node", "north", "unknown", "--with=north-other")
+          .assertFailure(2, "has no node");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        runCommand("replace-node", "north", "north-primary", "--with=north-new").assertSuccess();
+        assertEquals(
+            List.of("coordinator-0", "north-replica", "north-new"),
+            cluster.openCluster().listLocalProcessIds());
+      }
+      insertBasket(cluster, "north", "second");
+      cluster.killProcess("north-replica");
+      assertEquals(2, runQuery(cluster).basketCount());
+    }
+  }
+
+  @Test
+  void siteTakesWritesThroughARollingRestartWithoutACoordinator() throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--site-ids=north", "--spares")) {
+      cluster.killProcess("coordinator-0");
+      for (String node : List.of("north-primary", "north-replica", "north-spare")) {
+        cluster.killProcess(node);
+        insertBasket(cluster, "north", "without-" + node);
+        cluster.startProcesses(node);
+      }
+      cluster.startProcesses();
+      assertEquals(3, runQuery(cluster).basketCount());
     }
   }
 
@@ -215,11 +260,6 @@ class MembershipCommandsTest {
         BordermineClient client = cluster.createClient()) {
       insertBasket(cluster, "site-001", "first");
       var retirement = new ApiRequest("DELETE", "/v1/membership/sites/site-001", null);
-      Path blocker = Files.createDirectory(directory.resolve("run/site-001.retired"));
-      var failure =
-          assertThrows(BordermineException.class, () -> client.callCoordinator(retirement));
-      assertTrue(failure.toString().contains("a restart would add it again"), failure::toString);
-      Files.delete(blocker);
       client.callCoordinator(retirement);
       cluster.killProcess("coordinator-0");
       Path oldDisk = cluster.snapshotDisk("coordinator-0");
@@ -230,6 +270,16 @@ class MembershipCommandsTest {
       cluster.killProcess("coordinator-0");
       cluster.restoreDisk("coordinator-0", oldDisk);
       cluster.startProcesses("coordinator-0");
+      try (BordermineClient singleAttempt =
+          cluster.createClient().withRetryTimeout(Duration.ZERO)) {
+        String refusal =
+            assertThrows(
+                    BordermineException.class,
+                    () -> singleAttempt.runQuery(Map.of("minCount", 1), _ -> {}))
+                .toString();
+        assertTrue(refusal.contains("lack a confirmed change"), refusal);
+      }
+      runCommand("add-site", "site-001").assertSuccess();
       assertEquals(1, runQuery(cluster).basketCount());
     }
   }

@@ -234,6 +234,19 @@ class MembershipSimulationTest {
   }
 
   @Test
+  void copyWithoutASecondVoterCountsButProvesNoFreshness() {
+    client.insertBatch(0, "60x tea / 30x oat / 6x fig nut / 4x yam");
+    client.insertBatch(1, "60x tea / 30x oat / 6x fig nut / 4x yam");
+    client.queryCounts("50%");
+    List.of(firstPrimary, spare).forEach(copy -> copy.machine.losePower());
+    simulation.runFor(Duration.ofSeconds(15));
+    var stream = client.runQuery("1%", AllowLag.UNREACHABLE);
+    assertEquals(12, stream.getCounts().get("fig nut"));
+    assertEquals(List.of(site.id()), stream.getExactAnswer().unreachableSites());
+    assertThrows(BordermineException.class, () -> client.queryCounts("1%"));
+  }
+
+  @Test
   void copyThatOnlyLostItsUplinkIsNotReplaced() {
     simulation.getNetwork().cutLink(firstPrimary.machine.getHost(), "coordinator-0");
     simulation.runFor(MINUTE);

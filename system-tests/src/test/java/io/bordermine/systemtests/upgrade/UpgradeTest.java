@@ -90,6 +90,29 @@ final class UpgradeTest {
     }
   }
 
+  /** Sites are upgraded first, so until then no coordinator speaks their protocol. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  void sitesTakeWritesBeforeTheCoordinatorIsUpgraded(String release) throws Exception {
+    ReleaseArchive.extractArchive(release + "/single.zip", directory);
+    try (var _ = reserveStoredPorts(12_800);
+        var cluster = ClusterFixture.openDirectory(directory);
+        BordermineClient client = cluster.createClient()) {
+      long sequence = readExpectedCut().get(SITE).asLong();
+      for (int startCount = 1; startCount <= 2; startCount++) {
+        cluster.openCluster().stopProcesses(SITE_PROCESSES);
+        cluster.startProcesses(SITE_PROCESSES.toArray(String[]::new));
+        assertEquals(
+            sequence + startCount,
+            client.insertBatch(SITE, "new-" + startCount, null, BATCH).sequence());
+      }
+      cluster.startProcesses();
+      QueryAnswer answer = client.runQuery(QUERY, _ -> {});
+      assertEquals(
+          readExpectedJson("answer.json").get("basketCount").asLong() + 4, answer.basketCount());
+    }
+  }
+
   /** A site that is still on the release is unreachable, and the release stored no vector of it. */
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})

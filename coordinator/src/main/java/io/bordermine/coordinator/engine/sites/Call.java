@@ -165,7 +165,11 @@ public final class Call {
   }
 
   boolean awaitsReachableSite() {
-    return pendingSites.values().stream().anyMatch(pending -> !pending.site.isUnreachable());
+    return pendingSites.values().stream().anyMatch(pending -> !listCopies(pending.site).isEmpty());
+  }
+
+  private List<SiteCopy> listCopies(Site site) {
+    return request.hasAdvance() ? site.getCountingCopies() : site.getServingCopies();
   }
 
   public boolean isPending(Site site) {
@@ -238,7 +242,7 @@ public final class Call {
 
   /** Returns the copy to ask, if a request is due. */
   private Optional<SiteCopy> selectCopy(PendingSite pending, long now) {
-    List<SiteCopy> copies = pending.site.getServingCopies();
+    List<SiteCopy> copies = listCopies(pending.site);
     Predicate<SiteCopy> isSuspect = copy -> now - copy.heardNanos() > SUSPECT_SILENCE.toNanos();
     if (copies.stream().anyMatch(isSuspect) && !copies.stream().allMatch(isSuspect)) {
       copies = copies.stream().filter(isSuspect.negate()).toList();

@@ -48,21 +48,27 @@ public final class Site {
   private long visitCount;
 
   /** The last established epoch that a node has reported, or else the logged one. */
-  private SiteEpoch knownEpoch = SiteEpoch.getDefaultInstance();
+  private SiteEpoch knownEpoch;
 
-  private SiteDirective loggedDirective = SiteDirective.getDefaultInstance();
+  private SiteDirective loggedDirective;
 
   /** A sequence that one log did not pass when it was probed. */
   private long logEndBound = Long.MAX_VALUE;
 
   Site(
-      EventLoop loop, ChildRegistry children, Membership.Member member, Consumer<Site> onVerified) {
+      EventLoop loop,
+      ChildRegistry children,
+      Membership.Member member,
+      SiteDirective logged,
+      Consumer<Site> onVerified) {
 
     this.onVerified = onVerified;
     this.loop = loop;
     this.children = children;
 
     this.member = member;
+    loggedDirective = logged;
+    knownEpoch = logged.getKnownEpoch();
   }
 
   public String getName() {
@@ -75,9 +81,11 @@ public final class Site {
 
   void updateMember(Membership.Member updated, SiteDirective logged) {
     member = updated;
-    loggedDirective = logged;
-    if (!SiteEpochs.isSuccessor(knownEpoch, logged.getKnownEpoch())) {
-      knownEpoch = logged.getKnownEpoch();
+    SiteEpoch loggedEpoch = logged.getKnownEpoch();
+    // The store may already hold a restore, which another instance will follow.
+    if (loggedEpoch.getHistoryId() == knownEpoch.getHistoryId()) {
+      loggedDirective = logged;
+      knownEpoch = SiteEpochs.isSuccessor(knownEpoch, loggedEpoch) ? knownEpoch : loggedEpoch;
     }
     followCopies();
   }
@@ -236,6 +244,24 @@ public final class Site {
 
   public boolean isUnreachable() {
     return getServingCopies().isEmpty();
+  }
+
+  /**
+   * Returns the copies to ask for counts. One that no second voter confirms cannot prove that it
+   * has every write, but it can count those that it has.
+   */
+  List<SiteCopy> getCountingCopies() {
+    List<SiteCopy> serving = getServingCopies();
+    return serving.isEmpty()
+        ? getCopies().stream()
+            .filter(copy ->
+                isReachable(copy) && copy.status().hasCommitted() && !isReplaced(copy.status()))
+            .toList()
+        : serving;
+  }
+
+  public boolean canCount() {
+    return !getCountingCopies().isEmpty();
   }
 
   public boolean hasBeenReachableFor(Duration duration) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -26,7 +27,10 @@ public final class SiteDirectory {
 
   private final ClusterStateStore store;
   private final Set<Site> changedSites = new LinkedHashSet<>();
-  private final Set<Site> unreachableSites = new LinkedHashSet<>();
+
+  /** The unreachable sites, and whether each can still count. */
+  private final Map<Site, Boolean> unreachableSites = new LinkedHashMap<>();
+
   private Membership membership = new Membership(0, List.of());
   private Map<String, Site> sitesByName = Map.of();
   private List<Site> sites = List.of();
@@ -42,28 +46,31 @@ public final class SiteDirectory {
   public void updateMembership(ClusterStateStore.LeaderState state) {
     Map<String, Site> updated = new LinkedHashMap<>();
     for (Membership.Member member : state.membership().members()) {
-      Site site =
-          findSite(member.site(), member.joinedVersion())
-              .orElseGet(() -> new Site(loop, children, member, changedSites::add));
-      site.updateMember(
-          member,
+      SiteDirective logged =
           store
               .findAssignment(member.site())
               .map(SiteAssignment::getDirective)
-              .orElse(SiteDirective.getDefaultInstance()));
+              .orElse(SiteDirective.getDefaultInstance());
+      Site site =
+          findSite(member.site(), member.joinedVersion())
+              .orElseGet(() -> new Site(loop, children, member, logged, changedSites::add));
+      site.updateMember(member, logged);
       site.acceptVerified(state.published().getPosition(member.site()), 0);
       updated.put(member.site(), site);
     }
     membership = state.membership();
     sitesByName = updated;
     sites = List.copyOf(updated.values());
-    unreachableSites.retainAll(Set.copyOf(sites));
+    unreachableSites.keySet().retainAll(Set.copyOf(sites));
     sites.forEach(this::updateReachability);
   }
 
   /** Records whether {@code site} is reachable. Silence raises no event, so call it regularly. */
   public void updateReachability(Site site) {
-    if (site.isUnreachable() ? unreachableSites.add(site) : unreachableSites.remove(site)) {
+    Boolean previous = unreachableSites.get(site);
+    if (!Objects.equals(
+        previous,
+        unreachableSites.compute(site, (_, _) -> site.isUnreachable() ? site.canCount() : null))) {
       changedSites.add(site);
     }
   }
@@ -71,7 +78,7 @@ public final class SiteDirectory {
   /** Returns the sites whose verified position or reachability has changed since the last call. */
   public List<Site> takeChangedSites() {
     // A heartbeat that ends a silence raises no event either.
-    List.copyOf(unreachableSites).forEach(this::updateReachability);
+    List.copyOf(unreachableSites.keySet()).forEach(this::updateReachability);
     List<Site> changed = List.copyOf(changedSites);
     changedSites.clear();
     return changed;

@@ -168,7 +168,7 @@ final class SiteAdvancer {
     changedSites.remove(site);
     currentSites.remove(site);
     Contribution contribution = counts.getContributions().get(site);
-    if (contribution == null || site.isUnreachable()) {
+    if (contribution == null || !site.canCount()) {
       abandonAdvance(site);
     } else if (longPolls.containsKey(site)) {
       updateLongPoll(site, contribution.state().position());
@@ -300,10 +300,10 @@ final class SiteAdvancer {
     }
   }
 
-  /** Adds {@code site} to one of {@code calls}, or returns false if it is unreachable. */
+  /** Adds {@code site} to one of {@code calls}, or returns false if no copy can count. */
   private boolean addAdvance(Site site, boolean refreshes, Map<CallKey, Call> calls) {
 
-    if (site.isUnreachable()) {
+    if (!site.canCount()) {
       return false;
     }
     Contribution contribution = counts.getContribution(site);
