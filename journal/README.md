@@ -53,6 +53,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Scopes, comparisons and saved results in the API](decisions/scopes-and-comparisons.md)
 - [Shared results outside the heap](decisions/shared-results.md)
 - [Dating and expiring batches with wrong clocks](decisions/site-clocks.md)
+- [Each site starts its own epochs](decisions/site-epochs.md)
 - [Ingestion speed and memory](decisions/site-ingestion.md)
 - [The site log's format](decisions/site-log-format.md)
 - [Memory and restart of a site node](decisions/site-memory.md)

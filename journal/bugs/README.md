@@ -97,7 +97,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | W31 | [The former host of a moved primary acted as a second primary](membership/w31-second-primary.md) | Fixed | `ClusterInitTest.formerHostCannotRunAMovedNodeWithTheNewClusterFile` |
 | W132 | [A change of an outdated state could be lost without a refusal](coordinators/w132-change-while-outdated.md) | Fixed | `LostChangesTest.catalogChangeOfAnOutdatedStateIsNotLostUnnoticed`, `additionToAnOutdatedStateIsNotLostUnnoticed` |
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest` |
-| W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierRestoreTest` |
+| W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed | `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` |
 | W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
 | W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Fixed | `IngestCommandTest.editedFileBesideAnUnchangedFileOfItsSourceIsRefused` |
 | W36 | [Separate tables counted again](loading/w36-separate-tables-count-again.md) | Fixed | `IngestCommandTest.separateTablesAreRecognizedAfterTheyHaveReplacedADate` |
@@ -209,7 +209,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | C11 | [Growth without a shown bound](sites/c11-growth.md) | Open in one part; the others not reproduced | `LateSitesTest`; expected to fail: `LogBaseTest.correctedBatchKeepsNoLaterRecords` |
 | C12 | [A burst of handshakes never ended, and large results filled the reserve](coordinators/c12-handshakes-and-reserve.md) | Fixed; timeouts at scale not examined | `MutualTlsTest.refusesHandshakesBeyondTheQueueAndCompletesTheOthers` |
 | C13 | [Lowering the threshold step by step ended a site](sites/c13-lowered-thresholds.md) | Fixed | `TierMemoryTest.loweredThresholdsStayWithinTheCapacityOfASite` |
-| C14 | [A leader with a full or stalled disk stayed](coordinators/c14-leader-disk.md) | Partly fixed | `LeaderDiskTest`, `CopyFailoverTest.manualReplacementWithAFullSurvivorKeepsExactAnswers`; expected to fail: `CopyFailoverTest.fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement`, `CopyFailoverTest.fullCopiesAnswerAfterALostSpareIsReplaced` |
+| C14 | [A leader with a full or stalled disk stayed](coordinators/c14-leader-disk.md) | Fixed | `LeaderDiskTest`, `CopyFailoverTest.fullCopiesAnswerAfterTheCoordinatorRestartsDuringAReplacement`, `CopyFailoverTest.fullCopiesAnswerAfterALostSpareIsReplaced` |
 | C15 | [A former host hid a death, and a lost spare stopped a site](membership/c15-former-host-and-lost-spare.md) | Fixed | `NodeMoveTest` |
 | C16 | [Three console tabs hang while a site is down](console/c16-console-connections.md) | Fixed | `absent-sites.test.js` |
 | C17 | [A query of some sites looped after a bulk load](queries/c17-fork-after-bulk-load.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAfterABulkLoadThatItsParentLacks` |
@@ -221,7 +221,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | C23 | [A deleted shared-memory directory blocked all queries](sites/c23-deleted-shared-memory.md) | Fixed | `SharedMemoryTest` |
 | C24 | [A cluster of 0.2.0 never became ready after an upgrade without a reboot](membership/c24-upgrade-without-reboot.md) | Fixed | `CutCertaintyTest.runningSitesFenceAWitnessedLogWithoutLeadershipIds` |
 | C25 | [An unreadable `identity.json` stopped every start](membership/c25-unreadable-identity.md) | Fixed | `DirectoryIdentityTest` |
-| C26 | [A past disk error prevented the replacement of a dead copy](membership/c26-survivor-disk.md) | Fixed | `CopyFailoverTest.deadCopyIsReplacedAfterTheSurvivorsDiskHasRecovered` |
+| C26 | [A past disk error prevented the replacement of a dead copy](membership/c26-survivor-disk.md) | Fixed | `CopyFailoverTest.survivorWithAFullDiskAnswersAndWritesOnceItHasSpace` |
 | C27 | [A refused step blocked the warm queries of its tier](queries/c27-refused-step-blocks-tier.md) | Fixed | `TierMemoryTest.refusedStepDoesNotBlockALaterSmallStep` |
 | C28 | [One large plan ends a packed site process](sites/c28-large-plan-in-packed-process.md) | Fixed | `PackedCopiesTest.countsOfAllCopiesFitInTheHeap` |
 | C29 | [Bulk loads discard the tier that a slow site needs](queries/c29-bulk-loads-with-slow-site.md) | Fixed | `OutdatedCountsTest.bulkLoadsKeepTheTierThatASlowSiteNeeds` |
@@ -233,7 +233,7 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | C39 | [Retiring a packed site as printed stopped its other sites at a restart](membership/c39-packed-retirement.md) | Fixed | None: documents only |
 | C41 | [A replaced spare returned with its epoch and stopped the site](membership/c41-replaced-spare-epoch.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |
 | C40 | [The scans of several threads exhausted the heap](sites/c40-scan-threads-exhaust-heap.md) | Fixed | `MatchBufferTest`, `ScanSchedulerTest.smallHeapLimitsTheScanThreads` |
-| C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](membership/c42-aggregator-epoch-defeats-restore.md) | Partly fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`; expected to fail: `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
+| C42 | [`restore-site` had no effect while an aggregator knew a higher epoch](membership/c42-aggregator-epoch-defeats-restore.md) | Fixed | `LostHistoryTest.oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows`, `LostHistoryTest.aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` |
 | C43 | [A truncated `revoked.pem` stopped the node's next start](security/c43-truncated-revocation-list.md) | Fixed | `ClusterInitTest.truncatedRevocationListIsRefusedUntilItsNodeHasRepairedIt` |
 | C44 | [A coordinator never rejoined after a pause of a minute](coordinators/c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
 | C45 | [A copy's own delayed heartbeat withdrew it](membership/c45-delayed-heartbeat-of-a-former-process.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest.delayedHeartbeatOfAFormerProcessWithdrawsNoCopy` |
@@ -243,6 +243,9 @@ fix and all tests. What is not fixed is in the [known issues](../../docs/known-i
 | C52 | [A removed node kept the inquiry about the epoch open](membership/c52-removed-spare-count.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.copyThatMissedTheRemovalDelaysNoWrite` |
 | C53 | [The upgrade steps stopped a site whose spare was off](membership/c53-upgrade-with-stopped-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareIsRemovedAfterAReboot` |
 | C54 | [A site process halted when it could not open a socket](sites/c54-socket-cannot-be-opened.md) | Fixed | `TcpNetworkTest.closesAConnectionWhoseSocketCannotBeOpened` |
+| C55 | [A replica with slow syncs refused all writes](sites/c55-slow-replica.md) | Fixed | `SlowDiskTest` |
+| C56 | [A site stayed frozen if the coordinator died during a replacement](../decisions/site-epochs.md) | Fixed | `FailoverTest.writesResumeWithinFiveSecondsOfLosingAnyMachine` |
+| C57 | [A site that awaited its upgrade could not restart or fail over](../decisions/site-epochs.md#upgrade-c57) | Fixed; sites upgrade first | `EarlierReleasesTest` |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |

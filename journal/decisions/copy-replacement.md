@@ -1,5 +1,7 @@
 # Replacing a site copy
 
+This was the design until 0.4.0. [Site epochs](site-epochs.md) replace it.
+
 ## Problem
 
 A site accepts no write while one copy is dead. A spare must take over within 30 s, without losing an

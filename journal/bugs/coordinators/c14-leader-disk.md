@@ -69,3 +69,7 @@ spare without `--with` did not stop them.
 - Keeping the epoch changes how a moved spare, which may bring its disk, is told from its former host.
 
 **Test.** `CopyFailoverTest.fullCopiesAnswerAfterALostSpareIsReplaced` is expected to fail. It also checks that writes and answers resume once there is space.
+
+## Since 0.5.0
+
+The open cases are gone, and their tests pass. A site [starts its own epochs](../../decisions/site-epochs.md) in preallocated slots, so no copy has to store one in free space.

@@ -16,3 +16,5 @@ Ignoring reports above the membership's epoch would undo L37 after the loss of a
 
 **Tests.** In `LostHistoryTest`: `oneRestoreAbandonsAHigherEpochThatOnlyAnAggregatorKnows` and `higherEpochAtAnAggregatorHidesNoLaterWrites`.
 `aggregatorThatReturnsAfterARestoreDoesNotStopTheSite` is expected to fail.
+
+**Since 0.5.0** the open case is gone, and its test passes. A restore draws a [history id](../../decisions/replacing-a-machine.md), and reports of an earlier history count for nothing.

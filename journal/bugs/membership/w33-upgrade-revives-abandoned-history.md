@@ -13,3 +13,5 @@ snapshots, the Raft log and a site that is added again all get it, and nothing s
 **Not covered.** A single coordinator that has lost its disk since has lost that line too.
 
 **Cost.** The copies of such a site reconcile once more. **Test.** `EarlierRestoreTest`.
+
+**Since 0.5.0** the sites upgrade first, so a node takes the epoch of its last assignment for an accepted loss. `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` replaces that test.

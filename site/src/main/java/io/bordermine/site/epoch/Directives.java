@@ -61,6 +61,16 @@ final class Directives {
             epochNumber <= ended.getMaxEpoch() && Epochs.isSameMember(ended.getMember(), member));
   }
 
+  /**
+   * Returns whether {@code member} was declared lost, and has not been listed or admitted since.
+   * Its disk may hold epochs that the operator has given up.
+   */
+  boolean excludesMember(SiteMember member, SiteEpoch epoch) {
+    return hasEnded(member, 0)
+        && !permitsSpare(member)
+        && (hasEnded(member, epoch) || !Epochs.containsMember(epoch.getMembersList(), member));
+  }
+
   /** Returns the number that a new epoch must exceed, so that no earlier statement covers it. */
   long getMaxEpochNumber() {
     return endedMemberships.stream()

@@ -165,7 +165,9 @@ public final class EpochState {
 
   /** Returns false if {@code state} is only a heartbeat, and nothing has changed. */
   public boolean onPeerState(NodeState state) {
-    if (state.getMember().getId() == own.getMember().getId() || !peers.addState(state)) {
+    if (state.getMember().getId() == own.getMember().getId()
+        || directives.excludesMember(state.getMember(), own.getEpoch())
+        || !peers.addState(state)) {
       return false;
     }
     advance();

@@ -200,9 +200,10 @@ final class SurveyPlan {
 
   private boolean holdsCurrentHistory(NodeState state) {
     SiteEpoch epoch = state.getEpoch();
-    return isCurrent(epoch)
-        && (historyId == 0
-            || Epochs.getReconciledEpoch(state.getGeneration()) >= epoch.getHistoryEpoch());
+    // Before an upgraded site's first epoch, the best log may predate its own `history_epoch`.
+    long minEpoch =
+        historyId == 0 ? Math.min(epoch.getHistoryEpoch(), lossEpoch) : epoch.getHistoryEpoch();
+    return isCurrent(epoch) && Epochs.getReconciledEpoch(state.getGeneration()) >= minEpoch;
   }
 
   /** An interrupted reconciliation commits records without storing a generation. */

@@ -6,12 +6,14 @@ import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.epoch.Epochs;
+import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.StateFile;
 import io.bordermine.site.log.UnreadableException;
 import io.bordermine.site.replication.wire.StoredAssignment;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Derives an epoch from the file {@code assignment} of releases 0.1.0 to 0.4.0. */
 final class EarlierReleases {
@@ -37,11 +39,26 @@ final class EarlierReleases {
     SiteEpoch.Builder epoch =
         SiteEpoch.newBuilder()
             .setNumber(Math.max(assignment.getEpoch(), Epochs.getReconciledEpoch(generation)))
-            .setHistoryEpoch(assignment.getAcceptedLossEpoch())
-            .setAcceptedLossEpoch(assignment.getAcceptedLossEpoch())
+            // Releases before 0.3.0 did not record whether the epoch follows a restore.
+            .setHistoryEpoch(assignment.getEpoch())
+            .setAcceptedLossEpoch(assignment.getEpoch())
             .setMigrated(true);
     nodesById.values().forEach(node -> epoch.addMembers(SiteMember.newBuilder().setNode(node)));
     return epoch.build();
+  }
+
+  /** A generation of release 0.1.0 lacks its epoch, and restarts at 1 after a restore. */
+  static void migrateGeneration(Disk disk, SiteSettings settings, LogStore store)
+      throws IOException {
+    StoredAssignment assignment = readAssignment(disk);
+    long generation = store.getGeneration();
+    if (generation > 0
+        && Epochs.getReconciledEpoch(generation) == 0
+        && assignment.getEpoch() > 0
+        && Stream.of(assignment.getPrimary(), assignment.getReplica())
+            .anyMatch(copy -> copy.getId().equals(settings.node().getId()))) {
+      store.startGeneration((assignment.getEpoch() << Integer.SIZE) + generation);
+    }
   }
 
   static void deleteAssignment(Disk disk) throws IOException {

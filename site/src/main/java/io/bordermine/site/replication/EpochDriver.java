@@ -78,6 +78,7 @@ final class EpochDriver implements Duties.Listener {
         "recover the log",
         () -> {
           recoverLog.run();
+          EarlierReleases.migrateGeneration(disk, settings, copy.store());
           SiteEpoch stored = files.readEpoch(settings, copy.store().getGeneration());
           files.allocateSlots();
           return stored;
