@@ -10,7 +10,7 @@ A site also could not fail over without its uplink, and stayed frozen if the coo
 
 | Option | Result |
 |---|---|
-| More checks at the coordinators | Tried over three releases; see [copy-replacement.md](copy-replacement.md). A spare was added without both copies, so no restarted node could know whom to ask. |
+| More checks at the coordinators | Tried until 0.4.0; see [copy-replacement.md](copy-replacement.md). A spare was added without both copies, so no restarted node could know whom to ask. |
 | Raft for each site | Not built. It assumes stable disks, a site of two machines would need a second protocol, and Ratis does not run in the simulation. |
 | **Keep the pair and its log, and let the site's nodes agree on the pair** | Built |
 
@@ -87,6 +87,6 @@ MEASUREMENTS
 | `replace-node` was refused while the spare had more than the survivor | It succeeds, and the spare's log wins |
 | `ConcurrentProcessesTest`: a new machine joined under a running one's name | It joins after `replace-node` or `restore-site`, and the former processes answer nothing |
 | `SpareRecoveryTest`: two old disks served while the spare was off | They wait for it. The cases of a late spare now use disks from an epoch without it. |
-| `restore-site` was refused while the spare's log was damaged | It is logged, and the site takes no write until that disk is emptied |
+| `restore-site` was refused while the spare's log was damaged | It is logged, and the site takes no write meanwhile |
 | An old coordinator disk answered nothing after a restore | It answers from the restored history |
 | The coordinator died between a replacement's two epochs (C56) | There is one epoch and no coordinator: `FailoverTest` |
