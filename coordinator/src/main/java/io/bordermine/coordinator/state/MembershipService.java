@@ -75,11 +75,15 @@ public final class MembershipService {
   }
 
   public CompletableFuture<Snapshot> addSite(SiteNodes nodes) {
-    return changeMembership(editor -> editor.addSite(nodes));
+    return store
+        .changeMembers(nodes.site(), editor -> editor.addSite(nodes))
+        .thenCompose(_ -> createSnapshot());
   }
 
   public CompletableFuture<Snapshot> retireSite(String site) {
-    return changeMembership(editor -> editor.retireSite(site));
+    return store
+        .changeMembers(site, editor -> editor.retireSite(site))
+        .thenCompose(_ -> createSnapshot());
   }
 
   /**

@@ -48,9 +48,10 @@ public final class Epochs {
     if (peer.getEpoch().getHistoryId() != epoch.getHistoryId()) {
       return peer.getEpoch().getHistoryId() > epoch.getHistoryId();
     }
-    return getReconciledLossEpoch(peer) > epoch.getAcceptedLossEpoch()
-        || (getReconciledEpoch(peer.getGeneration()) > epoch.getNumber()
-            && peer.getEpoch().getAcceptedLossEpoch() >= epoch.getAcceptedLossEpoch());
+    boolean isLater =
+        getReconciledEpoch(peer.getGeneration()) > epoch.getNumber()
+            && peer.getEpoch().getAcceptedLossEpoch() >= epoch.getAcceptedLossEpoch();
+    return isLater || getReconciledLossEpoch(peer) > epoch.getAcceptedLossEpoch();
   }
 
   static boolean isInPair(long processId, SiteEpoch epoch) {

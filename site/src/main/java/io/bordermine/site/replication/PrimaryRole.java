@@ -156,7 +156,7 @@ final class PrimaryRole implements Duties.PairRole {
         return;
       }
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
-      copy.clocks().recordWindow(ClockReadings.Source.REPLICA, reply.getWindowSettings());
+      copy.coordinatorRecord().mergePeerRecord(reply.getCoordinatorRecord());
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
         copy.getIndex().advanceCommitted(replicaTail);
@@ -257,7 +257,7 @@ final class PrimaryRole implements Duties.PairRole {
 
     private void sendRequest(ReplicationRequest.Builder request) {
       exchange.setNumber(exchange.getNumber() + 1);
-      request.setExchange(exchange);
+      request.setExchange(exchange).setCoordinatorRecord(copy.coordinatorRecord().getRecord());
       byte[] message = request.build().toByteArray();
       PeerConnections.sendMessage(connection, message);
       writes.startExchange();

@@ -124,6 +124,7 @@ final class ReplicaRole implements Duties.PairRole {
         if (expected.getNumber() == 1 && request.getExchange().getNumber() == 1) {
           handleFirstRequest(request);
         } else if (session == this && request.getExchange().equals(expected.build())) {
+          copy.coordinatorRecord().mergePeerRecord(request.getCoordinatorRecord());
           handleRequest(request);
         }
       } catch (InvalidProtocolBufferException e) {
@@ -182,7 +183,7 @@ final class ReplicaRole implements Duties.PairRole {
     private void sendReply(Exchange exchange, ReplicationReply.Builder reply) {
       reply
           .setExchange(exchange)
-          .setWindowSettings(copy.settings().encodeWindow())
+          .setCoordinatorRecord(copy.coordinatorRecord().getRecord())
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }

@@ -8,13 +8,13 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteRole;
-import io.bordermine.protocol.wire.WindowSettings;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.WindowSettings;
 import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogIndex;
@@ -43,8 +43,6 @@ public final class ReplicatedLog implements CommittedLog {
   private final LogIndex index;
   private final WriteQueue writes;
   private final EpochDriver epochs;
-  private final LeadershipRecord leadership;
-  private final ChangeMarkFile changeMark;
   private final Optional<CommitWitness> witness;
   private final LogMaintenance maintenance;
   private Cancellable surveyListener = () -> {};
@@ -57,22 +55,20 @@ public final class ReplicatedLog implements CommittedLog {
     LogStore store = new LogStore(disk, settings.getSite(), settings.log());
     index = store.getIndex();
     CopyState state = new CopyState(settings.getSite(), index);
+    DiskQueue queue = new DiskQueue(runtime);
     copy =
         new Copy(
             runtime,
             settings,
             store,
-            new DiskQueue(runtime),
+            queue,
             state,
             new ClockReadings(runtime.loop()),
-            new SpareRecords(index));
+            new SpareRecords(index),
+            new CoordinatorRecordStore(runtime.disk(), settings, queue, state));
     writes = new WriteQueue(copy);
     epochs = new EpochDriver(copy, disk, writes);
     maintenance = new LogMaintenance(copy, writes);
-    leadership =
-        new LeadershipRecord(
-            runtime.disk(), settings.sharedMemory(), copy.queue(), state::notifyListeners);
-    changeMark = new ChangeMarkFile(copy);
     witness =
         Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
     witness.ifPresent(present -> state.addListener(present::recordCommit));
@@ -82,7 +78,6 @@ public final class ReplicatedLog implements CommittedLog {
 
   /** Starts recovery and then replication. Call it on the event loop. */
   public void start() {
-    leadership.startRecovery();
     surveyListener =
         new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), copy.settings().getSite())
             .answerRequests(this::createReport);
@@ -91,7 +86,7 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   private void recoverLog() throws IOException {
-    changeMark.recoverMark();
+    copy.coordinatorRecord().recoverRecord();
     copy.store().recoverIndex();
     if (copy.store().hasNeverReconciled()) {
       // This disk has never accepted a write, so its records were copied or restored.
@@ -185,6 +180,18 @@ public final class ReplicatedLog implements CommittedLog {
   /** Reports why the automatic window does not advance; an empty string clears the report. */
   public void setWindowProblem(String problem) {
     copy.state().setProblem(Source.WINDOW, problem);
+  }
+
+  /** Returns the coordinators' last known settings, or the configured ones. Thread-safe. */
+  public WindowSettings getWindow() {
+    return WindowSettings.decode(copy.coordinatorRecord().getSettings());
+  }
+
+  /**
+   * Returns whether {@link #getWindow} is from the coordinators. A configuration may be outdated.
+   */
+  public boolean isWindowConfirmed() {
+    return copy.coordinatorRecord().getSettings().getVersion() > 0;
   }
 
   public ClockReadings getClocks() {
@@ -305,7 +312,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   @Override
   public @Nullable ScheduledExpiry findNextExpiry() {
-    SiteSettings settings = copy.settings();
+    WindowSettings settings = getWindow();
     if (settings.windowDays() == 0) {
       return null;
     }
@@ -329,15 +336,9 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public void observeCoordinatorWindow(WindowSettings window) {
-    copy.clocks().recordWindow(ClockReadings.Source.COORDINATOR, window);
-  }
-
-  @Override
   public void describeAssignment(CopyStatus.Builder status) {
     epochs.describeEpoch(status);
-    leadership.describeLeadership(status);
-    changeMark.describeMark(status);
+    copy.coordinatorRecord().describeRecord(status);
     status
         .setAddress(NodeAddresses.formatAddress(copy.settings().node()))
         .setHealth(copy.state().getHealth())
@@ -351,10 +352,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   @Override
   public void assign(SiteAssignment assignment) {
-    if (assignment.getRememberLeadership()) {
-      leadership.storeLeadership(assignment);
-    }
-    changeMark.storeMark(assignment);
+    copy.coordinatorRecord().applyLeaderMessage(assignment);
     if (!heardLeader) {
       heardLeader = true;
       firstLeadershipId = assignment.getLeadershipId();

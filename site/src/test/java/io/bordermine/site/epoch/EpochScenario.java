@@ -3,7 +3,9 @@ package io.bordermine.site.epoch;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.site.epoch.ModelMachine.Disk;
 import io.bordermine.site.epoch.wire.DiskCondition;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -20,7 +22,7 @@ final class EpochScenario {
   private final ModelSite site;
   private final RandomGenerator random;
   private final ModelOperator operator;
-  private final double[] weights = new double[Fault.values().length];
+  private final Map<Fault, Double> weights = new EnumMap<>(Fault.class);
   private double uplinkRate;
 
   private enum Fault {
@@ -75,7 +77,7 @@ final class EpochScenario {
     }
     operator = new ModelOperator(site);
     for (Fault fault : Fault.values()) {
-      weights[fault.ordinal()] = fault.weight * site.chooseElement(List.of(0.1, 1.0, 3.0));
+      weights.put(fault, fault.weight * site.chooseElement(List.of(0.1, 1.0, 3.0)));
     }
   }
 
@@ -127,7 +129,7 @@ final class EpochScenario {
   private Fault drawFault() {
     while (true) {
       Fault fault = site.chooseElement(List.of(Fault.values()));
-      if (random.nextDouble(15) < weights[fault.ordinal()]) {
+      if (random.nextDouble(15) < weights.getOrDefault(fault, 0.0)) {
         return fault;
       }
     }

@@ -72,7 +72,7 @@ final class ModelSite {
   }
 
   long drawDelay() {
-    return 1 + random.nextInt(random.nextDouble() < delayRate ? 8000 : 5);
+    return 1L + random.nextInt(random.nextDouble() < delayRate ? 8000 : 5);
   }
 
   /** Runs {@code delivery} at {@code target} later, even if {@code source} has ended by then. */

@@ -83,6 +83,14 @@ class SpareTest {
   }
 
   @Test
+  void spareThatHasCaughtUpSaysWhyItServesNoListing() {
+    insertBatches("batch", 1);
+    site.runSeconds(5);
+    assertEquals("", third.getProblem());
+    assertTrue(third.getLog().getState().describeUnavailability().contains("spare"));
+  }
+
+  @Test
   void formerPrimaryDropsItsUncommittedRecordAsASpare() {
     leaveUncommittedRecordOnFirst();
     insertBatches("later", 2);

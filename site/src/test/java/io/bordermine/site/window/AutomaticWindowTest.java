@@ -211,7 +211,7 @@ class AutomaticWindowTest {
     site.waitFor(site.primary.getService().confirmClock());
     site.runSeconds(2);
     site.configureSpare();
-    site.spare.machine.setClockSkew(Duration.ofHours(2400));
+    site.spare.machine.setClockSkew(Duration.ofDays(100));
     site.spare.start();
     site.waitUntil(site.spare.getLog()::isSpare);
     site.handOverCopy(site.primary);

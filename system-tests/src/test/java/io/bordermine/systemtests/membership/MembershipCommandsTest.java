@@ -23,7 +23,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -270,16 +269,15 @@ class MembershipCommandsTest {
       cluster.killProcess("coordinator-0");
       cluster.restoreDisk("coordinator-0", oldDisk);
       cluster.startProcesses("coordinator-0");
-      try (BordermineClient singleAttempt =
-          cluster.createClient().withRetryTimeout(Duration.ZERO)) {
-        String refusal =
-            assertThrows(
-                    BordermineException.class,
-                    () -> singleAttempt.runQuery(Map.of("minCount", 1), _ -> {}))
-                .toString();
-        assertTrue(refusal.contains("lack a confirmed change"), refusal);
-      }
-      runCommand("add-site", "site-001").assertSuccess();
+      ClusterFixture.waitUntil(
+          "the refusal",
+          () ->
+              client
+                  .callCoordinator(ApiRequest.createGet("/v1/status"))
+                  .path("warnings")
+                  .toString()
+                  .contains("queries are refused"));
+      runCommand("confirm-cut").assertSuccess();
       assertEquals(1, runQuery(cluster).basketCount());
     }
   }

@@ -209,7 +209,9 @@ class MembershipSimulationTest {
     cluster.waitUntilHealthy();
     client.insertBatch(2, "jam");
     restartWithOldDisk(coordinator, snapshot);
-    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    callService(service -> service.confirmCut(false));
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
   }
 

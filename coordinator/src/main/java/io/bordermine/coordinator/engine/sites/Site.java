@@ -8,6 +8,7 @@ import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.EventLoop;
@@ -73,6 +74,10 @@ public final class Site {
 
   public String getName() {
     return member.site();
+  }
+
+  List<String> listNodeIds() {
+    return loggedDirective.getNodesList().stream().map(NodeEndpoint::getId).toList();
   }
 
   public Membership.Member getMember() {

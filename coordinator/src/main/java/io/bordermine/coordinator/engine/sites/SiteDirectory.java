@@ -2,11 +2,9 @@ package io.bordermine.coordinator.engine.sites;
 
 import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.routing.ChildRegistry;
-import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.EventLoop;
@@ -86,12 +84,6 @@ public final class SiteDirectory {
 
   public Membership getMembership() {
     return membership;
-  }
-
-  /** Returns the last heartbeats of the member nodes of {@code site}, connected or not. */
-  List<CopyStatus> listReports(Site site) {
-
-    return children.getCopies(site.getName()).stream().map(SiteCopy::status).toList();
   }
 
   /** Returns the members, ordered by id. */
