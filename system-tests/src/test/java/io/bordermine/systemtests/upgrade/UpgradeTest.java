@@ -169,13 +169,17 @@ final class UpgradeTest {
         BordermineClient analyst = createClient("analyst");
         BordermineClient writer = createClient("ingestion-" + SITE);
         BordermineClient revoked = createClient("revoked")) {
+      for (String coordinator : List.of("coordinator-0", "coordinator-1", "coordinator-2")) {
+        cluster.launchProcess(coordinator);
+      }
+      // The site starts its next epoch as soon as it runs.
+      assertMembershipUnchanged(analyst);
       cluster.startProcesses(
           "coordinator-0",
           "coordinator-1",
           "coordinator-2",
           "site-000-primary",
           "site-000-replica");
-      assertMembershipUnchanged(analyst);
       assertEquals(
           ErrorCode.UNAUTHENTICATED,
           assertThrows(BordermineException.class, () -> fetchJson(revoked, "/v1/status"))

@@ -36,11 +36,11 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
   /** Returns {@code record} with the roles and the number of its logged epoch. */
   public static SiteRecord withRoles(SiteRecord record) {
     SiteEpoch epoch = record.getKnownEpoch();
-    if (!SiteEpochs.isEstablished(epoch)) {
-      return record;
-    }
-    SiteRecord.Builder described = SiteNodes.fromRecord(record).withRoles(epoch).applyTo(record);
-    described.getPairBuilder().setEpoch(epoch.getNumber());
+    SiteRecord.Builder described =
+        SiteEpochs.isEstablished(epoch)
+            ? SiteNodes.fromRecord(record).withRoles(epoch).applyTo(record)
+            : record.toBuilder();
+    described.getPairBuilder().setEpoch(Math.max(epoch.getNumber(), record.getPair().getEpoch()));
     return described.build();
   }
 
