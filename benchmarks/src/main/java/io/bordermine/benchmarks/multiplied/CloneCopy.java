@@ -6,6 +6,8 @@ import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
@@ -35,6 +37,7 @@ final class CloneCopy implements Uplink.Listener {
   private @Nullable Uplink uplink;
   private Uplink.@Nullable Link leaderLink;
   private long recordedSentBytes;
+  private long knownEpochId;
 
   CloneCopy(Clone clone, int copyIndex, String node, NodeRuntime runtime, Uplink.Parents parents) {
     this.clone = clone;
@@ -85,11 +88,28 @@ final class CloneCopy implements Uplink.Listener {
       return Heartbeat.getDefaultInstance();
     }
     CopyStatus.Builder status =
-        real.toBuilder().clearAddress().clearProcessId().setSite(clone.name).setNode(node);
+        real.toBuilder().clearAddress().clearSiteEpoch().setSite(clone.name).setNode(node);
+    SiteEpoch epoch = clone.realSite.getEpoch();
+    if (epoch.getId() != knownEpochId && epoch.getNumber() == real.getEpoch()) {
+      status.setSiteEpoch(renameMembers(epoch));
+    }
     if (real.hasCommitted()) {
       status.setCommitted(clone.getHead()).setLoggedSequence(clone.getHead().getSequence());
     }
     return Heartbeat.newBuilder().addCopies(status).build();
+  }
+
+  /** Returns {@code epoch} with the clone's node ids in place of the real site's. */
+  private SiteEpoch renameMembers(SiteEpoch epoch) {
+    List<String> realNodes =
+        clone.realSite.clones.getFirst().copies.stream().map(copy -> copy.node).toList();
+    SiteEpoch.Builder renamed = epoch.toBuilder();
+    for (SiteMember.Builder member : renamed.getMembersBuilderList()) {
+      member
+          .getNodeBuilder()
+          .setId(clone.copies.get(realNodes.indexOf(member.getNode().getId())).node);
+    }
+    return renamed.build();
   }
 
   @Override
@@ -100,6 +120,9 @@ final class CloneCopy implements Uplink.Listener {
 
   private void handleMessage(Uplink.Link link, DownstreamMessage message) {
     leaderLink = link;
+    if (message.hasAssignment()) {
+      knownEpochId = message.getAssignment().getDirective().getKnownEpoch().getId();
+    }
     if (message.hasRequest()) {
       handleRequest(link, message.getRequest());
     } else if (message.hasCancelledRequestId()) {
@@ -121,7 +144,7 @@ final class CloneCopy implements Uplink.Listener {
       link.sendUnavailable(request.getId(), clone.name, "the real site does not serve");
     } else if (request.hasProbe()) {
       SiteRange.Builder range =
-          request.getRanges(0).toBuilder().setEpoch(real.getEpoch()).clearTo();
+          request.getRanges(0).toBuilder().setEpoch(real.getEpoch()).clearTo().clearMemberId();
       if (clone.getHead().getSequence() > range.getFrom().getSequence()) {
         range.setTo(clone.getHead());
       }

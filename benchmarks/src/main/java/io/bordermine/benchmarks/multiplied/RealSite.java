@@ -3,6 +3,7 @@ package io.bordermine.benchmarks.multiplied;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Position;
+import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
@@ -35,6 +36,7 @@ final class RealSite {
   private final Map<Integer, Connection> connections = new HashMap<>();
   private final Map<Integer, CopyStatus> statuses = new HashMap<>();
   private Position head = Position.getDefaultInstance();
+  private SiteEpoch epoch = SiteEpoch.getDefaultInstance();
   private boolean commitScheduled;
 
   RealSite(String name, EventLoop loop, Supplier<Conditions> conditions, Usage usage) {
@@ -46,6 +48,11 @@ final class RealSite {
 
   @Nullable CopyStatus findStatus(int copyIndex) {
     return statuses.get(copyIndex);
+  }
+
+  /** Returns the last epoch that a real copy has reported; most heartbeats omit it. */
+  SiteEpoch getEpoch() {
+    return epoch;
   }
 
   void sendMessage(int copyIndex, DownstreamMessage message) {
@@ -70,6 +77,9 @@ final class RealSite {
 
   private void handleStatus(int copyIndex, CopyStatus status) {
     statuses.put(copyIndex, status);
+    if (status.hasSiteEpoch() && status.getSiteEpoch().getNumber() >= epoch.getNumber()) {
+      epoch = status.getSiteEpoch();
+    }
     if (copyIndex != PRIMARY_INDEX || status.getCommitted().getSequence() <= head.getSequence()) {
       return;
     }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -123,7 +124,7 @@ public final class ChildRegistry {
         || status.hasWait()
         || status.getEpoch() != directive.getKnownEpoch().getNumber()
         || directive.getHandoverMemberId() != 0
-        || !removePosition(directive).equals(sentDirectives.get(new Key(status)));
+        || !Objects.equals(removePosition(directive), sentDirectives.get(new Key(status)));
   }
 
   private static SiteDirective removePosition(SiteDirective directive) {

@@ -280,7 +280,6 @@ final class EpochDriver implements Duties.Listener {
                     .anyMatch(peer -> peer.getProcessId() == spareProcess));
     CopyStatus.Builder next =
         CopyStatus.newBuilder()
-            .setProcessId(epochs.getState().getProcessId())
             .setMemberId(settings.memberId())
             .setHistoryId(epoch.getHistoryId())
             .setRole(role)

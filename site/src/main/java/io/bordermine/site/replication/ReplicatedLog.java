@@ -342,8 +342,6 @@ public final class ReplicatedLog implements CommittedLog {
     status
         .setAddress(NodeAddresses.formatAddress(copy.settings().node()))
         .setHealth(copy.state().getHealth())
-        .setFollowedNode(copy.state().getFollowedNode())
-        .setCorrupt(!index.getMissingPayloads().isEmpty())
         .setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     if (!status.hasCommitted() && !epochs.isRecovering()) {
       status.setKnownSequence(index.getTail().sequence());

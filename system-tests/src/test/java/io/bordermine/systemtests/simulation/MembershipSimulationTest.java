@@ -197,7 +197,7 @@ class MembershipSimulationTest {
   }
 
   @Test
-  void coordinatorWithOldDiskIncludesAddedAndReturnedSites() {
+  void coordinatorWithOldDiskOmitsNoAddedOrReturnedSite() {
     client.insertBatch(0, "tea");
     callService(service -> service.retireSite(site.id()));
     SimulatedNode coordinator = cluster.getLeader().machine;
@@ -211,6 +211,7 @@ class MembershipSimulationTest {
     restartWithOldDisk(coordinator, snapshot);
     simulation.runFor(Duration.ofSeconds(30));
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+    callService(service -> service.addSite(site.toSiteNodes()));
     callService(service -> service.confirmCut(false));
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
   }

@@ -1,9 +1,9 @@
 package io.bordermine.coordinator.state.leadership;
 
+import io.bordermine.coordinator.SiteEpochs;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.protocol.wire.CopyStatus;
-import io.bordermine.protocol.wire.SiteRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +35,10 @@ record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
       return LogProof.POSSIBLY_STALE;
     }
     List<String> sites = listQuorumSites(state);
-    return 2 * countSites(sites, 2, report -> report.getLastLeadershipId() != 0) >= sites.size()
+    return 2
+                * countSites(
+                    sites, 2, report -> report.getLastLeadershipId() != 0 && report.hasCommitted())
+            >= sites.size()
         ? LogProof.COMPLETE
         : LogProof.WITNESSED;
   }
@@ -70,14 +73,19 @@ record SiteEchoes(ClusterState state, List<CopyStatus> reports) {
   private long countSites(List<String> sites, int minCopyCount, Predicate<CopyStatus> condition) {
     Map<String, Long> copyCountsBySite =
         reports.stream()
-            .filter(condition.and(this::isAssignedCopy))
+            .filter(condition.and(SiteEchoes::isAssignedCopy))
             .collect(Collectors.groupingBy(CopyStatus::getSite, Collectors.counting()));
     return sites.stream()
         .filter(site -> copyCountsBySite.getOrDefault(site, 0L) >= minCopyCount)
         .count();
   }
 
-  private boolean isAssignedCopy(CopyStatus report) {
-    return report.getRole() != SiteRole.VOTING_SPARE && report.getRole() != SiteRole.FOLLOWER;
+  /** A restarted copy that waits for its site's other members counts by its stored epoch. */
+  private static boolean isAssignedCopy(CopyStatus report) {
+    return report.hasCommitted()
+        ? !report.getUnconfirmed()
+        : report.hasWait()
+            && SiteEpochs.listCopies(report.getSiteEpoch()).stream()
+                .anyMatch(copy -> SiteEpochs.isFromMember(report, copy));
   }
 }
