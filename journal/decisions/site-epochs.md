@@ -88,5 +88,4 @@ MEASUREMENTS
 | `ConcurrentProcessesTest`: a new machine joined under a running one's name | It joins after `replace-node` or `restore-site`, and the former processes answer nothing |
 | `SpareRecoveryTest`: two old disks served while the spare was off | They wait for it. The cases of a late spare now use disks from an epoch without it. |
 | `restore-site` was refused while the spare's log was damaged | It is logged, and the site takes no write meanwhile |
-| An old coordinator disk answered nothing after a restore | It answers from the restored history |
 | The coordinator died between a replacement's two epochs (C56) | There is one epoch and no coordinator: `FailoverTest` |

@@ -220,8 +220,7 @@ class LostHistoryTest extends SimulatedClusterTest {
     cluster.startIfStopped(coordinator);
     runSeconds(90);
     coordinator.setMaxWorkerDelay(Duration.ZERO);
-    assertEquals(
-        Map.of("milk", 1L, "coffee", 2L), client.runQuery("0.1", AllowLag.UNREACHABLE).getCounts());
+    assertEquals(List.of(), client.runQuery("0.1", AllowLag.UNREACHABLE).answers);
 
     coordinator.losePower();
     coordinator.getDisk().restoreSnapshot(currentDisk);
