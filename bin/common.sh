@@ -89,8 +89,8 @@ create_build() {
     chmod 755 "$build"
     touch "$build/stamp"
     rm -rf "$root/cli/target/lib"
-    if ! run_maven --quiet --threads 1C "$@" >"$build/maven.log" 2>&1; then
-      cat "$build/maven.log" >&2
+    if ! run_maven --threads 1C "$@" >"$build/maven.log" 2>&1; then
+      grep -v '^\[INFO\]' "$build/maven.log" >&2 || true
       rm -rf "$build"
       exit 1
     fi

@@ -15,6 +15,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Coordinator recovery from an old or empty disk](decisions/coordinator-recovery.md)
 - [Checkpoints and attachments outside the Raft log](decisions/coordinator-values.md)
 - [Replacing a site copy](decisions/copy-replacement.md)
+- [Replacing a machine when the site is the authority](decisions/replacing-a-machine.md)
 - [The count codec](decisions/count-codec.md)
 - [The counting kernel](decisions/counting-kernel.md)
 - [No clock destroys data](decisions/retention.md)
@@ -59,6 +60,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Scopes, comparisons and saved results in the API](decisions/scopes-and-comparisons.md)
 - [Shared results outside the heap](decisions/shared-results.md)
 - [Dating and expiring batches with wrong clocks](decisions/site-clocks.md)
+- [Each site starts its own epochs](decisions/site-epochs.md)
 - [Ingestion speed and memory](decisions/site-ingestion.md)
 - [The site log's format](decisions/site-log-format.md)
 - [Memory and restart of a site node](decisions/site-memory.md)

@@ -15,7 +15,6 @@ import io.bordermine.coordinator.engine.queries.QueryExecution;
 import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.queries.ThresholdWatch;
 import io.bordermine.coordinator.engine.queries.WindowExecution;
-import io.bordermine.coordinator.engine.sites.EpochVerifier;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.tiers.StandbyTiers;
@@ -48,7 +47,7 @@ public final class MiningEngine implements QueryEngine {
   private final StandbyTiers standby;
   private final EngineMetrics metrics;
   private final ChildRegistry children;
-  private final EpochVerifier epochs;
+
   private long term;
   private volatile @Nullable LeaderSession session;
 
@@ -64,18 +63,14 @@ public final class MiningEngine implements QueryEngine {
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
     this.metrics = EngineMetrics.register(registry);
-    this.children = new ChildRegistry(runtime, this::findAnnouncement, store::findAssignment);
+    this.children = new ChildRegistry(runtime, this::findAnnouncement);
     children.setReportExchange(store::exchangeCommitReports);
-    this.epochs = new EpochVerifier(runtime.random(), children::getCopies);
   }
 
   private Optional<SiteAssignment> findAnnouncement(String site) {
     return session == null
         ? Optional.empty()
-        : store
-            .findAssignment(site)
-            .flatMap(session::addKnownPosition)
-            .flatMap(epochs::findAnnouncement);
+        : store.findAssignment(site).flatMap(session::addKnownPosition);
   }
 
   /** Starts accepting children and following the leadership. Any thread may call it. */
@@ -83,7 +78,7 @@ public final class MiningEngine implements QueryEngine {
     runtime.loop().execute(children::start);
     runtime.loop().execute(() -> replicator.start(standby));
     runtime.loop().execute(this::reportCopies);
-    store.setSupersessionListener(() -> runtime.loop().execute(children::exchangeCommitReports));
+
     store.subscribe(
         runtime.loop(),
         new ClusterStateStore.Listener() {
@@ -92,13 +87,11 @@ public final class MiningEngine implements QueryEngine {
             if (state.term() != term) {
               closeSession();
             }
-            epochs.updateMembership(state);
+
             if (session == null) {
               term = state.term();
               children.exchangeCommitReports();
-              session =
-                  new LeaderSession(
-                      runtime, settings, metrics, children, epochs, store, replicator);
+              session = new LeaderSession(runtime, settings, metrics, children, store, replicator);
               session.start(standby, state);
             } else {
               session.updateMembership(state);
@@ -113,7 +106,7 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private void reportCopies() {
-    children.runPeriodicExchange();
+    children.exchangeCommitReports();
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children
@@ -140,7 +133,7 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private void closeSession() {
-    epochs.endTerm();
+
     LeaderSession closing = session;
     session = null;
     if (closing != null) {

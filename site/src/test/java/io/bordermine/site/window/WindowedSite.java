@@ -35,13 +35,10 @@ final class WindowedSite {
 
   private final SimulatedSite site;
   private final List<Node> nodes;
-  private Node primary;
-  private int epoch;
   private Duration skew = Duration.ZERO;
 
   WindowedSite(SimulatedSite site) {
     this.site = site;
-    primary = site.primary;
     nodes = List.of(site.primary, site.replica);
   }
 
@@ -82,31 +79,39 @@ final class WindowedSite {
   }
 
   Node getPrimary() {
-    return primary;
+    return site.getPrimary();
   }
 
   Node getReplica() {
-    return primary == site.primary ? site.replica : site.primary;
+    return getPrimary() == site.primary ? site.replica : site.primary;
   }
 
-  /** Makes the replica the primary. */
+  /** Makes the replica the primary, by two handovers with a temporary spare. */
   void swapRoles() {
-    var assignment = SimulatedSite.createAssignment(++epoch, getReplica(), primary);
-    primary = getReplica();
-    site.startAssignment = assignment;
-    nodes.forEach(node -> node.sendAssignment(assignment));
+    site.waitUntilWritable();
+    Node formerPrimary = getPrimary();
+    Node formerReplica = getReplica();
+    site.configureSpare();
+    site.spare.machine.setClockSkew(skew);
+    site.spare.start();
+    site.waitUntil(site.spare.getLog()::isSpare);
+    site.handOverCopy(formerPrimary);
+    site.waitUntil(formerPrimary.getLog()::isSpare);
+    site.handOverCopy(site.spare);
+    site.removeSpare();
+    site.waitUntilPair(formerReplica, formerPrimary);
     runChecks();
   }
 
   /** Accepts the clocks, as an administrator would. */
   void confirmClock() {
     runChecks();
-    site.waitFor(primary.getService().confirmClock());
+    site.waitFor(getPrimary().getService().confirmClock());
     runChecks();
   }
 
   RetentionPlan.Result reinsertAll() {
-    return site.waitFor(primary.getService().reinsertRetained(DayRange.ALL));
+    return site.waitFor(getPrimary().getService().reinsertRetained(DayRange.ALL));
   }
 
   /** Sends one receipt. With {@code replace}, an empty {@code item} voids it. */
@@ -122,7 +127,7 @@ final class WindowedSite {
       String batchId, int day, String lines, InsertOptions options) {
     EncodedBatch batch =
         EncodedBatch.of(NdjsonParser.parse(lines.getBytes(UTF_8), BatchLimits.INGESTION));
-    return primary.getService().insertBatch(batchId, DAY_ZERO.plusDays(day), batch, options);
+    return getPrimary().getService().insertBatch(batchId, DAY_ZERO.plusDays(day), batch, options);
   }
 
   static List<Integer> listRetainedDays(Node node) {

@@ -3,7 +3,6 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
-import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
@@ -38,26 +37,18 @@ class MembershipFaultsTest {
     client.history.startAbsence(transientSite);
     FaultInjector faults = new FaultInjector(cluster);
     faults.healAll();
+    var administrator = new RandomAdministrator(cluster, client, faults);
     Simulation simulation = cluster.simulation;
     RandomGenerator random = simulation.getRandom();
     for (int step = 0; step < 150; step++) {
       cluster.acceptLostChanges();
       Site site = faults.chooseElement(cluster.sites);
-      MembershipService membership = cluster.getLeader().getMembership();
+
       switch (random.nextInt(20)) {
         case 0, 1 -> faults.injectFault();
         case 2 -> faults.healAll();
         case 3, 4 -> faults.healOneMachine();
-        case 5, 6 -> {
-          var _ =
-              switch (random.nextInt(4)) {
-                case 0 -> membership.addSite(transientSite.toSiteNodes());
-                case 1 -> membership.retireSite(transientSite.id());
-                default ->
-                    membership.replaceNode(
-                        site.id(), faults.chooseElement(site.nodes()).machine.getHost(), null);
-              };
-        }
+        case 5, 6 -> administrator.sendCommand();
         case 7, 8, 9, 10, 11 ->
             client.sendQuery(
                 cluster.getLeader().getEngine(),
@@ -74,10 +65,7 @@ class MembershipFaultsTest {
     }
     faults.healAll();
     simulation.runFor(Duration.ofSeconds(30));
-    simulation.waitFor(
-        cluster.getLeader().getMembership().addSite(transientSite.toSiteNodes()),
-        SimulatedCluster.TIMEOUT);
-    client.history.endAbsence(transientSite);
+    administrator.completeMembership();
     simulation.runFor(Duration.ofSeconds(30));
     for (int index = 0; index < cluster.sites.size(); index++) {
       client.insertBatch(index, "tea jam");
@@ -86,6 +74,6 @@ class MembershipFaultsTest {
     cluster.acceptLostChanges();
     client.queryCounts("0.1");
     client.checkHistory();
-    return cluster.sites.stream().mapToLong(site -> site.getAssignment().getEpoch()).sum();
+    return cluster.sites.stream().mapToLong(site -> site.getEpoch().getNumber()).sum();
   }
 }

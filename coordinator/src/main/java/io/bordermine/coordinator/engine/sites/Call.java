@@ -165,7 +165,11 @@ public final class Call {
   }
 
   boolean awaitsReachableSite() {
-    return pendingSites.values().stream().anyMatch(pending -> !pending.site.isUnreachable());
+    return pendingSites.values().stream().anyMatch(pending -> !listCopies(pending.site).isEmpty());
+  }
+
+  private List<SiteCopy> listCopies(Site site) {
+    return request.hasAdvance() ? site.getCountingCopies() : site.getServingCopies();
   }
 
   public boolean isPending(Site site) {
@@ -217,7 +221,7 @@ public final class Call {
             recordAttempt(pending, copy, now);
             rangesByLink
                 .computeIfAbsent(copy.link(), _ -> new ArrayList<>())
-                .add(pending.range.toBuilder().setNode(copy.getNode()).build());
+                .add(pending.range.toBuilder().setMemberId(copy.status().getMemberId()).build());
           });
     }
     rangesByLink.forEach(outgoing::sendTo);
@@ -238,7 +242,7 @@ public final class Call {
 
   /** Returns the copy to ask, if a request is due. */
   private Optional<SiteCopy> selectCopy(PendingSite pending, long now) {
-    List<SiteCopy> copies = pending.site.getServingCopies();
+    List<SiteCopy> copies = listCopies(pending.site);
     Predicate<SiteCopy> isSuspect = copy -> now - copy.heardNanos() > SUSPECT_SILENCE.toNanos();
     if (copies.stream().anyMatch(isSuspect) && !copies.stream().allMatch(isSuspect)) {
       copies = copies.stream().filter(isSuspect.negate()).toList();
@@ -248,7 +252,7 @@ public final class Call {
         asked == null
             ? routing
                 .preferredNodes()
-                .getOrDefault(pending.site.getName(), pending.site.primaryNode)
+                .getOrDefault(pending.site.getName(), pending.site.getPrimaryNode())
             : asked.getNode();
     for (int index = 0; index < copies.size(); index++) {
       SiteCopy copy = copies.get(index);
@@ -299,7 +303,7 @@ public final class Call {
     Map<PendingSite, SiteRange> accepted = new LinkedHashMap<>();
     for (SiteRange range : reply.getRangesList()) {
       PendingSite pending = pendingSites.get(range.getSite());
-      if (pending != null && pending.site.acceptsReply(range)) {
+      if (pending != null) {
         accepted.put(pending, range);
       }
     }

@@ -142,7 +142,7 @@ public final class CutPublisher {
           "waiting for every site to confirm the published cut, such as %s on nodes %s. %s"
               .formatted(
                   silent.get().getName(),
-                  silent.get().getMember().nodes(),
+                  silent.get().listNodeIds(),
                   ClusterStateStore.UNCERTAIN_SITE_REMEDY));
     }
     Site example =
@@ -156,7 +156,7 @@ public final class CutPublisher {
     return Optional.of(
         ("waiting for both copies of most sites to store the leader's id, such as %s on nodes %s. Start them, or run"
                 + " `bordermine cluster confirm-cut --former-disks-deleted` if no former host keeps a coordinator's data directory")
-            .formatted(example.getName(), example.getMember().nodes()));
+            .formatted(example.getName(), example.listNodeIds()));
   }
 
   /** Raises the published cut at each uncertain site that has been verified far enough. */
