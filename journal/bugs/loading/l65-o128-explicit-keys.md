@@ -17,3 +17,13 @@ receipt would stop each nightly `--replace` of a real export. So those receipts 
 **The same for sites.** An overwrite clears its dates at the input's sites. A site that the input names only in return lines is not one of them.
 
 **Tests.** The [index](../README.md) names them. The design is in [the ingest command](../../decisions/ingest-command.md).
+
+## Found by an independent test of the new design
+
+| Trigger | Effect | Now |
+|---|---|---|
+| `--date-column` on a Parquet timestamp with a zone | `ingest` took the UTC date and Python the local one: 67 receipts became 134 | The zone in the Arrow schema applies (`InputOptionsTest`) |
+| The upgrade step said to adopt in the order of `--basket-column`, but `ingest` had stored the file's order | 67 became 134, and a second `adopt` was ignored | The step is corrected, and a later adoption corrects the fields until a load has used them (`AdoptCommandTest`) |
+| An unchanged job with `--date-column` and `--day-start` | The option was ignored with a warning: 67 became 82 | Refused (`receipt-cases.txt`) |
+| A void in a load without `--replace`, before its sale | No report | Reported. It leaves no tombstone, because one row with quantity 0 would then block its receipt under default options. |
+| A source whose receipts were all present, and then an expiry of the first source | Its receipts left too | A stated limit. Recording the skip would make a repeated command write to the log, unless the site compared it with each earlier request of that source. |

@@ -31,7 +31,8 @@ public final class AdoptCommand implements Runnable {
       names = "--id-fields",
       split = ",",
       paramLabel = "FIELD",
-      description = "Names of the stored ids' columns, in their order. Default: id.")
+      description =
+          "The stored ids' columns, in the file's order or that of Python's basket_column. Default: id.")
   private List<String> idFields = new ArrayList<>();
 
   @Option(names = "--site", paramLabel = "SITE", description = "Default: all sites.")

@@ -41,10 +41,15 @@ final class AdoptCommandTest extends CommandFixture {
     insertReceipts("till", null, new Receipt("3\u001F1", List.of("tea")));
     LocalDate date = requireNonNull(sites.getClient().getBatch("a", "till").date());
     assertRefused("site a", "adopt --id-fields=store,till,receipt --from-date=" + date);
-    runCommand("adopt --id-fields=till,receipt --from-date=" + date);
+    runCommand("adopt --id-fields=receipt,till --from-date=" + date);
+    writeFile("x.csv", "receipt,till,item\n3,1,tea\n");
+    String ingest = "ingest x.csv --basket-column=receipt,till --item-column=item --site=a --date=";
+    assertUnchanged("1 already present", ingest + date);
+    assertOutput("a: 1 dates", "adopt --id-fields=till,receipt --from-date=" + date);
+    assertUnchanged("a: 0 dates", "adopt --id-fields=till,receipt --from-date=" + date);
     writeFile("x.csv", "receipt,till,item\n1,3,tea\n3,1,jam\n");
-    runCommand(
-        "ingest x.csv --basket-column=receipt,till --item-column=item --site=a --date=" + date);
+    runCommand(ingest + date);
+    assertRefused("was adopted with", "adopt --id-fields=receipt,till --from-date=" + date);
     assertBaskets("tea\njam");
   }
 

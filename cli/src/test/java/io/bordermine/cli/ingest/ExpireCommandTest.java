@@ -66,6 +66,17 @@ final class ExpireCommandTest extends CommandFixture {
     assertBaskets("");
   }
 
+  /** A limit: the second load has stored nothing. */
+  @Test
+  void whollySkippedLoadIsRepeatedAfterTheExpiryOfTheFirst() throws IOException {
+    writeFile("x.csv", HEADER + formatReceipts(0, 5));
+    runCommand("ingest x.csv --source=first");
+    assertUnchanged("5 already present", "ingest x.csv --source=second");
+    runCommand("expire --source=first");
+    assertOutput("5 baskets inserted", "ingest x.csv --source=second");
+    assertBaskets(formatBaskets(0, 5));
+  }
+
   @Test
   void forceExpiresSharedReceipts() throws IOException {
     writeFile("1.csv", HEADER + formatReceipts(0, 5));

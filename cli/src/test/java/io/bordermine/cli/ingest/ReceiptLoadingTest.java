@@ -68,6 +68,12 @@ final class ReceiptLoadingTest extends CommandFixture {
     assertBaskets("jam tea");
   }
 
+  @Test
+  void voidWithoutReplaceIsReportedAndNotStored() {
+    writeFile("void.csv", VOID);
+    assertUnchanged("0 already present, 1 voids without a receipt", "ingest void.csv");
+  }
+
   /** W137. */
   @ParameterizedTest
   @ValueSource(strings = {"", " --replace"})

@@ -444,6 +444,9 @@ final class InputOptionsTest {
           "2025-06-01 egg ham",
           readBaskets(
               "--time-column timestamp --time-zone America/Denver", FIXTURES.resolve(name)));
+      // The second row is after midnight in UTC.
+      assertEquals(
+          "2025-06-01 egg ham", readBaskets("--date-column timestamp", FIXTURES.resolve(name)));
     }
     assertEquals(
         "2025-06-01 egg ham + 2025-06-02 fig nut",

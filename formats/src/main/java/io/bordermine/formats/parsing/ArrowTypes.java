@@ -1,6 +1,9 @@
 package io.bordermine.formats.parsing;
 
+import io.bordermine.formats.InputException;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
@@ -25,7 +28,7 @@ final class ArrowTypes {
 
   private final Set<String> durationColumns = new HashSet<>();
   private final Map<String, ChronoUnit> periodUnits = new HashMap<>();
-  private final Map<String, Boolean> zonedTimestamps = new HashMap<>();
+  private final Map<String, String> timestampZones = new HashMap<>();
 
   ArrowTypes(Map<String, String> fileMetadata) {
     String encoded = fileMetadata.get("ARROW:schema");
@@ -42,7 +45,7 @@ final class ArrowTypes {
           durationColumns.add(field.name());
         } else if (field.typeType() == Type.Timestamp) {
           String zone = ((Timestamp) field.type(new Timestamp())).timezone();
-          zonedTimestamps.put(field.name(), zone != null && !zone.isEmpty());
+          timestampZones.put(field.name(), zone == null ? "" : zone);
         }
         periodUnits.compute(field.name(), (_, _) -> findPeriodUnit(field));
       }
@@ -62,7 +65,20 @@ final class ArrowTypes {
 
   /** Returns whether a timestamp column has a zone, or null if the metadata does not say. */
   @Nullable Boolean hasZone(String column) {
-    return zonedTimestamps.get(column);
+    String zone = timestampZones.get(column);
+    return zone == null ? null : !zone.isEmpty();
+  }
+
+  /** Returns the zone in which the writer shows a timestamp column, which Parquet stores in UTC. */
+  @Nullable ZoneId getZone(String column) {
+    String zone = timestampZones.getOrDefault(column, "");
+    try {
+      return zone.isEmpty() ? null : ZoneId.of(zone);
+    } catch (DateTimeException _) {
+      throw new InputException(
+          "the column '%s' has the unknown time zone '%.100s'; name it with --time-column, and pass --time-zone"
+              .formatted(column, zone));
+    }
   }
 
   private static @Nullable ChronoUnit findPeriodUnit(Field field) {

@@ -121,7 +121,7 @@ public final class ParquetTable implements Closeable {
                 IntStream.of(table.getUsedColumns()),
                 IntStream.of(table.getCheckedColumns())
                     .filter(index -> getNodes().get(index) instanceof SchemaNode.PrimitiveNode))
-            .mapToObj(index -> new Column(index, table))
+            .mapToObj(index -> new Column(index, table, settings))
             .toList();
     String[] names = columns.stream().map(column -> column.node.name()).toArray(String[]::new);
     // A projection takes a dot for the path of a nested field.
@@ -163,7 +163,10 @@ public final class ParquetTable implements Closeable {
     final boolean isLocalInt96;
     final @Nullable ChronoUnit periodUnit;
 
-    Column(int index, RowSink table) {
+    /** For {@code --date-column}, whose date is the one that the writer shows. */
+    final @Nullable ZoneId writtenZone;
+
+    Column(int index, RowSink table, InputSettings settings) {
       this.index = index;
       node = getNodes().get(index);
       TableLayout layout = table.getLayout();
@@ -178,6 +181,10 @@ public final class ParquetTable implements Closeable {
       isLocalInt96 = isLocalInt96(node.name());
       periodUnit =
           isId || index == layout.dateColumn() ? arrowTypes.getPeriodUnit(node.name()) : null;
+      writtenZone =
+          index == layout.dateColumn() && settings.isStated(ColumnRole.DATE)
+              ? arrowTypes.getZone(node.name())
+              : null;
     }
 
     Object readCell(RowReader rows) {
@@ -189,6 +196,8 @@ public final class ParquetTable implements Closeable {
       }
       if (isLocalInt96 && value instanceof Instant time) {
         value = LocalDateTime.ofInstant(time, ZoneOffset.UTC);
+      } else if (writtenZone != null && value instanceof Instant time) {
+        value = time.atZone(writtenZone).toOffsetDateTime();
       } else if (!isCode && value instanceof Float number) {
         // Widened, 30.1f + 20.2f would exceed the return 50.3f.
         value = Double.valueOf(number.toString());

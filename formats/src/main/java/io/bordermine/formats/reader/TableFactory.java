@@ -63,8 +63,8 @@ final class TableFactory {
     this.warningConsumer = warningConsumer;
     if (settings.isStated(ColumnRole.DATE)
         && (settings.dates().zone() != null || settings.dates().dayStart() != null)) {
-      warningConsumer.accept(
-          "--time-zone and --day-start apply to --time-column, and never change the dates of --date-column");
+      throw new InputException(
+          "--time-zone and --day-start never change the dates of --date-column; name the column with --time-column if it has the time of the sale, or omit those options");
     }
   }
 

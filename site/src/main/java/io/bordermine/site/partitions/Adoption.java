@@ -27,7 +27,7 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
     Map<Integer, RecordFields> markers = new TreeMap<>();
     long basketCount = 0;
     for (Partition partition : log.listPartitions(range)) {
-      if (partition.unconfirmedBatch != null) {
+      if (partition.unconfirmedBatch != null || correctsIdFields(partition)) {
         List<RecordHeader> batches =
             log.streamBatches(DayRange.of(partition.epochDay)).filter(log.index::isActive).toList();
         markers.put(
@@ -58,6 +58,13 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
     return new Result(log.getSequence(), basketCount, partitionCount);
   }
 
+  private boolean correctsIdFields(Partition partition) {
+    IdFields adopted = partition.adoptedIdFields;
+    return idFields.isStated()
+        && adopted.size() == idFields.size()
+        && !(idFields.size() == 1 ? adopted.matchesFields(idFields) : adopted.equals(idFields));
+  }
+
   /** Returns the fields of the ids in those of {@code batches} that name none. */
   private IdFields resolveIdFields(
       PartitionLog log, Partition partition, List<RecordHeader> batches) throws IOException {
@@ -69,6 +76,14 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
             "has batch %s of a --spread load, whose baskets have no right site; expire it, or adopt from a later date"
                 .formatted(insert.batchId()));
       }
+      if (correctsIdFields(partition)
+          && Partition.hasIds(insert)
+          && insert.fields().getIdFieldsCount() > 0) {
+        throw log.createConflict(
+            partition.epochDay,
+            "was adopted with --id-fields %s, and batch %s was compared with those; replace the date with --replace-dates, or adopt from a later date"
+                .formatted(String.join(",", partition.adoptedIdFields.fields()), insert.batchId()));
+      }
       if (Partition.hasIds(insert) && insert.fields().getIdFieldsCount() == 0) {
         BasketHashes hashes = log.store.requireHashes(insert.getSequence(), IdFields.UNSTATED);
         valueCount = ReceiptKeys.combineCounts(valueCount, hashes.getValueCount());
@@ -77,7 +92,8 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
     if (valueCount == 0) {
       return IdFields.UNSTATED;
     }
-    IdFields fields = partition.adoptedIdFields.orElse(idFields);
+    IdFields fields =
+        correctsIdFields(partition) ? idFields : partition.adoptedIdFields.orElse(idFields);
     if (valueCount == fields.size() || valueCount == 1) {
       return valueCount == fields.size() ? fields : IdFields.SCALAR;
     }
@@ -85,7 +101,7 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
         partition.epochDay,
         valueCount == ReceiptKeys.UNEQUAL_COUNTS
             ? "has ids with different numbers of values; expire it, or adopt from a later date"
-            : "has ids with %d values; name them with --id-fields, in the order of their --basket-column"
+            : "has ids with %d values; name them with --id-fields, in the order of the file's columns if ingest loaded them, or of basket_column if Python did"
                 .formatted(valueCount));
   }
 }

@@ -190,8 +190,12 @@ final class Partition {
   private void addAdoption(RecordHeader insert) {
     Origin origin = insert.fields().getOrigin();
     if (origin == Origin.ORIGIN_ADOPTION) {
+      var fields = new IdFields(insert.fields().getIdFieldsList());
+      adoptedIdFields =
+          insert.getFirstSequence() > adoptionSequence
+              ? fields.orElse(adoptedIdFields)
+              : adoptedIdFields.orElse(fields);
       adoptionSequence = Math.max(adoptionSequence, insert.getFirstSequence());
-      adoptedIdFields = adoptedIdFields.orElse(new IdFields(insert.fields().getIdFieldsList()));
     } else if (origin == Origin.ORIGIN_ADOPTION_BOUNDARY) {
       boundarySequence = Math.max(boundarySequence, insert.getFirstSequence());
     }

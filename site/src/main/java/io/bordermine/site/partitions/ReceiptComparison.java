@@ -125,9 +125,11 @@ final class ReceiptComparison {
           changed.put(table.getLocation(slot), hashes.idHashes().length + index);
           outcome.matchedVoids.add(index);
         }
-      } else if (replaces && !table.matchedTombstones.contains(key) && unmatchedKeys.add(key)) {
+      } else if ((replaces || options.load() != null)
+          && !table.matchedTombstones.contains(key)
+          && unmatchedKeys.add(key)) {
         outcome.unmatchedCount++;
-        if (!table.unmatchedTombstones.contains(key)) {
+        if (replaces && !table.unmatchedTombstones.contains(key)) {
           outcome.unmatchedVoids.add(index);
           hasNewKey = true;
         }

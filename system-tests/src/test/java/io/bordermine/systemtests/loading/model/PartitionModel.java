@@ -54,7 +54,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
       counts =
           counts.add(
               receipt.items().isEmpty()
-                  ? writeVoid(write, receipt.id(), replaces)
+                  ? writeVoid(write, receipt.id(), replaces, isTill)
                   : writeReceipt(write, receipt, replaces, isTill));
     }
     boolean addsReceipts =
@@ -157,13 +157,15 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
     return Counts.REPLACED;
   }
 
-  private Counts writeVoid(Write write, List<String> id, boolean replaces) {
+  private Counts writeVoid(Write write, List<String> id, boolean replaces, boolean isTill) {
     Version live = findLiveVersion(id).orElse(null);
     if (!replaces) {
       if (live != null) {
         refusals.add(Refusal.OTHER_ITEMS);
       }
-      return Counts.ZERO;
+      return isTill || live != null || findTombstone(id).orElse(false)
+          ? Counts.ZERO
+          : Counts.UNMATCHED;
     }
     if (live != null) {
       live.correction = write;
