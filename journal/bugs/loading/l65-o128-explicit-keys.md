@@ -27,3 +27,4 @@ receipt would stop each nightly `--replace` of a real export. So those receipts 
 | An unchanged job with `--date-column` and `--day-start` | The option was ignored with a warning: 67 became 82 | Refused (`receipt-cases.txt`) |
 | A void in a load without `--replace`, before its sale | No report | Reported. It leaves no tombstone, because one row with quantity 0 would then block its receipt under default options. |
 | A source whose receipts were all present, and then an expiry of the first source | Its receipts left too | A stated limit. Recording the skip would make a repeated command write to the log, unless the site compared it with each earlier request of that source. |
+| One export loaded with `--time-column` and a day start, and with `--date-column` | Its night receipts count twice: 15 of 67 | A stated limit, which the refusal that offers both options names. A table of business dates with a time column has the same schema, and must load at such a site. |

@@ -332,8 +332,9 @@ public final class DateParser {
   private static InputException createDetectedTimeError(String text, String reason) {
     return new InputException(
         ("the date '%s' has a time, and %s; name its column with --time-column if that is the time of the sale,"
-                + " or with --date-column to take the date as written")
-            .formatted(text, reason));
+                    + " or with --date-column if it is already the business date")
+                .formatted(text, reason)
+            + DayRule.COLUMN_CHANGE_WARNING);
   }
 
   /** An abbreviation such as IST or CST names several zones, so it must be one of {@code zone}. */
