@@ -29,7 +29,7 @@ class MemberIdentityTest {
     Path file = Files.writeString(directory.resolve("machine-id"), content);
     String message =
         assertThrows(BordermineException.class, () -> MemberIdentity.readMachineId(null, file))
-            .getMessage();
+            .toString();
     assertTrue(message.contains("BORDERMINE_MACHINE_ID"), message);
     Files.writeString(file, "abc\n");
     assertThrows(BordermineException.class, () -> MemberIdentity.readMachineId(content, file));

@@ -64,7 +64,7 @@ public final class Epochs {
 
   /** A member of a seed or of an earlier release has only a node id. */
   static boolean isSameMember(SiteMember first, SiteMember second) {
-    return first.getId() == 0 || second.getId() == 0
+    return (first.getId() == 0 || second.getId() == 0)
         ? first.getNode().getId().equals(second.getNode().getId())
         : first.getId() == second.getId();
   }

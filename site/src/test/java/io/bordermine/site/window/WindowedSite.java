@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BatchLimits;
+import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
@@ -94,13 +95,20 @@ final class WindowedSite {
     site.configureSpare();
     site.spare.machine.setClockSkew(skew);
     site.spare.start();
-    site.waitUntil(site.spare.getLog()::isSpare);
+    waitUntilVotingSpare(site.spare);
     site.handOverCopy(formerPrimary);
-    site.waitUntil(formerPrimary.getLog()::isSpare);
+    waitUntilVotingSpare(formerPrimary);
     site.handOverCopy(site.spare);
     site.removeSpare();
     site.waitUntilPair(formerReplica, formerPrimary);
     runChecks();
+  }
+
+  private void waitUntilVotingSpare(Node node) {
+    site.waitUntil(() ->
+        node.getLog().getRole() == SiteRole.VOTING_SPARE
+            && node.getLog().getEpoch().equals(getPrimary().getLog().getEpoch())
+            && node.getLog().getEpoch().equals(getReplica().getLog().getEpoch()));
   }
 
   /** Accepts the clocks, as an administrator would. */

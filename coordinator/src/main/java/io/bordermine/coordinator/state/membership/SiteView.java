@@ -77,7 +77,7 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
   }
 
   static boolean isSameMember(SiteMember first, SiteMember second) {
-    return first.getId() == 0 || second.getId() == 0
+    return (first.getId() == 0 || second.getId() == 0)
         ? first.getNode().getId().equals(second.getNode().getId())
         : first.getId() == second.getId();
   }
