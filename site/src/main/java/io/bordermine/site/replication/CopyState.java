@@ -1,5 +1,6 @@
 package io.bordermine.site.replication;
 
+import java.util.stream.Collectors;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.site.CommittedLog.State;
@@ -122,7 +123,14 @@ final class CopyState {
   void publishState() {
     updateCorruption();
     SitePosition committed = reconciled ? index.getPosition(index.getCommitted().sequence()) : null;
-    String problem = String.join("; ", problems.values().stream().distinct().toList());
+    // A node that waits has no role whose problem would add anything.
+    boolean omitsRole = waiting && stage == CopyHealth.STARTING;
+    String problem =
+        problems.entrySet().stream()
+            .filter(entry -> !omitsRole || entry.getKey() != Source.REPLICATION)
+            .map(Map.Entry::getValue)
+            .distinct()
+            .collect(Collectors.joining("; "));
     State state = new State(committed, index.getTail().sequence(), epoch, problem);
     if (!problem.equals(published.problem())) {
       LOGGER.info("{}: {}", site, problem.isEmpty() ? "healthy" : problem);
