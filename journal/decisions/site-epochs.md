@@ -45,6 +45,7 @@ A change of the spare keeps the pair's connection, and stores the generation bet
 | Logs rank first by the history of their stored epoch | By reasoning: an interrupted restore put the one node that had stored the epoch ahead of a longer log | The history counts once the log has reconciled in it |
 | A stopping node announces its end | Real processes have no shutdown hook, so a rolling restart paused writes for 1.1 to 1.8 s, until the new process spoke | A closed connection and a refused new one count as the end, which covers `SIGKILL` too |
 | A node that awaits its disk delays any survey | By reasoning: a dropped spare with a stalled disk would block the pair for ever | Only a required member does |
+| A copy fails over to any voting spare, and a pair that reconciles is never surveyed | The independent test: a copy restarted beside a full spare, and the new pair refused writes for ever, with two intact disks running | A failed spare is not chosen. After 2 s, a pair with a failed disk yields to a survey if another member is healthy. |
 | Leases instead of confirmations | Not built: they need bounded clock rates, and a suspended machine's monotonic clock may stop | |
 
 ## Slow disks (C55)
@@ -70,7 +71,27 @@ It checks one history and fresh reads, and then requires writes, reads and a vot
 A compound fault fixed that: one copy is cut off while the other's disk goes back one to three epochs, and a destroyed machine returns. All eight now show within 5 s.
 One weakening was never caught: a surveyed copy that keeps serving. It also stops on seeing a later generation, which covers the same histories, and both checks remain.
 
-MEASUREMENTS
+20,000 seeds pass: `bin/test -pl site -am -Dtest=EpochSimulationTest -Dbordermine.seeds=20000`, about 3 CPU-minutes.
+
+The longest gap between acknowledgements at a site of three real processes on loopback, without a coordinator, on a busy machine. Three clients write every 20 ms, with a timeout of 0.5 s.
+
+| Each node in turn, twice | Gap |
+|---|---|
+| `SIGTERM`, and a restart | 0.5 to 0.8 s |
+| `SIGKILL` | 0.2 to 0.7 s |
+| `SIGSTOP` | 2.1 to 2.7 s |
+
+One client on loopback, in milliseconds, as the range of three alternating runs on an otherwise idle 32-core AMD EPYC. A query is warm, with `allowLag: none`, so it includes one probe.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Acknowledgement p99, pair | 8.2 to 10.4 | 7.8 to 8.8 |
+| Acknowledgement p99, with a spare | 7.8 to 10.1 | 8.3 to 9.7 |
+| Query median, pair | 1.37 to 1.91 | 1.51 to 1.83 |
+| Query median, with a spare | 1.35 to 1.93 | 1.58 to 2.04 |
+
+The runs vary more than the releases, but both sites ran at the same time in each. A spare added -0.02 to 0.03 ms to the query in 0.4.0, and adds 0.07 to 0.24 ms now: the round trip of
+the confirmation inside the site. Probing two voters from the coordinator would hide it, but double the probes on the uplink, and was not built.
 
 ## Tests that changed with the design
 

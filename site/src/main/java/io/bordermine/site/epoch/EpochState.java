@@ -49,6 +49,9 @@ public final class EpochState {
   /** Each further member waits this much longer before it leads a survey. */
   private static final long SURVEY_DELAY_MILLIS = 1000;
 
+  /** After this long, a pair with a failed disk lets a survey choose another. */
+  private static final long RECONCILIATION_TIMEOUT_MILLIS = 2000;
+
   private final RandomGenerator random;
   private final NodeState.Builder own;
   private final Peers peers;
@@ -65,6 +68,7 @@ public final class EpochState {
   private long surveyorId;
 
   private long stalledMillis;
+  private long phaseMillis;
   private boolean serving;
   private boolean needsConfirmation;
 
@@ -190,6 +194,7 @@ public final class EpochState {
     peers.advanceTime(elapsedMillis);
     successions.advanceTime(elapsedMillis, own.getEpoch());
     stalledMillis += elapsedMillis;
+    phaseMillis += elapsedMillis;
     advance();
   }
 
@@ -242,9 +247,10 @@ public final class EpochState {
     }
     while (!awaitsDisk(own) && applyTransition()) {
       stalledMillis = 0;
+      phaseMillis = 0;
     }
     own.setEngaged(isEngaged());
-    wait = null;
+    wait = findFailedParticipant().orElse(null);
     // A process whose disk has stalled must not keep the others from a survey without it.
     if (own.getEngaged()
         || peers.listHeard().stream().anyMatch(peer -> peer.getEngaged() && !awaitsDisk(peer))) {
@@ -280,6 +286,21 @@ public final class EpochState {
         || peers.listHeard().stream().anyMatch(peer -> Epochs.supersedes(peer, own.build()));
   }
 
+  private Optional<SiteWait> findFailedParticipant() {
+    return peers.listHeard().stream()
+        .filter(isInChange(Phase.STORING))
+        .filter(peer ->
+            peer.getDisk() != DiskCondition.HEALTHY
+                && !awaitsDisk(own)
+                && own.getPhase() != Phase.VOTING)
+        .findFirst()
+        .map(peer ->
+            SiteWait.newBuilder()
+                .setReason(SiteWait.Reason.FAILED_DISK)
+                .addMembers(peer.getMember())
+                .build());
+  }
+
   private boolean isEngaged() {
     NodeState state = own.build();
     SiteEpoch epoch = own.getEpoch();
@@ -287,11 +308,19 @@ public final class EpochState {
       case READING_LOG, STORING, STORED -> true;
       case JOINED -> listInvitedIds().stream().allMatch(id -> peers.findConnected(id).isPresent());
       case RECONCILING ->
-          successions.findInEpoch(Successions.getPartnerId(state), state).isPresent();
+          successions
+              .findInEpoch(Successions.getPartnerId(state), state)
+              .filter(partner ->
+                  phaseMillis < RECONCILIATION_TIMEOUT_MILLIS
+                      || !successions.hasBetterPair(state, partner))
+              .isPresent();
       case VOTING ->
-          Stream.of(epoch.getPrimaryProcess(), epoch.getReplicaProcess())
-                  .anyMatch(id -> successions.findInEpoch(id, state).isPresent())
-              || successions.findVoter(epoch.getSpareProcess(), state).isPresent();
+          Epochs.isInPair(own.getProcessId(), epoch)
+              ? successions.findInEpoch(Successions.getPartnerId(state), state).isPresent()
+                  || successions.findUsableSpare(state).isPresent()
+              : own.getDisk() != DiskCondition.FAILED
+                  && Stream.of(epoch.getPrimaryProcess(), epoch.getReplicaProcess())
+                      .anyMatch(id -> successions.findInEpoch(id, state).isPresent());
       default -> false;
     };
   }

@@ -55,6 +55,23 @@ final class Successions {
     return findInEpoch(processId, own).filter(peer -> peer.getPhase() == Phase.VOTING);
   }
 
+  Optional<NodeState> findUsableSpare(NodeState own) {
+    return findVoter(own.getEpoch().getSpareProcess(), own)
+        .filter(spare -> spare.getDisk() != DiskCondition.FAILED);
+  }
+
+  /** Returns whether a survey would put another member in the place of a copy that cannot write. */
+  boolean hasBetterPair(NodeState own, NodeState partner) {
+    NodeState failed = own.getDisk() == DiskCondition.FAILED ? own : partner;
+    return failed.getDisk() == DiskCondition.FAILED
+        && failed.getGeneration() <= Math.min(own.getGeneration(), partner.getGeneration())
+        && peers.listConnected().stream()
+            .filter(peer ->
+                peer.getPhase() != Phase.RECOVERING && peer.getDisk() != DiskCondition.FAILED)
+            .anyMatch(peer ->
+                Epochs.containsMember(Epochs.listOtherMembers(own.getEpoch()), peer.getMember()));
+  }
+
   static long getPartnerId(NodeState own) {
     SiteEpoch epoch = own.getEpoch();
     return own.getProcessId() == epoch.getPrimaryProcess()
@@ -74,7 +91,7 @@ final class Successions {
             .filter(partner -> partner.getChangeId() != own.getChangeId())
             .filter(partner -> partner.hasChange() && partner.getEngaged())
             .isPresent();
-    return findVoter(own.getEpoch().getSpareProcess(), own)
+    return findUsableSpare(own)
         .filter(_ -> !partnerLeads)
         .filter(peers::isFresh)
         .filter(spare ->

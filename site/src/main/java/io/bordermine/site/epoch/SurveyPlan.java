@@ -184,6 +184,7 @@ final class SurveyPlan {
         Comparator.comparing(this::holdsCurrentHistory)
             .thenComparingLong(NodeState::getGeneration)
             .thenComparingLong(NodeState::getLength)
+            .thenComparing(state -> state.getDisk() != DiskCondition.FAILED)
             .reversed();
     List<NodeState> ordered = new ArrayList<>(listParticipants());
     ordered.sort(bestLogFirst);

@@ -1,6 +1,5 @@
 package io.bordermine.site.replication;
 
-import java.util.stream.Collectors;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.site.CommittedLog.State;
@@ -9,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -29,6 +29,9 @@ final class WaitMessages {
       case RESTORE ->
           "%s are lost; run `cluster restore-site %s` to accept that their writes may be lost too"
               .formatted(nodes, site);
+      case FAILED_DISK ->
+          "%s cannot store the next epoch; repair its disk, or stop it and run `cluster replace-node %s %s`"
+              .formatted(nodes, site, nodeId);
       default ->
           ("waiting for a coordinator, because no node of the site has kept running; restore the"
                   + " uplink or, for a new site, run `cluster add-site %s`")

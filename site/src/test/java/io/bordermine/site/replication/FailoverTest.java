@@ -10,6 +10,8 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +136,52 @@ class FailoverTest {
     site.runSeconds(15);
     first.restartWith(_ -> {});
     writeWithin(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatRestartsBesideAFullSpareReturnsToThePair(boolean spareHasFailed) {
+    third.disk.setFull(true);
+    writeWithin(Duration.ofSeconds(1));
+    site.runSeconds(spareHasFailed ? 1 : 0);
+    second.machine.crash();
+    site.runSeconds(1);
+    second.start();
+    writeWithin(Duration.ofSeconds(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void spareThatReturnsReplacesACopyThatIsAlreadyFull(int index) {
+    third.machine.crash();
+    site.runSeconds(12);
+    nodes.get(index).disk.setFull(true);
+    var _ = first.insertBatch("refused");
+    site.runSeconds(1);
+    third.start();
+    writeWithin(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void spareThatCannotStoreAnEpochIsNamedWithItsCommand() {
+    failEveryOperation(third);
+    second.restartWith(_ -> {});
+    site.runSeconds(5);
+    assertTrue(
+        first.getProblem().matches("node spare .* cannot store .* replace-node site-000 spare`.*"),
+        first.getProblem());
+    third.machine.crash();
+    site.endMembership(third.getMember(), null);
+    writeWithin(Duration.ofSeconds(2));
+  }
+
+  private static void failEveryOperation(Node node) {
+    node.disk.scheduleFault(
+        0,
+        () -> {
+          failEveryOperation(node);
+          throw new UncheckedIOException(new IOException("Input/output error"));
+        });
   }
 
   /** Refutes "a peer that never stopped can confirm the epoch". */
