@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,7 +123,14 @@ final class CopyState {
   void publishState() {
     updateCorruption();
     SitePosition committed = reconciled ? index.getPosition(index.getCommitted().sequence()) : null;
-    String problem = String.join("; ", problems.values().stream().distinct().toList());
+    // A node that waits has no role whose problem would add anything.
+    boolean omitsRole = waiting && stage == CopyHealth.STARTING;
+    String problem =
+        problems.entrySet().stream()
+            .filter(entry -> !omitsRole || entry.getKey() != Source.REPLICATION)
+            .map(Map.Entry::getValue)
+            .distinct()
+            .collect(Collectors.joining("; "));
     State state = new State(committed, index.getTail().sequence(), epoch, problem);
     if (!problem.equals(published.problem())) {
       LOGGER.info("{}: {}", site, problem.isEmpty() ? "healthy" : problem);
