@@ -28,3 +28,6 @@ receipt would stop each nightly `--replace` of a real export. So those receipts 
 | A void in a load without `--replace`, before its sale | No report | Reported. It leaves no tombstone, because one row with quantity 0 would then block its receipt under default options. |
 | A source whose receipts were all present, and then an expiry of the first source | Its receipts left too | A stated limit. Recording the skip would make a repeated command write to the log, unless the site compared it with each earlier request of that source. |
 | One export loaded with `--time-column` and a day start, and with `--date-column` | Its night receipts count twice: 15 of 67 | A stated limit, which the refusal that offers both options names. A table of business dates with a time column has the same schema, and must load at such a site. |
+| A complete row whose id reads `Total` or `SUM` | Skipped as a sum: 4 receipts became 2 | Refused until an option decides (`receipt-cases.txt`) |
+| A reused source name, or a forgotten one | The first advice deleted an earlier night, or doubled the file | The errors name the effect and the stored sources |
+| An overwrite whose range includes future dates | Their later baskets without ids are refused, although nothing could repeat | Documented. The overwrite states that those dates are complete. |

@@ -82,7 +82,8 @@ final class SnapshotLoadingTest extends CommandFixture {
     runCommand("ingest 1.dat" + DATED);
     assertOutput("59997 baskets inserted", "ingest 2.dat 3.dat --source=till" + DATED);
     assertUnchanged("59997 already present", "ingest 3.dat 2.dat --source=till" + DATED);
-    assertRefused("till", "ingest 2.dat --source=till" + DATED);
+    assertRefused("its sources include [till]", "ingest 2.dat 3.dat" + DATED);
+    assertRefused("remove all dates of that source", "ingest 2.dat --source=till" + DATED);
     assertRefused("till", "ingest 2.dat 3.dat --source=till" + DATED.replace("03-01", "03-02"));
     assertBaskets(formatBaskets(0, 60_000) + formatBaskets(0, 2));
   }

@@ -69,7 +69,8 @@ final class CsvTable {
     // A label in another column, such as the brand Total, does not keep the row from being a sale.
     if (isTotalLabel(row.getCell(layout.dateColumn()))
         || (basketColumns.length > 0
-            && isTotalLabel(id.isEmpty() ? row.getValues().getFirst() : id))) {
+            && isTotalLabel(id.isEmpty() ? row.getValues().getFirst() : id)
+            && !isStatedSale(row, id))) {
       totalCount++;
       return;
     }
@@ -115,6 +116,25 @@ final class CsvTable {
     idCheck.checkIds(settings);
     return (headerCount == 0 ? "" : "; repeated headers skipped: " + headerCount)
         + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);
+  }
+
+  /** Throws for a labelled row that is complete, unless an option states that it is a sale. */
+  private boolean isStatedSale(TextRow row, String id) {
+    int[] basketColumns = layout.basketColumns();
+    boolean complete =
+        (layout.dateColumn() >= 0 || basketColumns.length > 1)
+            && (layout.dateColumn() < 0 || !row.getCell(layout.dateColumn()).isEmpty())
+            && Arrays.stream(basketColumns).noneMatch(column -> row.getCell(column).isEmpty())
+            && Arrays.stream(layout.itemColumns())
+                .anyMatch(column -> !row.getCell(column).isEmpty());
+    if (complete && !Objects.equals(settings.footerRows(), 0)) {
+      throw new InputException(
+          row.lineNumber(),
+          ("the id '%s' may label a sum, but its row is complete; pass --footer-rows 0 if it is a sale,"
+                  + " and also --where '%s!=%1$s' if it is not")
+              .formatted(id, layout.header().get(basketColumns[0])));
+    }
+    return complete;
   }
 
   private boolean isRepeatedHeader(TextRow row, String id) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides a load from its parameters and the sums of its baskets, as the site is now. */
 final class LoadRules {
+  private static final int MAX_NAMED_SOURCES = 5;
+
   private final PartitionLog log;
   private final Load load;
   private final List<Partition> partitions;
@@ -216,9 +218,14 @@ final class LoadRules {
   private BordermineException createBasketsError(Partition partition, String found) {
     return log.createConflict(
         partition.epochDay,
-        "%s; %s, or %s to add the input's"
+        "%s%s; %s, or %s to add the input's"
             .formatted(
                 found,
+                partition.sources.isEmpty()
+                    ? ""
+                    : " (its sources include %s; only the name of its first load skips a loaded input)"
+                        .formatted(
+                            partition.sources.keySet().stream().limit(MAX_NAMED_SOURCES).toList()),
                 adviseReplacement(partition),
                 load.operation() == Load.Operation.APPEND ? "--additional" : "--source NAME"));
   }
@@ -306,7 +313,7 @@ final class LoadRules {
   private BordermineException createSourceError(int epochDay, String difference) {
     return log.createConflict(
         epochDay,
-        "conflicts with the input: source %s %s; run expire --source %1$s first, or pass another --source to add both"
+        "conflicts with the input: source %s %s; pass another --source to add the input, or remove all dates of that source with expire --source %1$s first"
             .formatted(load.source(), difference));
   }
 }
