@@ -70,10 +70,12 @@ restore it, while the third disk has it. Going on would turn one old disk into a
 | `ClusterScenario`, `CoordinatorScenario`, `MembershipFaultsTest` | After each step, an operator accepts the changes that a single coordinator has lost. Its configuration used to end that refusal. |
 | `MembershipSimulationTest` | Two cases relied on a spare that had not yet fetched a write, and now cut its links first. A lost addition needs `confirm-cut`. |
 | `MembershipCommandsTest`, `UpgradeTest`, `SaveCommandTest` | A lost addition and a restored backup need `confirm-cut`. A second site runs while the first one is off. |
+| `SecuredFailoverTest` | One of the two stopped sites starts before the coordinators' backup is restored |
 | `UnwitnessedLossTest`, the retirement | The same faults. It asserts that the retirement is not confirmed. |
 | `MonotonicCutTest.uncertainSiteDelaysOnlyTheScopesThatHaveIt` | Split into an unheard site, which delays every scope, and an added one, which does not |
 | `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` | The moved coordinator may now refuse its query. The history check is unchanged. |
 | `OutdatedSettingsTest`, `OutdatedBundleTest` | The same outdated bundles. Rolling restarts became the command, and suspensions and 503s became right results. |
 | `UnmarkedLogTest`, `ChangeWitnessesTest` | The first settings, and not a publication, mark an earlier release's log |
 
-`ChangeMarkFaultsTest` draws changes, absent sites, and old and empty disks of copies and of all coordinators.
+`ChangeMarkFaultsTest` draws changes, absent sites, and old and empty disks of copies and of all coordinators. Without the merge between the copies,
+17 of its 60 seeds failed. Its first version passed when scoped queries did not wait for unheard sites. It got a step that loses a change which only one site has marked, and then 27 failed.

@@ -22,4 +22,6 @@ threshold affects safety.
 The older rule hands over to a follower that reaches more sites, and would hand back. One order now covers both: a tenth of the sites outweighs a slow disk,
 which outweighs fewer sites. Both followers qualify at the same moment, so a decision restarts the delays of both.
 
+With syncs of 6 s at the former leader, the last ten first answers of a run of 60 s took 20 to 60 ms.
+
 The simulation's Raft model reports a duration and runs the real policy, but delays no write.

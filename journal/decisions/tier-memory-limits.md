@@ -14,6 +14,8 @@ of 268,000 itemsets, release 0.4.0 ran out of heap.
 | The planner collected all joins in a hash map before it checked whether they fit | It collects at most as many as could be tracked, and counts the rest |
 | A start, and each follower, replayed whatever the log held, even from a run with a larger heap | All replayed tiers share a limit, which is checked before each plan version and during the additions |
 
+The same query now gets `RESULT_TOO_LARGE` after 25 s and three attempts, on a shared machine, and the existing tier stays.
+
 ## Rejected
 
 | Option | Why |

@@ -145,7 +145,7 @@ final class SecuredFailoverTest {
     return backup;
   }
 
-  /** The restore needs no site, and its result survives the loss of the leader's disk. */
+  /** The restore needs only one site, and its result survives the loss of the leader's disk. */
   private void restoreAfterLossOfAllDisks(Path backup) throws Exception {
     for (String node :
         List.of("large-primary", "large-replica", "small-primary", "small-replica")) {
@@ -158,9 +158,11 @@ final class SecuredFailoverTest {
     for (String coordinator : COORDINATORS) {
       cluster.launchProcess(coordinator);
     }
-    runAsAdministrator("restore", "--id=coordinator-0", backup).assertSuccess();
+
     runAsAdministrator("cluster", "confirm-cut").assertFailure(3, "--former-disks-deleted");
     runAsAdministrator("cluster", "confirm-cut", "--former-disks-deleted").assertSuccess();
+    cluster.startProcesses("large-primary", "large-replica");
+    runAsAdministrator("restore", "--id=coordinator-0", backup).assertSuccess();
     String leader = findLeader();
     cluster.killProcess(leader);
     cluster.wipeDisk(leader);

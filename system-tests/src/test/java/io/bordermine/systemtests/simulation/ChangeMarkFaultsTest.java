@@ -13,11 +13,13 @@ import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,10 +34,9 @@ class ChangeMarkFaultsTest {
 
   @Test
   void noAnswerLacksAConfirmedChange() {
-    List<Scenario> runs = SeededRuns.runSeeds(60, seed -> new Scenario(seed).runSteps());
+    List<Integer> lossCounts = SeededRuns.runSeeds(60, seed -> new Scenario(seed).runSteps());
     assertTrue(
-        runs.size() < 20
-            || runs.stream().filter(run -> run.acceptedLossCount > 0).count() > runs.size() / 4);
+        lossCounts.size() < 20 || Collections.frequency(lossCounts, 0) < lossCounts.size() / 2);
   }
 
   private static final class Scenario {
@@ -58,11 +59,12 @@ class ChangeMarkFaultsTest {
       random = cluster.simulation.getRandom();
     }
 
-    Scenario runSteps() {
+    /** Returns the number of losses that the operator has accepted. */
+    int runSteps() {
       client.insertBatch(0, "milk");
       for (int step = 0; step < STEP_COUNT; step++) {
         Site site = cluster.sites.get(random.nextInt(cluster.sites.size()));
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(11)) {
           case 0, 1 -> changeState();
           case 2 ->
               site.nodes().stream()
@@ -85,20 +87,43 @@ class ChangeMarkFaultsTest {
                   .getNodes()
                   .forEach(machine -> oldDisks.put(machine, machine.getDisk().takeSnapshot()));
           case 8 -> repairIfAllSitesRun();
+          case 9 -> loseChangeThatOnlyOneSiteHasMarked(site);
           default -> slowLeaderDisk();
         }
         cluster.simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
-        checkAnswer(Set.of(site.id()));
+        checkAnswer(Set.of(cluster.sites.get(random.nextInt(cluster.sites.size())).id()));
       }
       cluster.simulation.getNodes().forEach(cluster::startIfStopped);
       cluster.waitUntilHealthy();
       repairIfAllSitesRun();
       assertTrue(checkAnswer(Set.of()), cluster::toString);
-      return this;
+      return acceptedLossCount;
     }
 
     private List<SimulatedNode> listCoordinators() {
       return cluster.coordinators.stream().map(coordinator -> coordinator.machine).toList();
+    }
+
+    private void loseChangeThatOnlyOneSiteHasMarked(Site witness) {
+      runSites(witness::equals);
+      UnwitnessedLossTest.revertDisksAfter(
+          cluster,
+          listCoordinators(),
+          () -> {
+            changeState();
+            runSites(_ -> false);
+          });
+      runSites(site -> !site.equals(witness));
+    }
+
+    /** Starts the selected sites, and stops the others. */
+    private void runSites(Predicate<Site> isSelected) {
+      for (Site site : cluster.sites) {
+        site.nodes().stream()
+            .map(node -> node.machine)
+            .forEach(isSelected.test(site) ? cluster::startIfStopped : SimulatedNode::crash);
+      }
+      cluster.simulation.runFor(Duration.ofSeconds(5));
     }
 
     /** A change races with the handover. */
