@@ -43,6 +43,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Prior work: what the FUP, ZIGZAG and FDM family offers](decisions/prior-work.md)
 - [Processes, memory and startup](decisions/process-model.md)
 - [A large result in pandas](decisions/python-client.md)
+- [Loading from Python](decisions/python-loading.md)
 - [Stages, timeouts and answers that only improve](decisions/query-progress.md)
 - [Receipt identity](decisions/receipt-identity.md)
 - [The replica is inside the site](decisions/replica-inside-the-site.md)

@@ -60,7 +60,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L64 | [Removing a former spare abandons the writes of its successor](membership/l64-removal-of-a-former-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
 | L60 | [An id of several columns depended on their order](loading/l60-basket-column-order.md) | Gone | `ReceiptLoadingTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
 | L65 | [`--replace-dates` replaced the date of one late receipt](loading/l65-o128-explicit-keys.md) | Fixed | `OverwriteTest.lateReceiptOfThePreviousDayDoesNotReplaceThatDay` |
-| L67 | [A late return line removed its whole receipt](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.lateReturnLineRemovesNoReceipt`, `lateExchangeReplacesNoReceipt` |
+| L67 | [A late return line removed its whole receipt](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.lateReturnLineRemovesNoReceipt`, `lateExchangeReplacesNoReceipt`, `test_late_return_removes_no_receipt` |
 | L61 | [A staged part that was resent with another date replaced its first date](loading/l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
 | L48 | [A correction overwrote the previous day after an upgrade](loading/l48-correction-overwrote-previous-day.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | L49 | [Following the advice of two refusals deleted the previous night](loading/l49-advised-date-lost-previous-night.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
@@ -124,7 +124,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W56 | [A clock reading of 0.3.0 misdated batches after the upgrade](clocks/w56-earlier-clock-reading.md) | Fixed | `AutomaticWindowTest.wrongReadingOfAnEarlierReleaseMisdatesNoBatch` |
 | W57 | [Other names of numeric dates were ignored](readers/w57-other-numeric-dates.md) | Fixed | `InputOptionsTest.numericDateWithoutRoleNeedsAnOption` |
 | W58 | [`--saved` read a list of items as one item](results/w58-saved-item-lists.md) | Fixed | `CommandArgumentsTest.refusesAmbiguousArguments` |
-| W59 | [Python stripped a line separator that `ingest` keeps](readers/w59-python-line-separators.md) | Partly fixed | `test_line_separator_that_ingest_keeps_is_refused`; expected to fail: `test_line_separator_is_read_as_by_ingest` |
+| W59 | [Python stripped a line separator that `ingest` keeps](readers/w59-python-line-separators.md) | Fixed | `test_line_separator_is_read_as_by_ingest`, `test_frame_gives_the_counts_of_ingest` |
 | W63 | [A loaded file counted twice below a date directory](readers/w63-file-below-date-directory.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W64 | [The advised `--replace-dates` counted a directory twice after the upgrade](loading/w64-advised-replacement.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W65 | [Appended baskets joined another file's source and counted twice](loading/w65-appended-baskets-source.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
@@ -161,21 +161,21 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W109 | [After `--spread`, the advised replacement counted baskets twice](loading/w109-replacement-after-spread.md) | Gone | `SpreadTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
 | W133 | [A correction of spread receipts added copies](loading/w133-correction-of-spread-receipts.md) | Gone | `SpreadTest.correctionOfSpreadReceiptsWithoutSpreadIsRefused` |
 | W136 | [An export counted again with a till column, padded ids or another time zone](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.exportWithAnAddedTillColumnIsRefused`, `paddedIdsCountOnce`, `DayRulesTest.exportWithAnotherTimeZoneIsRefused` |
-| W137 | [A sale counted after its void](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.voidBeforeItsSaleKeepsTheSaleOut` |
+| W137 | [A sale counted after its void](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.voidBeforeItsSaleKeepsTheSaleOut`, `test_void_before_its_sale_holds` |
 | W138 | [A removed receipt returned with its file](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.receiptThatATillHasRemovedDoesNotReturnWithItsFile`, `voidWithAWrongDateIsReported` |
 | W110 | [A Parquet duration named `timestamp` became the date column](readers/w110-duration-as-date-column.md) | Fixed | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](readers/w111-time-zone-padded-dates.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
 | W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | W126 | [A basket column silently lost its role as the date or site](readers/w126-date-in-basket-column.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
 | W127 | [A `date=` or `store=` directory was ignored unless the given path had it](readers/w127-partition-relative-path.md) | Gone: no clock gives a date | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
-| W128 | [Python ignored dates and sites in a frame's index](readers/w128-python-index-ignored.md) | Fixed | `test_unnamed_level_of_dates_is_refused`, `test_index_of_baskets_must_agree_with_site_and_date` |
+| W128 | [Python ignored dates and sites in a frame's index](readers/w128-python-index-ignored.md) | Fixed | `test_unnamed_index_level_is_refused`, `test_baskets_with_an_index_of_dates_or_sites_are_refused` |
 | W129 | [`ingest` ignored an unused column of pandas periods](readers/w129-parquet-period.md) | Gone | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | W134 | [Dates and sites in a basket column or index are not always recognized](readers/w134-unrecognized-keys.md) | Gone: no clock gives a date | `InputOptionsTest.readsOrRefusesTable` |
 | W135 | [The advice of three refusals counted receipts twice](readers/w135-advice-counted-twice.md) | Gone | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
-| L66 | [Sales with negative quantities were skipped](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable` |
+| L66 | [Sales with negative quantities were skipped](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable`, `test_negative_sales_empty_no_date` |
 | W139-W141 | [A status in the first row, attached quantities and placeholder ids](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable` |
-| W142, W146 | [Zoneless INT96 timestamps, and a short Parquet read](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.int96TimestampWithoutZoneIsLocal`, `BasketReaderTest.rejectsParquetFileWithFewerRowsThanItsFooterStates` |
-| O127, O130 | [Wrong advice, long Zstandard windows and oversized HTTP headers](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable`, `BasketReaderTest.readsZstandardFrameWithTheLargestWindow`, `HttpServerTest.oversizedOrMalformedRequestGetsJsonError` |
+| W142, W146 | [Zoneless INT96 timestamps, and a short Parquet read](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.int96TimestampWithoutZoneIsLocal`, `BasketReaderTest.rejectsParquetFileWithFewerRowsThanItsFooterStates`, `test_zoneless_int96_timestamp_is_local` |
+| O127, O130 | [Wrong advice, long Zstandard windows and oversized HTTP headers](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable`, `BasketReaderTest.readsZstandardFrameWithTheLargestWindow`, `HttpServerTest.oversizedOrMalformedRequestGetsJsonError`, `test_concurrent_sites_reuse_their_connections` |
 | W130 | [A `float32` return did not cancel its sales](readers/w130-float32-quantities.md) | Fixed | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | S1 | [Idle connections without a token ended a site](security/s1-idle-connections.md) | Fixed | `HttpServerTest.closesOldestUnusedConnectionsAtTheLimit` |
 | S2 | [Staged baskets permitted a small scope](security/s2-staged-baskets.md) | Fixed | `CorrectionCountingTest.stagedBasketsAreOnNoDate` |
@@ -321,7 +321,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O69 | [The results of a cut-off leader got 410](results/o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
 | O73 | [A watch kept a tier of obsolete itemsets in memory](queries/o73-watch-keeps-obsolete-itemsets.md) | Open | expected to fail: `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
 | O75 | [Nightly files of 0.3.0 were refused without an upgrade step](readers/o75-refusals-without-upgrade-step.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
-| O76 | [Python refused rows that `ingest` loads](readers/o76-python-refused-rows.md) | Fixed | `test_frame_is_read_like_the_file` |
+| O76 | [Python refused rows that `ingest` loads](readers/o76-python-refused-rows.md) | Fixed | `test_rows_are_grouped_by_the_named_columns`, `test_ids_equal_those_of_ingest` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](results/o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
 | O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
@@ -350,7 +350,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O85 | [A small `topK` was refused for memory that it did not need](queries/o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
 | O87 | [Three faults around refusals of overlaps](loading/o87-overlap-lookup-limits.md) | Documented | `SeveralSitesTest.siteThatReturnsIsCheckedAndReportedByItself` |
 | O128 | [A part of a file was inserted before its refusal](loading/l65-o128-explicit-keys.md) | Fixed | `SeveralSitesTest.rowOutsideTheWindowInsertsNothing`, `conflictAtOneSiteStopsAllWrites`, `SecurityTest.tokenOfOneSiteLoadsNoPartOfAFileWithTwo` |
-| O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Fixed | `test_undated_insert_of_an_earlier_release_can_be_repeated` |
+| O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Gone | `LoadingModelTest`, on the logs of earlier releases |
 | W143 | [One stray product removed a level's value from its category](results/w143-mixed-values.md) | Fixed | `ItemCatalogTest.valueHasTheCategoryOfMostOfItsItems` |
 | W144, W145, S29, O129 | [The console replaced, clipped or kept what it showed](console/w144-replaced-pages.md) | Fixed | `consistency.test.js`, `layout.test.js`, `sign-out.test.js` |
 | T1 | [Seeds that failed](tests/t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |

@@ -109,6 +109,8 @@ def test_rows_are_grouped_by_the_named_columns(
         ("Bill,SKU,Quantity Sold~1,egg,1", {}, "quantity_column='Quantity Sold'"),
         ("Bill,SKU~1,egg~,ham", {}, "has no value"),
         ("Bill,SKU~1,egg~NULL,ham", {}, "has no value"),
+        ("Bill,SKU~1,egg~-1,ham", {}, "has no value"),
+        ("Bill,SKU~1,2\u00d7 egg;1\u00d7 ham", {"item_separator": ";"}, "may have quantities"),
         ("Bill,SKU~A1,egg~(not set),ham", {}, "has no value"),
         ("Bill,SKU~1,egg~\u202a\u202c,ham", {}, "invalid id"),
         ("Bill,SKU~1,egg~\uff11,ham", {}, "non-ASCII digits"),

@@ -9,4 +9,7 @@
 **Partial fix.** Python refuses such an item or id, so nothing counts twice. Reading it as the other client does was rejected in both directions: each has stored its own spelling
 since its first release, and a repeated load would count twice after the upgrade. The finder's script still fails, because it requires equal rows.
 
-**Tests.** `test_line_separator_that_ingest_keeps_is_refused`; `test_line_separator_is_read_as_by_ingest` is expected to fail.
+**Fix in 0.5.0.** Python keeps those characters, as `ingest` does. The site now normalizes ids for all clients, and a reload of what Python 0.3.0 stored
+has other items under the same key, so it is refused and cannot count twice.
+
+**Tests.** `test_line_separator_is_read_as_by_ingest`, `test_frame_gives_the_counts_of_ingest`.

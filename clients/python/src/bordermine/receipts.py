@@ -37,12 +37,13 @@ _USUAL_NAMES = {
     "quantity_column": r"(item|line|order|sales?)?(quantity|qty)(sold)?",
 }
 _MISSING_VALUE = re.compile(
-    r"|nan|n/?a|null|none|\\N|#N/A|#[A-Z/0]+[!?]|[!-/:-@\[-`{-~]+|[(<\[][A-Z _/-]+[)>\]]",
+    r"|nan|n/?a|null|none|-1|\\N|#N/A|#[A-Z/0]+[!?]|[!-/:-@\[-`{-~]+|[(<\[][A-Z _/-]+[)>\]]",
     re.IGNORECASE,
 )
 _TOTAL_LABEL = re.compile(r"((grand |sub)?totals?|sum):?", re.IGNORECASE)
 _PRINTED_LIST = re.compile(r"""\[[^\]]*\]|\[[\[{].*\]|\{.*\}|\w*\(['"\[{].*\)""", re.DOTALL)
 _ITEM_SEPARATOR = re.compile(r"[,;|\t\n]")
+_ITEM_QUANTITY = re.compile(r"^\s*\d+ ?[x\u00d7*] |\s([x\u00d7*] ?\d+|\(\d+\))\s*$")
 _NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?", re.ASCII)
 
 _logger = logging.getLogger("bordermine")
@@ -187,7 +188,7 @@ def _select_rows(
     frame: pd.DataFrame, key_columns: Iterable[str], item_column: str, where: Mapping[str, Any]
 ) -> pd.DataFrame:
     """Drop totals, repeated headers, rows without key and item, and those that fail ``where``."""
-    incomplete: dict[str, set[str]] = {}
+    incomplete: dict[str, set[str | int]] = {}
     for name in key_columns:
         column = get_column(frame, name)
         values = column.unique() if column.dtype.kind in "OU" else ()
@@ -195,6 +196,8 @@ def _select_rows(
         labels = [v for v, text in texts.items() if text == name or _TOTAL_LABEL.fullmatch(text)]
         frame = frame.loc[~column.isin(labels).to_numpy()] if labels else frame
         incomplete[name] = {v for v, text in texts.items() if _MISSING_VALUE.fullmatch(text)}
+        if column.dtype.kind in "if":
+            incomplete[name].add(-1)
     for name, missing_values in incomplete.items():
         is_missing = frame[name].isna() | (
             frame[name].isin(missing_values) if missing_values else False
@@ -238,6 +241,11 @@ def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list
                     " lists, or pass item_separator='none' if each is one item"
                 )
             cell = [text] if separator in (None, _NO_COLUMN) else text.split(separator)
+            if separator not in (None, _NO_COLUMN) and any(map(_ITEM_QUANTITY.search, cell)):
+                raise create_input_error(
+                    f"{text[:60]!r} in column {name!r} may have quantities; convert the cells to"
+                    " lists of items"
+                )
         items = (format_item(value, options.get("item_formatting")) for value in cell)
         return tuple(item for item in items if item not in ("", null_value))
 
@@ -299,10 +307,14 @@ def _read_quantities(
 
 def _get_sales_sign(receipts: Iterable[Mapping[str, int]], sales_sign: str | None) -> int:
     if sales_sign is None:
-        if sum((total > 0) - (total < 0) for totals in receipts for total in totals.values()) < 0:
+        balance = 0
+        for totals in receipts:
+            quantities = totals.values()
+            balance += 1 if max(quantities, default=0) > 0 else -any(quantities)
+        if balance < 0:
             raise create_input_error(
-                "most quantities are negative; pass sales_sign='negative' if those are sales, as"
-                " in a stock ledger, or sales_sign='positive' if they are returns"
+                "most receipts have only negative quantities; pass sales_sign='negative' if those"
+                " are sales, as in a stock ledger, or sales_sign='positive' if they are returns"
             )
     elif sales_sign not in ("positive", "negative"):
         raise create_input_error(f"sales_sign must be 'positive' or 'negative': {sales_sign!r}")

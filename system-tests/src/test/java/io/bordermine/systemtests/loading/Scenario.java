@@ -73,7 +73,8 @@ final class Scenario {
   Map<String, DayRule> getDayRules() {
     Map<String, DayRule> rules = new HashMap<>();
     for (String site : sites) {
-      if (models.getFirst().getDayRule(site) instanceof DayRule rule) {
+      DayRule rule = models.getFirst().getDayRule(site);
+      if (rule != null) {
         rules.put(site, rule);
       }
     }
@@ -181,11 +182,12 @@ final class Scenario {
       recoverFromSkippedCheck(call, startNanos);
     }
     assertCounts(null);
-    if (outcome.refusal() == null
-        && command instanceof Load load
-        && !load.baskets().isEmpty()
-        && load.baskets().getFirst().date() instanceof LocalDate date) {
-      assertDates(Stream.of(new DateRange(date, date)));
+    if (outcome.refusal() == null && command instanceof Load load) {
+      assertDates(
+          load.baskets().stream()
+              .limit(1)
+              .flatMap(basket -> Stream.ofNullable(basket.date()))
+              .map(date -> new DateRange(date, date)));
     }
   }
 
@@ -203,10 +205,11 @@ final class Scenario {
 
   private static List<LoadingModel> selectModels(
       List<LoadingModel> candidates, Command command, Outcome outcome, boolean comparesCounts) {
+    String message = outcome.refusal();
     return candidates.stream()
         .map(model -> model.predictOutcome(command))
         .filter(prediction ->
-            outcome.refusal() instanceof String message
+            message != null
                 ? prediction.refusals().stream().anyMatch(refusal -> refusal.isNamedBy(message))
                 : prediction.refusals().isEmpty()
                     && (!comparesCounts

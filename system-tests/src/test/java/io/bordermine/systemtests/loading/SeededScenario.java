@@ -16,6 +16,7 @@ final class SeededScenario {
   static final int SEEDS_PER_CLUSTER = 4 * ReleaseSites.SITE_COUNT;
 
   private static final int STEP_COUNT = 24;
+  private static final List<Operation> OPERATIONS = List.of(Operation.values());
   private static final List<Operation> FIRST_OPERATIONS =
       List.of(Operation.INSERT, Operation.CREATE, Operation.APPEND);
 
@@ -51,14 +52,11 @@ final class SeededScenario {
       if (percentile < 8) {
         String site = generator.selectSite();
         LocalDate date = generator.selectDate();
-        Command first =
-            generator.generateSingleLoad(
-                generator.selectOne(List.of(Operation.values())), site, date);
+        Command first = generator.generateSingleLoad(generator.selectOne(OPERATIONS), site, date);
         Command second =
             percentile < 3
                 ? first
-                : generator.generateSingleLoad(
-                    generator.selectOne(List.of(Operation.values())), site, date);
+                : generator.generateSingleLoad(generator.selectOne(OPERATIONS), site, date);
         scenario.runConcurrently(createCall(first), createCall(second));
       } else if (percentile < 18) {
         scenario.runWithCrash(
@@ -72,7 +70,7 @@ final class SeededScenario {
 
   /** Any 20 consecutive seeds have each operation on each kind through each interface. */
   private void runOperationOnEachKind() throws Exception {
-    Operation operation = Operation.values()[seed % Operation.values().length];
+    Operation operation = OPERATIONS.get(seed % OPERATIONS.size());
     Driver driver = drivers.get(seed % drivers.size());
     String site = listSites(seed).getLast();
     for (int index = 0; index < FIRST_OPERATIONS.size(); index++) {

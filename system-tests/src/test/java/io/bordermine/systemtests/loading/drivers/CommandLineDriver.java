@@ -39,7 +39,7 @@ public record CommandLineDriver(Launcher launcher, PythonWorkers python) impleme
   public Outcome runCommand(Command command, Layout layout, Path clusterFile) throws Exception {
     List<String> arguments =
         switch (command) {
-          case Load load -> createIngestArguments(load, layout, clusterFile.getParent());
+          case Load load -> createIngestArguments(load, layout, clusterFile);
           case Expiry expiry -> createExpireArguments(expiry);
           case Adoption adoption -> formatCommand("adopt", CommandOptions.getOptions(adoption));
           case TillWrite _ -> throw new IllegalArgumentException("unsupported: " + command);
@@ -59,12 +59,12 @@ public record CommandLineDriver(Launcher launcher, PythonWorkers python) impleme
     return Outcome.ofCounts(counts);
   }
 
-  private List<String> createIngestArguments(Load load, Layout layout, Path directory)
+  private List<String> createIngestArguments(Load load, Layout layout, Path clusterFile)
       throws IOException, InterruptedException {
     var table = new InputTable(load, layout);
     List<String> arguments = formatCommand("ingest", table.getOptions());
     Path file =
-        directory.resolve(
+        clusterFile.resolveSibling(
             Long.toHexString(layout.seed()) + (layout.isParquet() ? ".parquet" : ".csv"));
     if (layout.isParquet()) {
       python.sendRequest(

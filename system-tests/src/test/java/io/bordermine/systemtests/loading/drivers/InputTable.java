@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -114,7 +115,8 @@ final class InputTable {
     options.put("batch_id", load.key().batchId());
     options.put("additional", load.key().statesAdditional());
     options.put("change_day_rule", load.dating().changesRule());
-    if (load.dating().statedRule() instanceof DayRule rule) {
+    DayRule rule = load.dating().statedRule();
+    if (rule != null) {
       options.put("time_zone", String.valueOf(rule.zone()));
       options.put("day_start", rule.start().toString());
     }
@@ -201,7 +203,8 @@ final class InputTable {
             items,
             "quantity",
             String.valueOf(quantity)));
-    if (basket.date() instanceof LocalDate date) {
+    LocalDate date = basket.date();
+    if (date != null) {
       // A date column is never shifted, whatever its times and the site's rule.
       row.put(
           "day",
@@ -218,9 +221,8 @@ final class InputTable {
   /** Returns a time that the applicable rule puts on {@code date}, often at one of its ends. */
   private String formatSaleTime(String site, LocalDate date) {
     DayRule rule =
-        load.dating().statedRule() instanceof DayRule stated
-            ? stated
-            : layout.storedRules().getOrDefault(site, DayRule.DEFAULT);
+        Objects.requireNonNullElse(
+            load.dating().resolveRule(layout.storedRules().get(site)), DayRule.DEFAULT);
     LocalDateTime time = date.atTime(rule.start()).plus(selectTimeOfDay());
     // Without --day-start, the readers refuse an id that has lines on both sides of midnight.
     if (load.dating().statedRule() == null && rule.start().getHour() == 0 && time.getHour() == 23) {

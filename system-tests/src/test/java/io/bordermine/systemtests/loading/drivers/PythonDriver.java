@@ -95,7 +95,8 @@ public record PythonDriver(PythonWorkers workers) implements Driver {
     Map<String, Object> arguments = new InputTable(load, layout).getOptions();
     arguments.keySet().removeIf(name -> name.endsWith("_column"));
     arguments.put("site", load.sites().getFirst());
-    if (load.baskets().getFirst().date() instanceof LocalDate date) {
+    LocalDate date = load.baskets().getFirst().date();
+    if (date != null) {
       arguments.put("date", date.toString());
     }
     List<Basket> baskets = layout.reversesColumns() ? load.baskets().reversed() : load.baskets();

@@ -42,7 +42,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
         .filter(write -> write.idFields.size() == confirmed.getFirst().idFields.size())
         .map(write -> write.idFields)
         .anyMatch(stored ->
-            stored.contains("id") || fields.contains("id")
+            (stored.equals(UNNAMED_FIELD) || fields.equals(UNNAMED_FIELD))
                 ? stored.size() != fields.size()
                 : !stored.equals(fields));
   }
