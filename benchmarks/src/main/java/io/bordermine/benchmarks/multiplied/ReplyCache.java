@@ -98,7 +98,7 @@ final class ReplyCache {
   Computation addWaiter(Request request, Waiter waiter) {
     Request.Builder key =
         request.toBuilder().clearId().clearSharedTaskId().clearBackground().clearCold();
-    key.getRangesBuilder(0).setSite(site).clearNode();
+    key.getRangesBuilder(0).setSite(site).clearMemberId();
     Computation computation = computations.computeIfAbsent(key.build(), Computation::new);
     if (computation.outcome != null) {
       computation.scheduleOutcome(computation.outcome, waiter, loop.nanoTime());

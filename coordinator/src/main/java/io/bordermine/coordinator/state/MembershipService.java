@@ -38,9 +38,6 @@ public final class MembershipService {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Covers the timeout of the connections to a coordinator that lost power. */
-  private static final Duration RECONNECTION_TIME = Duration.ofSeconds(12);
-
   /** Longer than a site takes to fail over, or to report the machine for which it waits. */
   private static final Duration SITE_CHANGE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -54,8 +51,24 @@ public final class MembershipService {
    */
   public record Snapshot(long version, List<SiteRecord> sites, List<MembershipEvent> events) {}
 
-  /** When {@link SiteView#measureProgress} first returned {@code value}. */
-  private record Progress(long value, long timeNanos) {}
+  /**
+   * The state of a {@code replace-node} command.
+   *
+   * @param timeNanos when {@link SiteView#measureProgress} first returned {@code value}
+   */
+  private record Progress(long startNanos, boolean handedOver, long value, long timeNanos) {
+    Progress advance(NodeReplacement.Step step, long nextValue, long nowNanos) {
+      return new Progress(
+          startNanos,
+          handedOver || step instanceof NodeReplacement.Handover,
+          nextValue,
+          nextValue == value ? timeNanos : nowNanos);
+    }
+
+    long getCommandMillis(long nowNanos) {
+      return handedOver ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
+    }
+  }
 
   public MembershipService(CoordinatorStore store, QueryEngine engine) {
     this.loop = store.getLoop();
@@ -132,7 +145,7 @@ public final class MembershipService {
 
   /** Running sites may not yet have connected to a coordinator that has just started. */
   private boolean isReconnecting() {
-    return getLeadershipMillis() < RECONNECTION_TIME.toMillis();
+    return getLeadershipMillis() < SiteView.RECONNECTION_TIME.toMillis();
   }
 
   private static boolean isConnected(EngineStatus.SiteStatus site) {
@@ -166,7 +179,8 @@ public final class MembershipService {
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */
   public CompletableFuture<Snapshot> replaceNode(
       String site, String nodeId, @Nullable NodeEndpoint replacement) {
-    return continueReplacement(site, nodeId, replacement, new Progress(-1, loop.nanoTime()))
+    return continueReplacement(
+            site, nodeId, replacement, new Progress(loop.nanoTime(), false, -1, 0))
         .whenComplete((_, _) -> store.setHandover(site, null))
         .thenCompose(_ -> readMembership());
   }
@@ -179,15 +193,18 @@ public final class MembershipService {
               replacement != null
                   ? replacement
                   : NodeReplacement.findNewMachine(view, nodeId).orElse(null);
-          var planner = new NodeReplacement(view, nodeId, requested, store.getState().getEvents());
+          var planner =
+              new NodeReplacement(
+                  view,
+                  nodeId,
+                  requested,
+                  previous.getCommandMillis(loop.nanoTime()),
+                  store.getState().getEvents());
           NodeReplacement.Step step = planner.planStep();
           if (step instanceof NodeReplacement.Done) {
             return CompletableFuture.completedFuture(null);
           }
-          Progress progress =
-              previous.value == view.measureProgress()
-                  ? previous
-                  : new Progress(view.measureProgress(), loop.nanoTime());
+          Progress progress = previous.advance(step, view.measureProgress(), loop.nanoTime());
           if (loop.nanoTime() - progress.timeNanos > SITE_CHANGE_TIMEOUT.toNanos()) {
             throw planner.createTimeoutRefusal();
           }

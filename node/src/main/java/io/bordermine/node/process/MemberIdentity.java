@@ -7,6 +7,7 @@ import io.bordermine.node.configuration.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +30,25 @@ final class MemberIdentity {
    */
   static long readMemberId(ClusterConfiguration cluster, Path clusterFile, Path dataDirectory)
       throws IOException {
-    Path directory = dataDirectory.normalize();
-    if (cluster.caFile() != null) {
-      return computeMemberId(readMachineId(System.getenv(VARIABLE), MACHINE_ID_FILE), directory);
-    }
-    // Without TLS, all processes share one machine, and their common directory may move.
     Path root = clusterFile.normalize().resolveSibling("");
-    return computeMemberId("", directory.startsWith(root) ? root.relativize(directory) : directory);
+    Path directory = dataDirectory.normalize();
+    Optional<Path> relative = findRelativePath(root, directory);
+    // Without TLS, all processes share one machine, and their common directory may move.
+    return cluster.caFile() == null
+        ? computeMemberId("", relative.orElse(directory))
+        : computeMemberId(
+            readMachineId(System.getenv(VARIABLE), MACHINE_ID_FILE),
+            relative.map(root.toRealPath()::resolve).orElse(directory));
+  }
+
+  /** Either path may lead through a symbolic link to {@code root}. */
+  private static Optional<Path> findRelativePath(Path root, Path directory) throws IOException {
+    for (Path parent = directory.getParent(); parent != null; parent = parent.getParent()) {
+      if (Files.exists(parent) && Files.isSameFile(parent, root)) {
+        return Optional.of(parent.relativize(directory));
+      }
+    }
+    return Optional.empty();
   }
 
   static String readMachineId(@Nullable String variableValue, Path file) throws IOException {

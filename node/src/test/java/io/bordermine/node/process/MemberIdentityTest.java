@@ -53,17 +53,24 @@ class MemberIdentityTest {
   }
 
   @Test
-  void localClusterKeepsItsIdsWhenItsDirectoryMoves() throws IOException {
+  void localClusterKeepsItsIdsThroughALinkAndAMove() throws IOException {
     var coordinator =
         new ProcessConfiguration(
             "c", Role.COORDINATOR, URI.create("http://127.0.0.1:1"), 2, null, "c", "c.pid");
     var cluster =
         ClusterConfiguration.create(
             "local", null, ClusterSettings.DEFAULT, List.of(coordinator), List.of());
+    Path root = Files.createDirectory(directory.resolve("first"));
     long id =
-        MemberIdentity.readMemberId(cluster, Path.of("/a/cluster.json"), Path.of("/a/data/p"));
-    Path movedFile = Path.of("/b/cluster.json");
-    assertEquals(id, MemberIdentity.readMemberId(cluster, movedFile, Path.of("/b/data/p")));
-    assertNotEquals(id, MemberIdentity.readMemberId(cluster, movedFile, Path.of("/b/data/r")));
+        MemberIdentity.readMemberId(cluster, root.resolve("cluster.json"), root.resolve("data/p"));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), root);
+    assertEquals(
+        id,
+        MemberIdentity.readMemberId(cluster, link.resolve("cluster.json"), root.resolve("data/p")));
+    Path movedFile = Files.move(root, directory.resolve("second")).resolve("cluster.json");
+    assertEquals(
+        id, MemberIdentity.readMemberId(cluster, movedFile, movedFile.resolveSibling("data/p")));
+    assertNotEquals(
+        id, MemberIdentity.readMemberId(cluster, movedFile, movedFile.resolveSibling("data/r")));
   }
 }

@@ -16,6 +16,7 @@ import io.bordermine.site.epoch.EpochState;
 import io.bordermine.site.epoch.EpochState.DiskTask;
 import io.bordermine.site.epoch.EpochState.Duty;
 import io.bordermine.site.epoch.wire.DiskCondition;
+import io.bordermine.site.epoch.wire.NodeState;
 import io.bordermine.site.epoch.wire.PeerMessage;
 import io.bordermine.site.epoch.wire.Phase;
 import io.bordermine.site.log.DiskQueue;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Connects an {@link EpochState} to the disk, the other nodes and the log. Confined to the event
@@ -294,7 +296,11 @@ final class EpochDriver implements Duties.Listener {
 
   private String describeProblem() {
     if (status.hasWait()) {
-      return WaitMessages.describeWait(status.getWait(), settings.getSite())
+      List<SiteMember> runningMembers =
+          Stream.concat(Stream.of(epochs.getState()), epochs.listHeardPeers().stream())
+              .map(NodeState::getMember)
+              .toList();
+      return WaitMessages.describeWait(status.getWait(), settings.getSite(), runningMembers)
           + channel.getUnauthorizedAddresses().stream()
               .map(address -> "; the certificate of " + address + " does not cover the site")
               .collect(Collectors.joining());

@@ -3,13 +3,15 @@ package io.bordermine.site.replication;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteWait;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Tells an operator which machine a site waits for, and which command ends the wait. */
 final class WaitMessages {
   private WaitMessages() {}
 
-  static String describeWait(SiteWait wait, String site) {
+  /** {@code runningMembers} are this node and those that it hears. */
+  static String describeWait(SiteWait wait, String site, List<SiteMember> runningMembers) {
     String nodes =
         wait.getMembersList().stream()
             .map(WaitMessages::describeMember)
@@ -18,16 +20,15 @@ final class WaitMessages {
     return switch (wait.getReason()) {
       case SILENT_MEMBERS ->
           wait.getMembersCount() == 1
-              ? "waiting for %s; start it or, if its machine is lost, run `cluster replace-node %s %s`"
-                  .formatted(nodes, site, nodeId)
-              : ("waiting for %s; start them. If one machine is lost, run `cluster replace-node %s"
-                      + " NODE`; if several are, run `cluster restore-site %s`")
+              ? "waiting for %s; %s".formatted(nodes, describeRemedy(wait, site, runningMembers))
+              : ("waiting for %s; start them. If one machine is lost, run `cluster replace-node %s NODE`; if several are,"
+                      + " start those nodes on other machines, and run `cluster restore-site %s`")
                   .formatted(nodes, site, site);
       case NO_REPLACEMENT ->
           "%s is lost, and the site needs a second copy; run `cluster replace-node %s %s --with ID`"
               .formatted(nodes, site, nodeId);
       case RESTORE ->
-          "%s are lost; run `cluster restore-site %s` to accept that their writes may be lost too"
+          "%s are lost; start at least two nodes, and run `cluster restore-site %s` to accept that their writes may be lost too"
               .formatted(nodes, site);
       case FAILED_DISK ->
           "%s cannot store the next epoch; repair its disk, or stop it and run `cluster replace-node %s %s`"
@@ -37,6 +38,21 @@ final class WaitMessages {
                   + " uplink or, for a new site, run `cluster add-site %s`")
               .formatted(site);
     };
+  }
+
+  private static String describeRemedy(
+      SiteWait wait, String site, List<SiteMember> runningMembers) {
+    String nodeId = wait.getMembers(0).getNode().getId();
+    String command = "cluster replace-node %s %s".formatted(site, nodeId);
+    if (runningMembers.stream().anyMatch(member -> member.getNode().getId().equals(nodeId))) {
+      return ("that node now runs with another machine id or data directory. Undo that or, if the former one is"
+              + " gone, run `%s --with %s`")
+          .formatted(command, nodeId);
+    }
+    return wait.getAnsweredCount() < 2
+        ? "start it or, if its machine is lost, start a node ID on another and run `%s --with ID`"
+            .formatted(command)
+        : "start it or, if its machine is lost, run `%s`".formatted(command);
   }
 
   static String describeUnlistedNode(String site, String nodeId) {

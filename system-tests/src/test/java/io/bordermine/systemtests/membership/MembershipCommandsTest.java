@@ -277,6 +277,7 @@ class MembershipCommandsTest {
                   .path("warnings")
                   .toString()
                   .contains("queries are refused"));
+      runCommand("add-site", "site-001").assertSuccess();
       runCommand("confirm-cut").assertSuccess();
       assertEquals(1, runQuery(cluster).basketCount());
     }

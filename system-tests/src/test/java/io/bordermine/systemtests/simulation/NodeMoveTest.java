@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.model.SiteNodes;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.util.List;
@@ -132,6 +133,29 @@ class NodeMoveTest extends MembershipScenario {
     assertFalse(takesWrites());
     replaceNode(REPLICA, "other");
     assertNextWriteCounts();
+  }
+
+  @Test
+  void nodeOfANewSiteThatNeverStartsIsReplaced() {
+    startCluster(FLAT, false);
+    SimulatedCluster.Site added = cluster.createSite();
+    cluster.startIfStopped(added.nodes().getFirst().machine);
+    waitFor(getService().addSite(added.toSiteNodes()));
+    configuration = cluster.getConfiguration();
+    configureNode("other", "other");
+    configuration =
+        configuration.withTopology(
+            configuration.processes(),
+            List.of(
+                SiteConfiguration.fromProcessIds(
+                    added.id(), List.of(added.id() + "-primary", "other"), null)));
+    startNode(cluster.addMachine(added, "other", "other"));
+    waitFor(
+        getService()
+            .replaceNode(
+                added.id(), added.id() + "-replica", configuration.createEndpoint("other")));
+    client.insertBatch(1, "tea");
+    assertTeaCount(2);
   }
 
   @Test

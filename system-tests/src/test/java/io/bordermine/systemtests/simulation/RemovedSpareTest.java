@@ -36,6 +36,15 @@ class RemovedSpareTest extends MembershipScenario {
     assertNextWriteCounts();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void spareIsRemovedRightAfterItIsSwitchedOff(int aggregatorCount) {
+    startCluster(FLAT.withAggregators(aggregatorCount), true);
+    cutPower(SPARE);
+    replaceNode(SPARE, null);
+    assertEquals(List.of(PRIMARY, REPLICA), readNodeIds());
+  }
+
   @Test
   void spareThatDoesNotReturnFromAPowerCutIsAwaitedUntilItIsRemoved() {
     startCluster(FLAT, true);

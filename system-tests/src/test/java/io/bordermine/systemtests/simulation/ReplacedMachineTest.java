@@ -61,7 +61,8 @@ class ReplacedMachineTest extends MembershipScenario {
     Copy successor = replacePausedPrimary();
     runSeconds(60);
     assertFalse(successor.getLog().isReplicating() || getCopy(REPLICA).getLog().isReplicating());
-    assertStatusContains("replace-node site-000 site-000-primary");
+    assertStatusContains(
+        "another machine id", "replace-node site-000 site-000-primary --with site-000-primary");
     assertTeaCount(1);
     assertEquals(
         replaceNode(PRIMARY, namesReplacement ? PRIMARY : null), replaceNode(PRIMARY, PRIMARY));

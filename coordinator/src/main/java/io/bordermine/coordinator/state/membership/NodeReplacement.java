@@ -9,6 +9,7 @@ import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.EndedMembership;
 import io.bordermine.protocol.wire.NodeEndpoint;
@@ -31,10 +32,15 @@ import org.jspecify.annotations.Nullable;
  * membership ends. Any other node only leaves the site's list.
  *
  * @param requested the node that takes the place of {@code nodeId}; null for any spare
+ * @param commandMillis how long the command has run; {@link Long#MAX_VALUE} after a handover
  * @param events the membership log, which tells a repeated command from a wrong {@code nodeId}
  */
 public record NodeReplacement(
-    SiteView site, String nodeId, @Nullable NodeEndpoint requested, List<MembershipEvent> events) {
+    SiteView site,
+    String nodeId,
+    @Nullable NodeEndpoint requested,
+    long commandMillis,
+    List<MembershipEvent> events) {
   /** What the command does next. */
   public sealed interface Step {}
 
@@ -132,13 +138,26 @@ public record NodeReplacement(
     if (requested != null) {
       return listRequestedNode().orElseGet(Done::new);
     }
-    if (site.isRunning(site.getNodes().findNode(nodeId).orElseThrow())) {
+    NodeEndpoint node = site.getNodes().findNode(nodeId).orElseThrow();
+    if (commandMillis == Long.MAX_VALUE
+        || (site.hasRunWithin(node, commandMillis) && isWorkingSpare(node))) {
       return new Done();
+    }
+    if (site.isRunning(node)) {
+      // A machine that has just been switched off still seems to run.
+      return new Wait();
     }
     checkArgument(canLeaveList(), describeMissingSpare());
     return site.isLeaderNew()
         ? new Wait()
         : createLogStep(removeFromList().applyTo(site.record()), "removed lost node " + nodeId);
+  }
+
+  /** In a site without writes, {@code node} may be a copy of an epoch that cannot start. */
+  private boolean isWorkingSpare(NodeEndpoint node) {
+    return site.takesWrites()
+        && site.streamRunningReports(node)
+            .noneMatch(report -> report.getHealth() == CopyHealth.DISK_FAILED);
   }
 
   private Step planHandover(SiteMember copy) {
@@ -195,6 +214,9 @@ public record NodeReplacement(
     }
     if (site.isRunning(lost)) {
       throw createRunningRefusal(lost);
+    }
+    if (hasNeverStarted()) {
+      return site.getNodes().findNode(nodeId).isEmpty() ? new Done() : planSpareChange();
     }
     boolean requestedRuns = requested != null && site.isRunning(requested);
     if (!hasIntactSurvivors(requestedRuns)) {
@@ -265,6 +287,15 @@ public record NodeReplacement(
         "node " + node.getId() + " holds the other copy of site " + site.status().site());
   }
 
+  /** Such a site starts with its first two listed nodes, whichever those are. */
+  private boolean hasNeverStarted() {
+
+    return site.getMaxEpochNumber() == 0
+        && site.status().publishedPositionKnown()
+        && site.status().directive().getKnownPosition().getSequence() == 0
+        && site.streamRunningReports().allMatch(report -> report.getLoggedSequence() == 0);
+  }
+
   /** Returns false if the lost disk is evidently not the only one. */
   private boolean hasIntactSurvivors(boolean requestedRuns) {
     List<SiteMember> answered =
@@ -308,7 +339,7 @@ public record NodeReplacement(
             removeFromList().applyTo(site.record()),
             "removed lost node "
                 + nodeId
-                + ", but no other disk is known to be complete; run restore-site");
+                + ", but no other disk is known to be complete; if the site still waits, run restore-site");
   }
 
   private boolean canLeaveList() {

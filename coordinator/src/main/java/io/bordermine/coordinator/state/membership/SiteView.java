@@ -15,6 +15,7 @@ import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.protocol.wire.SiteWait;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,8 +26,14 @@ import java.util.stream.Stream;
  * @param leadershipMillis how long this coordinator has led
  */
 public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long leadershipMillis) {
+  /** Covers the timeout of the connections to a coordinator that lost power. */
+  public static final Duration RECONNECTION_TIME = Duration.ofSeconds(12);
+
   /** Two heartbeat intervals and a half. */
   static final long MAX_SILENCE_MILLIS = 5_000;
+
+  /** An aggregator repeats a heartbeat for this long. */
+  private static final long MAX_RELAY_MILLIS = 2_500;
 
   /** Returns the record with the roles and the number of the site's current epoch. */
   public SiteRecord describeRoles() {
@@ -155,13 +162,21 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
     return streamRunningReports(node).findAny().isPresent();
   }
 
+  /** Returns whether {@code node} has run at some time in the last {@code millis}. */
+  boolean hasRunWithin(NodeEndpoint node, long millis) {
+    return status.copies().stream()
+        .anyMatch(copy ->
+            NodeAddresses.isFromNode(copy.report(), node)
+                && copy.silenceMillis() + MAX_RELAY_MILLIS < millis);
+  }
+
   boolean isRunning(SiteMember member) {
     return streamRunningReports().anyMatch(report -> SiteEpochs.isFromMember(report, member));
   }
 
   /** Returns whether a running node may not have connected to this leader yet. */
   boolean isLeaderNew() {
-    return leadershipMillis < MAX_SILENCE_MILLIS;
+    return leadershipMillis < RECONNECTION_TIME.toMillis();
   }
 
   BordermineException createRefusal(String message) {
