@@ -8,6 +8,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.Position;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.io.ByteArrayInputStream;
 import java.util.List;
@@ -90,6 +91,7 @@ final class StoreFixtures {
                     CopyStatus.newBuilder()
                         .setSite(site)
                         .setNode(site + role)
+                        .setCommitted(Position.getDefaultInstance())
                         .setLastLeadershipId(leadershipId)
                         .build()))
         .toList();

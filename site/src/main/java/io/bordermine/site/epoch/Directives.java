@@ -29,7 +29,7 @@ final class Directives {
     for (EndedMembership ended : directive.getEndedMembershipsList()) {
       // A repeated statement about a machine replaces the earlier one.
       endedMemberships.removeIf(earlier ->
-          Epochs.isSameMember(earlier.getMember(), ended.getMember())
+          NodeAddresses.isSameMember(earlier.getMember(), ended.getMember())
               && earlier.getMaxEpoch() <= ended.getMaxEpoch());
       if (!hasEnded(ended.getMember(), ended.getMaxEpoch())) {
         endedMemberships.add(ended);
@@ -58,7 +58,8 @@ final class Directives {
   private boolean hasEnded(SiteMember member, long epochNumber) {
     return endedMemberships.stream()
         .anyMatch(ended ->
-            epochNumber <= ended.getMaxEpoch() && Epochs.isSameMember(ended.getMember(), member));
+            epochNumber <= ended.getMaxEpoch()
+                && NodeAddresses.isSameMember(ended.getMember(), member));
   }
 
   /**

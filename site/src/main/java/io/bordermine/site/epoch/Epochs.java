@@ -1,5 +1,6 @@
 package io.bordermine.site.epoch;
 
+import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.site.epoch.wire.NodeState;
@@ -62,14 +63,7 @@ public final class Epochs {
     return epoch.getMembersList().stream().skip(PAIR_SIZE).toList();
   }
 
-  /** A member of a seed or of an earlier release has only a node id. */
-  static boolean isSameMember(SiteMember first, SiteMember second) {
-    return (first.getId() == 0 || second.getId() == 0)
-        ? first.getNode().getId().equals(second.getNode().getId())
-        : first.getId() == second.getId();
-  }
-
   static boolean containsMember(List<SiteMember> members, SiteMember member) {
-    return members.stream().anyMatch(other -> isSameMember(other, member));
+    return members.stream().anyMatch(other -> NodeAddresses.isSameMember(other, member));
   }
 }

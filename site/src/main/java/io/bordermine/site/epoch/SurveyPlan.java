@@ -1,5 +1,6 @@
 package io.bordermine.site.epoch;
 
+import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.wire.EndedMembership;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteMember;
@@ -66,7 +67,7 @@ final class SurveyPlan {
     List<SiteMember> members = new ArrayList<>(epoch.getMembersList());
     for (EndedMembership ended : directives.getEndedMemberships()) {
       if (epoch.getNumber() <= ended.getMaxEpoch()
-          && members.removeIf(member -> Epochs.isSameMember(member, ended.getMember()))) {
+          && members.removeIf(member -> NodeAddresses.isSameMember(member, ended.getMember()))) {
         if (Epochs.containsMember(epoch.getMembersList(), ended.getMember())) {
           addMember(omittedMembers, ended.getMember());
         }
@@ -87,7 +88,7 @@ final class SurveyPlan {
 
   private Optional<NodeState> findState(SiteMember member) {
     return states.stream()
-        .filter(state -> Epochs.isSameMember(state.getMember(), member))
+        .filter(state -> NodeAddresses.isSameMember(state.getMember(), member))
         .findAny();
   }
 
@@ -194,7 +195,8 @@ final class SurveyPlan {
             .thenComparing(state -> !hearEachOther(state, best))
             .thenComparing(state -> state.getDisk() == DiskCondition.FAILED));
     boolean secondWasPrimary =
-        Epochs.isSameMember(ordered.getFirst().getMember(), Epochs.getPrimary(epochs.getFirst()));
+        NodeAddresses.isSameMember(
+            ordered.getFirst().getMember(), Epochs.getPrimary(epochs.getFirst()));
     ordered.add(secondWasPrimary ? 1 : 0, best);
     return ordered;
   }

@@ -128,18 +128,23 @@ final class RandomAdministrator {
   void completeMembership() {
     formerMachines.keySet().forEach(former -> cluster.decommission(former.machine));
     simulation.runFor(Duration.ofSeconds(formerMachines.isEmpty() ? 0 : 20));
-    if (simulation
-            .waitFor(getMembership().readMembership(), SimulatedCluster.TIMEOUT)
-            .sites()
-            .size()
-        < cluster.sites.size()) {
-      simulation.waitFor(addRetiredSite(), SimulatedCluster.TIMEOUT);
-    }
+    boolean isTransientSiteRetired =
+        simulation
+                .waitFor(getMembership().readMembership(), SimulatedCluster.TIMEOUT)
+                .sites()
+                .size()
+            < cluster.sites.size();
+    // add-site needs another site that takes writes.
     for (Site site : cluster.sites) {
+      if (site.equals(transientSite) && isTransientSiteRetired) {
+        simulation.waitFor(addRetiredSite(), SimulatedCluster.TIMEOUT);
+      }
       simulation.waitFor(getMembership().addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
+      formerMachines.keySet().stream()
+          .filter(former -> site.equals(formerMachines.get(former)))
+          .forEach(
+              former -> simulation.waitFor(declareLost(site, former), SimulatedCluster.TIMEOUT));
     }
-    formerMachines.forEach(
-        (former, site) -> simulation.waitFor(declareLost(site, former), SimulatedCluster.TIMEOUT));
     formerMachines.clear();
     cluster.sites.forEach(faults::endRepair);
     retired = false;

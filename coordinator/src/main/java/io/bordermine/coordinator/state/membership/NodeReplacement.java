@@ -9,6 +9,7 @@ import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
+import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.EndedMembership;
@@ -204,7 +205,8 @@ public record NodeReplacement(
             .reduce(site.getEpoch().getNumber(), Math::max);
     return site.record().getEndedMembershipsList().reversed().stream()
         .filter(ended ->
-            SiteView.isSameMember(ended.getMember(), member) && ended.getMaxEpoch() >= epochNumber)
+            NodeAddresses.isSameMember(ended.getMember(), member)
+                && ended.getMaxEpoch() >= epochNumber)
         .findFirst();
   }
 
@@ -239,7 +241,7 @@ public record NodeReplacement(
     // An earlier statement would send an old disk to successors that may never have joined.
     List<EndedMembership> others =
         site.record().getEndedMembershipsList().stream()
-            .filter(ended -> !SiteView.isSameMember(ended.getMember(), lost))
+            .filter(ended -> !NodeAddresses.isSameMember(ended.getMember(), lost))
             .toList();
     return createLogStep(
         nodes
@@ -260,8 +262,8 @@ public record NodeReplacement(
     List<SiteMember> members = new ArrayList<>(List.of(lost));
     for (SiteWait wait : site.listWaits()) {
       Stream.concat(wait.getAnsweredList().stream(), wait.getMembersList().stream())
-          .filter(
-              member -> members.stream().noneMatch(known -> SiteView.isSameMember(known, member)))
+          .filter(member ->
+              members.stream().noneMatch(known -> NodeAddresses.isSameMember(known, member)))
           .forEach(members::add);
     }
     members.removeFirst();

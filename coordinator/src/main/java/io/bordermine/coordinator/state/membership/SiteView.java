@@ -73,7 +73,8 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
     List<SiteMember> copies = SiteEpochs.listCopies(epoch);
     List<String> replacedIds =
         SiteEpochs.listCopies(logged).stream()
-            .filter(former -> copies.stream().noneMatch(copy -> isSameMember(former, copy)))
+            .filter(former ->
+                copies.stream().noneMatch(copy -> NodeAddresses.isSameMember(former, copy)))
             .map(former -> former.getNode().getId())
             .toList();
     return replacedIds.isEmpty()
@@ -81,12 +82,6 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
         : Optional.of(
             createChange(
                 record.toBuilder(), "moved the copy of " + String.join(" and ", replacedIds)));
-  }
-
-  static boolean isSameMember(SiteMember first, SiteMember second) {
-    return (first.getId() == 0 || second.getId() == 0)
-        ? first.getNode().getId().equals(second.getNode().getId())
-        : first.getId() == second.getId();
   }
 
   /** Adds the current epoch to {@code next}, so that the log line has the current roles. */
