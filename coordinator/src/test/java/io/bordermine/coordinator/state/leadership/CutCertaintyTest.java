@@ -12,6 +12,7 @@ import io.bordermine.coordinator.state.wire.SitePair;
 import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.Position;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.simulation.Simulation;
 import java.io.IOException;
@@ -51,7 +52,12 @@ class CutCertaintyTest {
             LogProof.WITNESSED,
             new CopyReports(List.of()),
             () -> {});
-    var echo = CopyStatus.newBuilder().setSite("north").setLastLeadershipId(7).build();
+    var echo =
+        CopyStatus.newBuilder()
+            .setSite("north")
+            .setLastLeadershipId(7)
+            .setCommitted(Position.getDefaultInstance())
+            .build();
     List<Runnable> steps =
         List.of(
             term::start, term::abandonEchoes, () -> term.recordEvidence(List.of(echo), Set.of()));
