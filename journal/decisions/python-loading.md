@@ -25,6 +25,9 @@ The package went from 3,885 lines to about 2,900. Grouping 2,000,000 rows into 2
 **A wrong guess.** The site was taken to normalize every time in an id. It missed times of day, so `10:41:00.500000` from Python and the same Parquet cell from `ingest` counted twice.
 `test_ids_equal_those_of_ingest` found it, and the site was fixed.
 
+Bytes in an id were sent in hexadecimal. But pandas gives the same bytes for a Parquet UUID, a fixed-length binary and text in a binary column, which `ingest` spells in three ways,
+so an independent test counted them twice. They are now refused with the three conversions. That test also found that a sale whose id reads `Total` was dropped; it is refused.
+
 ## Earlier reproductions
 
 | Scenario | Now |

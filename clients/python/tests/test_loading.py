@@ -6,6 +6,7 @@ import socket
 import subprocess
 import tempfile
 import threading
+import uuid
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -212,6 +213,30 @@ def test_frame_gives_the_counts_of_ingest(
     elif not is_refused:
         client.insert_receipts(frame.assign(Item=converted_items or frame["Item"]), **options)
     assert fetch_counts(client) == expected
+
+
+@pytest.mark.parametrize(
+    ("ids", "convert_id"),
+    [
+        (pyarrow.array([b"R1"]), bytes.decode),
+        (pyarrow.array([b"R1"], pyarrow.binary(2)), bytes.hex),
+        (pyarrow.array([bytes(range(16))], pyarrow.uuid()), lambda value: uuid.UUID(bytes=value)),
+    ],
+)
+def test_binary_id_counts_once_after_the_advice(
+    client: Client, cluster_directory: Path, tmp_path: Path, ids: Any, convert_id: Any
+) -> None:
+    path = tmp_path / "sales.parquet"
+    pyarrow.parquet.write_table(
+        pyarrow.table({"Receipt": ids, "Item": ["tea"], "Date": [MONDAY]}), path
+    )
+    assert run_ingest(cluster_directory, path, "--site=site-000").returncode == 0
+    frame = pd.read_parquet(path)
+    with pytest.raises(InvalidInputError, match="has bytes"):
+        client.insert_receipts(frame, site="site-000", **COLUMNS)
+    frame["Receipt"] = frame["Receipt"].map(convert_id)
+    (reply,) = client.insert_receipts(frame, site="site-000", **COLUMNS)
+    assert (reply.skipped_count, fetch_counts(client)) == (1, {"tea": 1})
 
 
 def test_ingest_reads_an_unlinked_file(client: Client, cluster_directory: Path) -> None:

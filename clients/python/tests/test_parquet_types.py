@@ -33,7 +33,7 @@ def test_period_states_a_date(frequency: str, tmp_path: Path) -> None:
     table = read_receipts(frame, ["Bill"], "SKU", {"site": "east", "date_column": "sold"})
     assert [str(date) for _, date in table.partitions] == ["2025-06-01", "2025-06-02"]
     path = tmp_path / "sales.parquet"
-    options = ("--from-date=2025-06-02", "--time-zone=UTC")
+    options = ("--from-date=2025-06-02",)
     assert "the meaning of ['sold']" in run_mine(frame, path, *options)
     assert "in 1 baskets" in run_mine(frame, path, *options, "--date-column=sold")
 

@@ -2,6 +2,7 @@
 
 import datetime
 import io
+import uuid
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
@@ -109,6 +110,8 @@ def test_rows_are_grouped_by_the_named_columns(
         ("Bill,SKU,Quantity Sold~1,egg,1", {}, "quantity_column='Quantity Sold'"),
         ("Bill,SKU~1,egg~,ham", {}, "has no value"),
         ("Bill,SKU~1,egg~NULL,ham", {}, "has no value"),
+        ("At,Bill,SKU~2025-06-01,A1,egg~2025-06-01,SUM,ham", DATE, "reads like a total"),
+        ("Pump,Bill,SKU~Total,1,egg", {"basket_column": ["Pump", "Bill"]}, "reads like a total"),
         ("Bill,SKU~1,egg~-1,ham", {}, "has no value"),
         ("Bill,SKU~1,2\u00d7 egg;1\u00d7 ham", {"item_separator": ";"}, "may have quantities"),
         ("Bill,SKU~A1,egg~(not set),ham", {}, "has no value"),
@@ -167,7 +170,8 @@ def test_parquet_types_have_the_text_of_ingest(column: str, expected: str) -> No
     [
         (Decimal("10.000"), "Bill No.", ["billno"], "10"),
         (10.0, {"receipt": "Bill No."}, ["receipt"], "10"),
-        (b"\x01\xff", ["Bill No.", "SKU"], ["billno", "sku"], "01ff\x1fegg"),
+        (7, ["Bill No.", "SKU"], ["billno", "sku"], "7\x1fegg"),
+        (uuid.UUID(int=1), "Bill No.", ["billno"], "00000000-0000-0000-0000-000000000001"),
         (pd.Timestamp("2025-06-01 10:00"), "Bill No.", ["billno:time"], "2025-06-01T10:00:00"),
         (datetime.time(10), {"at": "Bill No."}, ["at:time"], "10:00:00"),
         ("10:00", {"at:time": "Bill No."}, ["at:time"], "10:00"),
@@ -182,9 +186,9 @@ def test_ids_have_named_and_typed_fields(
     assert (table.id_fields, table.partitions["a", None][0].id) == (expected_fields, expected_id)
 
 
-@pytest.mark.parametrize("value", [pd.Timedelta(seconds=1), pd.Period("2025-06-01", "D")])
+@pytest.mark.parametrize("value", [pd.Timedelta(seconds=1), pd.Period("2025-06-01", "D"), b"R1"])
 def test_id_without_one_text_is_refused(value: Any) -> None:
-    with pytest.raises(InvalidInputError, match="convert it"):
+    with pytest.raises(InvalidInputError, match="convert"):
         read_table(pd.DataFrame({"Bill": [value], "SKU": "egg"}))
 
 

@@ -2,6 +2,7 @@
 
 import datetime
 import re
+import uuid
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -75,8 +76,14 @@ def check_distinct_ids(ids: Collection[str]) -> None:
 def _format_id_value(value: Any, column: str) -> str:
     if isinstance(value, datetime.date | datetime.time):
         return value.isoformat()
+    if isinstance(value, uuid.UUID):
+        return str(value)
     if isinstance(value, bytes):
-        return value.hex()
+        raise create_input_error(
+            f"column {column!r} has bytes, whose text in `ingest` depends on the Parquet type;"
+            " convert a UUID with uuid.UUID(bytes=value), other bytes of a fixed length with"
+            " bytes.hex, and the rest with bytes.decode"
+        )
     if isinstance(value, datetime.timedelta | pd.Period):
         raise create_input_error(
             f"column {column!r} has the {type(value).__name__} {value}, whose text differs between"

@@ -102,6 +102,8 @@ def read_receipts(
     if levels := [name for name in frame.index.names if name and name not in frame.columns]:
         frame = frame.reset_index(levels)
     roles = _get_roles(frame, [*id_columns.values(), item_column], options)
+    date_columns = [roles[role] for role in ("date_column", "time_column") if role in roles]
+    frame = _drop_labels(frame, list(id_columns.values()), date_columns, item_column)
     key_columns = [*id_columns.values(), *(roles[r] for r in roles if r != "quantity_column")]
     frame = _select_rows(frame, key_columns, item_column, options.get("where", {}))
     rows = _read_items(frame, item_column, options)
@@ -184,28 +186,53 @@ def _get_roles(frame: pd.DataFrame, named: list[str], options: ReceiptOptions) -
     return roles
 
 
+def _drop_labels(
+    frame: pd.DataFrame, id_columns: list[str], date_columns: list[str], item_column: str
+) -> pd.DataFrame:
+    """Drop repeated headers and totals. Refuse a total that may be a sale."""
+    for name in (*date_columns, *id_columns):
+        texts = _map_texts(get_column(frame, name))
+        labels = [v for v, text in texts.items() if text == name or _TOTAL_LABEL.fullmatch(text)]
+        if not labels:
+            continue
+        has_label = frame[name].isin(labels).to_numpy()
+        other_keys = [other for other in (*date_columns, *id_columns) if other != name]
+        for index, row in frame.loc[has_label].iterrows() if name in id_columns else ():
+            item = row[item_column]
+            has_item = pd.api.types.is_list_like(item) or format_value(item) not in (
+                "",
+                item_column,
+            )
+            if has_item and (texts[row[name]] == name or any(map(format_value, row[other_keys]))):
+                raise create_input_error(
+                    f"the id {row[name]!r} at index {index} reads like a total or a header, but its"
+                    " row has an item; drop the row, or change the id if it is a sale"
+                )
+        frame = frame.loc[~has_label]
+    return frame
+
+
+def _map_texts(column: "pd.Series[Any]") -> dict[str, str]:
+    """Return the normalized text of each distinct string."""
+    values = column.unique() if column.dtype.kind in "OU" else ()
+    return {value: normalize_text(value) for value in values if isinstance(value, str)}
+
+
 def _select_rows(
     frame: pd.DataFrame, key_columns: Iterable[str], item_column: str, where: Mapping[str, Any]
 ) -> pd.DataFrame:
-    """Drop totals, repeated headers, rows without key and item, and those that fail ``where``."""
-    incomplete: dict[str, set[str | int]] = {}
+    """Drop the rows without key and item, and those that fail ``where``."""
     for name in key_columns:
         column = get_column(frame, name)
-        values = column.unique() if column.dtype.kind in "OU" else ()
-        texts = {value: normalize_text(value) for value in values if isinstance(value, str)}
-        labels = [v for v, text in texts.items() if text == name or _TOTAL_LABEL.fullmatch(text)]
-        frame = frame.loc[~column.isin(labels).to_numpy()] if labels else frame
-        incomplete[name] = {v for v, text in texts.items() if _MISSING_VALUE.fullmatch(text)}
-        if column.dtype.kind in "if":
-            incomplete[name].add(-1)
-    for name, missing_values in incomplete.items():
-        is_missing = frame[name].isna() | (
-            frame[name].isin(missing_values) if missing_values else False
-        )
-        for index, cell in get_column(frame, item_column).loc[is_missing.to_numpy()].items():
+        missing = [v for v, text in _map_texts(column).items() if _MISSING_VALUE.fullmatch(text)]
+        is_missing = column.isna() | (column == -1 if column.dtype.kind in "if" else False)
+        is_missing |= column.isin(missing) if missing else False
+        for index, cell in (
+            get_column(frame, item_column).loc[is_missing.to_numpy(dtype=bool)].items()
+        ):
             if pd.api.types.is_list_like(cell) or format_code(cell):
                 raise create_input_error(f"column {name!r} has no value at index {index}")
-        frame = frame.loc[~is_missing.to_numpy()]
+        frame = frame.loc[~is_missing.to_numpy(dtype=bool)]
     for name, values in where.items():
         listed = values if pd.api.types.is_list_like(values) else [values]
         accepted = {normalize_text(format_value(value)).lower() for value in listed}

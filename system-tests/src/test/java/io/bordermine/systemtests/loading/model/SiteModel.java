@@ -114,8 +114,7 @@ public final class SiteModel {
     if (dates.isEmpty() || isStoredSource(load, sales)) {
       return Counts.ofPresent(sales.size());
     }
-    if ((statedRule == null || statedRule.equals(storedRule))
-        && isStoredOverwrite(load, dates, sales)) {
+    if (isStoredOverwrite(load, dates, sales)) {
       // With another spelling of its ids, the site may write the equal content again.
       return load.idFields().isEmpty() ? Counts.ofPresent(sales.size()) : null;
     }
@@ -235,7 +234,9 @@ public final class SiteModel {
   /** Returns whether {@code dates} have only an overwrite with the content of {@code load}. */
   private boolean isStoredOverwrite(
       Load load, List<@Nullable LocalDate> dates, List<Basket> baskets) {
-    List<Write> stored = selectWrites(write -> !write.isOverwritten && dates.contains(write.date));
+    List<Write> stored =
+        selectWrites(
+            write -> !write.isOverwritten && write.hasContent() && dates.contains(write.date));
     return load.operation() == Operation.OVERWRITE
         && stored.size() == dates.size()
         && stored.stream()
