@@ -209,7 +209,7 @@ final class InputTable {
       row.put(
           "day",
           padsDates ? formatTime(date.atStartOfDay().plus(selectTimeOfDay())) : date.toString());
-      row.put("sold", formatSaleTime(basket.site(), date));
+      row.put("sold", load.dating().usesTimes() ? formatSaleTime(basket.site(), date) : "");
     }
     for (int index = 0; index < basket.id().size(); index++) {
       row.put(
