@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of one site in a simulation, without border services or coordinators. */
@@ -116,7 +117,7 @@ public final class SimulatedSite {
     configuredNodes = List.of(primary, replica);
     sendDirective(directive.toBuilder().clearNodes().addAllNodes(listEndpoints()));
     waitUntil(() -> getPrimary().getLog().getEpoch().getMembersCount() == 2);
-    waitUntilWritable();
+    waitUntilReplicating();
     spare.machine.losePower();
   }
 
@@ -140,11 +141,13 @@ public final class SimulatedSite {
 
   /** Acts as {@code replace-node} for a running copy. */
   public void handOverCopy(Node node) {
+    // A replica reports an epoch only once it votes, which may be after the spare does.
+    waitUntil(() -> node.getLog().getEpoch().getSpareProcess() != 0);
     SiteEpoch epoch = node.getLog().getEpoch();
     sendDirective(
         directive.toBuilder().setKnownEpoch(epoch).setHandoverMemberId(node.getMember().getId()));
     waitUntil(() -> !node.isServing());
-    waitUntilWritable();
+    waitUntilReplicating();
   }
 
   /** Acts as {@code replace-node} for a lost machine. */
@@ -195,6 +198,14 @@ public final class SimulatedSite {
 
   public Node getReplica() {
     return findNode(SiteRole.REPLICA).orElse(replica);
+  }
+
+  /** Unlike {@link #waitUntilWritable}, it accepts a problem such as a suspended window. */
+  public void waitUntilReplicating() {
+    waitUntil(() ->
+        Stream.of(SiteRole.PRIMARY, SiteRole.REPLICA)
+            .allMatch(
+                role -> findNode(role).filter(node -> node.getLog().isReplicating()).isPresent()));
   }
 
   public void waitUntilWritable() {

@@ -89,7 +89,7 @@ final class WindowedSite {
 
   /** Makes the replica the primary, by two handovers with a temporary spare. */
   void swapRoles() {
-    site.waitUntilWritable();
+    site.waitUntilReplicating();
     Node formerPrimary = getPrimary();
     Node formerReplica = getReplica();
     site.configureSpare();
@@ -100,7 +100,7 @@ final class WindowedSite {
     waitUntilVotingSpare(formerPrimary);
     site.handOverCopy(site.spare);
     site.removeSpare();
-    site.waitUntilPair(formerReplica, formerPrimary);
+    site.waitUntil(() -> getPrimary() == formerReplica);
     runChecks();
   }
 
