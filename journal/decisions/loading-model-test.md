@@ -1,49 +1,60 @@
 # A model test of loading
 
-**Problem.** Each fix of `ingest` in 0.3.0 had a test of its own case, and the neighbouring cases lost data: two files instead of one, one late receipt, an expired correction.
+**Problem.** The model test of 0.4.0 passed while 28 loading bugs were open. It accepted any refusal of input without ids, drove only the command line, and gave each basket an item of its own,
+so it had no identical baskets. With one process for each command, CI could afford one seed of 40 steps.
 
-**Design.** `LoadingModelTest` runs 40 seeded steps as separate processes on a real cluster. Each basket has an item of its own, so one exact query shows every lost or
-doubled basket. The model is a set of baskets, each with the load that brought it; it knows nothing of batches or hashes.
+## Design
 
-| Steps | Variants |
+The model (`loading/model`) is the contract's table of operations. It keeps lists of baskets, shares no code with the product, and predicts for each command the reasons for a refusal or the counts of
+each site's reply. A refusal must name one of those reasons. After each command, the counts of all 15 itemsets of the 4 items must equal the model's, which determines the window.
+
+A seed has 30 steps on two sites, with 4 dates and 4 ids, so most commands meet stored keys. Its first 6 steps apply one operation to each kind through one interface; 20 consecutive seeds have all 60 combinations.
+
+| Varies | How |
 |---|---|
-| `ingest` with ids | One to three overlapping files; dated, undated or spread; new or reused names; `--replace` and `--replace-dates` with corrected receipts |
-| `ingest` without ids | One or two files; new, repeated, renamed, appended, shuffled or edited; `--additional` and `--replace-dates` |
-| Either | Killed and repeated, or run twice at once |
-| `expire --force` | By source, with `--date` or `--all-dates`, and by batch ids |
-| The cluster | An added site; restarts in a time zone with another date |
+| Interface | Plain HTTP, the Java client, the command line, Python; tills' writes through the three that have them |
+| Layout | CSV or Parquet, also INT96; order of rows and columns; padded, mapped and typed ids; times at both ends of a business day |
+| Baskets | Empty, identical, late, voids, returns and exchanges; sources, batch ids, spreads, undated input |
+| Killed client | A proxy forwards its first writes, withholds the last reply, and fails all further requests. An overwrite or append must be whole or absent. The command is then repeated. |
+| Killed node | Twice for each cluster, under the commands of all running seeds: once until spares have taken over, once with a restart |
+| Concurrent loads | Two at once; the model keeps every order that explains the replies and counts |
+| Earlier releases | Every fourth seed starts on a log that 0.1.0 to 0.4.0 wrote (`write-loading-fixture`); adoptions are among its commands |
 
-A refusal is accepted only for input without ids whose site and date have other baskets or a part of its own, and for the expiry of a source that several runs wrote. It must change
-nothing. A corrected basket may stay outside the window only if the output counts it as skipped.
+| Choice | Rejected |
+|---|---|
+| Java, with the command line in the test's JVM and long-lived Python workers | A process for each command costs about a second, and 2,000 seeds have 25,000 of those two interfaces |
+| 96 seeds share a cluster of real processes, each with a `cluster.json` of its two sites | A cluster for each seed: a start takes 7 to 10 s. Sites in the test's JVM cannot be killed. |
+| The proxy | SIGKILL after a random delay seldom falls between two writes of a small file |
 
-It does not generate conflicting receipts without `--replace`, expiries without `--force`, or files below 100 baskets without ids. Their outcomes depend on batch boundaries, and `FileIngesterTest` covers them.
+**Not predicted.** The counts that an adoption, a repeated batch id or an equal overwrite with ids or a new day rule reports; the window is still compared. If a refused command of several requests
+took 5 s, a site may have missed its check while others wrote, as documented: both sites are emptied, and the seed goes on. The readers' refusal of one id on both sides of midnight without
+`--day-start` depends on values, so such times are not generated. Spread shares are equal, and `windowDays` is off.
 
-**Against 0.3.0** (`-Dloading.launcher=PATH`). With the default mix, L1 came first in nearly every seed and hid the others, so two properties narrow the commands.
+```sh
+bin/test -pl system-tests -am -Dtest=LoadingModelTest -Dloading.seed=48 -Dloading.seedCount=2000
+```
 
-| Properties | Seeds | First failure |
+## Against 0.4.0
+
+`RepeatedExportTest` has fixed scenarios for the same model. It ran with `-Dloading.launcher=PATH` on 6566578f, through a wrapper that renames `--time-column` to `--date-column`. All 5 failed, and all pass now.
+A list of counts starts with the number of baskets.
+
+| Bug | Scenario | Output, shortened |
 |---|---|---|
-| None | 1 to 9 | [L1](../bugs/loading/l1-replace-dates-files.md) in eight, at steps 0 to 19; [W4](../bugs/loading/w4-undated-receipts.md) in seed 5 |
-| `-Dloading.kind=DATED -Dloading.maxFiles=1` | 1 to 3 | [L2](../bugs/loading/l2-expire-source.md) in all, at steps 38, 16 and 4 |
-| `-Dloading.kind=WITHOUT_IDS -Dloading.maxFiles=1` | 1 to 3 | [L3](../bugs/loading/l3-replaced-baskets.md) in seed 3, at step 24 |
+| L60 | A correction with the id columns reversed | `expected the counts [4, 3, 1, 1, 2, ...], but were [4, 3, 0, 0, 3, ...]`: the other till's receipt was replaced |
+| L65 | One late receipt in an overwrite | `expected a refusal for [DATE_NOT_NAMED], but was {} with [2, ...]`: the previous date lost its 3 receipts |
+| W136 | A further id column | `expected a refusal for [OTHER_ID_FIELDS], but was {} with [8, ...]`: 4 became 8 |
+| W136 | Padded ids | `expected the counts [4, ...], but were [8, ...]` |
+| W136 | Another time zone | `expected a refusal for [OTHER_DAY_RULE], but was {} with [8, ...]` |
 
-More seeds:
+The first version of the L65 scenario passed on 0.4.0: its two dates had equal receipts, so a similarity check refused the file, and the pattern for the reason matched any message with "date".
 
-```sh
-bin/test -pl system-tests -am -Dtest=LoadingModelTest -Dloading.seed=2 -Dloading.seedCount=20 -Dloading.steps=80
-```
+## What it found
 
-## Directories
+| In | Finding |
+|---|---|
+| The readers | A Parquet file without rows could not be read, so an empty night did not clear its date. A table of one column took its item separator for the column separator. |
+| The site | A till's overwrite of an adopted date kept the adopted id fields (seeds 1524 and 1848), so the till's next write was refused, and a file was accepted beside other ids |
+| The model | Wrong guesses where the contract was silent: a repeated void is not unmatched; a till's write does not keep a day rule alive, and is no change if it is wholly skipped; an adoption is refused beside ids with another number of values |
 
-The bugs W54, W55, W67 and W68 need small files and changing groupings, which those steps lack. `DirectoryLoadingModelTest` generates them against sites in its own process, so it can run many more seeds.
-Files of 8 to 160 baskets without ids are added and appended to, and their directory is renamed. They are loaded as a directory, a list, one table, a concatenation, or a file beside its directory; dated or
-undated; also with `--replace-dates`, or an untrue `--additional`.
-
-- A command counts each basket once, or is refused and changes nothing.
-- The repeat of an accepted command is accepted.
-- A job that always loads all files is never refused.
-
-Before the fix of W67, 29 of its 40 default cases failed. Afterwards seeds 1 to 400 pass:
-
-```sh
-bin/test -pl cli -am -Dtest=DirectoryLoadingModelTest -Dloading.seedCount=400
-```
+The first generator reached the refusal of an expiry with shared receipts once in 384 seeds. It now expires the sources that a seed has used, and often stays on one partition: 53 times in 2,000.

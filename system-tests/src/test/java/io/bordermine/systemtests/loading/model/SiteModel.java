@@ -114,7 +114,8 @@ public final class SiteModel {
     if (dates.isEmpty() || isStoredSource(load, sales)) {
       return Counts.ofPresent(sales.size());
     }
-    if (isStoredOverwrite(load, dates, sales)) {
+    boolean isEqualOverwrite = isStoredOverwrite(load, dates, sales);
+    if (isEqualOverwrite && (statedRule == null || statedRule.equals(storedRule))) {
       // With another spelling of its ids, the site may write the equal content again.
       return load.idFields().isEmpty() ? Counts.ofPresent(sales.size()) : null;
     }
@@ -129,7 +130,8 @@ public final class SiteModel {
     if (statedRule != null) {
       writes.subList(writeCount, writes.size()).forEach(write -> write.dayRule = statedRule);
     }
-    return counts;
+    // Equal content is written again for its new day rule, unless a staged part has brought that.
+    return isEqualOverwrite ? null : counts;
   }
 
   private Counts loadPartition(Load load, @Nullable LocalDate date, List<Basket> baskets) {
