@@ -36,7 +36,7 @@ bin/test -pl system-tests -am -Dtest=LoadingModelTest -Dloading.seed=48 -Dloadin
 
 ## Against 0.4.0
 
-`RepeatedExportTest` has fixed scenarios for the same model. It ran with `-Dloading.launcher=PATH` on 6566578f, through a wrapper that renames `--time-column` to `--date-column`. All 5 failed, and all pass now.
+`RepeatedExportTest` has fixed scenarios for the same model. It ran with `-Dloading.launcher=PATH` on 6566578f, through a wrapper that renames `--time-column` to `--date-column`. These 5 failed, and pass now.
 A list of counts starts with the number of baskets.
 
 | Bug | Scenario | Output, shortened |
@@ -54,7 +54,7 @@ The first version of the L65 scenario passed on 0.4.0: its two dates had equal r
 | In | Finding |
 |---|---|
 | The readers | A Parquet file without rows could not be read, so an empty night did not clear its date. A table of one column took its item separator for the column separator. |
-| The site | A till's overwrite of an adopted date kept the adopted id fields (seeds 1524 and 1848), so the till's next write was refused, and a file was accepted beside other ids |
+| The site | A till's overwrite of an adopted date kept the adopted id fields (seeds 1524 and 1848), so the till's next write was refused, and a file was accepted beside other ids. `overwriteByATillEndsTheAdoptedIdFields` holds it. |
 | The model | Wrong guesses where the contract was silent: a repeated void is not unmatched; a till's write does not keep a day rule alive, and is no change if it is wholly skipped; an adoption is refused beside ids with another number of values |
 
 The first generator reached the refusal of an expiry with shared receipts once in 384 seeds. It now expires the sources that a seed has used, and often stays on one partition: 53 times in 2,000.

@@ -137,7 +137,9 @@ final class Partition {
 
   /** Returns the fields that order the values of a batch's ids. */
   IdFields getIdFields(RecordHeader insert) {
-    return new IdFields(insert.fields().getIdFieldsList()).orElse(adoptedIdFields);
+    var stated = new IdFields(insert.fields().getIdFieldsList());
+    // A later batch states the fields that it takes from the partition.
+    return insert.getFirstSequence() > adoptionSequence ? stated : stated.orElse(adoptedIdFields);
   }
 
   /** Adds a new record that neither activates nor clears a batch, and is no adoption. */

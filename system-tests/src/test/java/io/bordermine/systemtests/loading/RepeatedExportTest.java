@@ -6,13 +6,17 @@ import static io.bordermine.systemtests.loading.CommandGenerator.USUAL_ITEMS;
 
 import io.bordermine.systemtests.loading.Scenario.Call;
 import io.bordermine.systemtests.loading.drivers.CommandLineDriver;
+import io.bordermine.systemtests.loading.drivers.HttpSiteApi;
 import io.bordermine.systemtests.loading.drivers.Launcher;
 import io.bordermine.systemtests.loading.drivers.Layout;
 import io.bordermine.systemtests.loading.drivers.PythonWorkers;
+import io.bordermine.systemtests.loading.drivers.RequestDriver;
 import io.bordermine.systemtests.loading.model.Basket;
+import io.bordermine.systemtests.loading.model.Command.Adoption;
 import io.bordermine.systemtests.loading.model.Command.Dating;
 import io.bordermine.systemtests.loading.model.Command.Load;
 import io.bordermine.systemtests.loading.model.Command.LoadKey;
+import io.bordermine.systemtests.loading.model.Command.TillWrite;
 import io.bordermine.systemtests.loading.model.DateRange;
 import io.bordermine.systemtests.loading.model.DayRule;
 import io.bordermine.systemtests.loading.model.Operation;
@@ -26,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,15 +40,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Scenarios of the model in which release 0.4.0 lost or doubled receipts. */
+/** Fixed scenarios of the model, in which receipts were lost or doubled. */
 @Tag("slow")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class RepeatedExportTest {
   private static final Layout PLAIN = new Layout(0, false, false, false, false, false, Map.of());
+  private static final String EARLIER_SITE = "site-018";
   private static final LocalDate DATE = DATES.get(1);
 
   private final Queue<String> unusedSites =
-      new ArrayDeque<>(IntStream.range(100, 110).mapToObj(number -> "site-" + number).toList());
+      new ArrayDeque<>(IntStream.range(100, 112).mapToObj(number -> "site-" + number).toList());
   private LoadingCluster cluster;
   private CommandLineDriver driver;
   private Scenario scenario;
@@ -53,7 +59,7 @@ final class RepeatedExportTest {
   void startCluster(@TempDir Path directory) throws Exception {
     driver = new CommandLineDriver(new Launcher(), new PythonWorkers(0));
     cluster = new LoadingCluster(directory);
-    cluster.startSites(List.copyOf(unusedSites));
+    cluster.startSites(Stream.concat(unusedSites.stream(), Stream.of(EARLIER_SITE)).toList());
   }
 
   @BeforeEach
@@ -131,6 +137,28 @@ final class RepeatedExportTest {
           new Dating(true, rule, false),
           withOffsets);
     }
+  }
+
+  @Test
+  void overwriteByATillEndsTheAdoptedIdFields() throws Exception {
+    scenario = new Scenario(cluster, List.of(EARLIER_SITE, site), _ -> {});
+    site = EARLIER_SITE;
+    var http = new RequestDriver("HTTP", HttpSiteApi::new);
+    scenario.runCall(
+        new Call(new Adoption(List.of(site), DATE, TILL_AND_RECEIPT.reversed()), http, PLAIN));
+    for (Operation operation : List.of(Operation.OVERWRITE, Operation.UPSERT)) {
+      var write =
+          new TillWrite(
+              operation, site, DATE, createReceipts(DATE, List.of("id")), operation.name(), false);
+      scenario.runCall(new Call(write, http, PLAIN));
+    }
+    runLoad(
+        Operation.INSERT,
+        createReceipts(DATE, TILL_AND_RECEIPT),
+        TILL_AND_RECEIPT,
+        null,
+        Dating.BY_DATE,
+        PLAIN);
   }
 
   private List<Basket> createReceipts(LocalDate date, List<String> fields) {
