@@ -1161,6 +1161,7 @@ components:
       type: object
       additionalProperties: false
       properties:
+        version: {type: integer, readOnly: true, description: 1 until an administrator changes a value}
         windowDays: {type: integer, minimum: 0, maximum: 36500, description: 0 if only clients expire batches}
         timeZone: {type: string}
         minDisclosedCount: {type: integer, minimum: 1, maximum: 1000000}

@@ -25,7 +25,8 @@ a sequence at every site for each saved result, and move every cut.
 - **Merging.** The higher number wins. That is safe because only a serving copy takes a leader's mark, and only if the leader has checked the stored one.
 - **What stops answers.** A mark lists the last change that answers depend on. A log that lacks it refuses until `confirm-cut`. A mark that replaces lost ones inherits their lists,
   so the newest disk still answers if only a result was saved meanwhile. Comparing contents is gone, and with it the repair by repetition alone.
-- **Settings.** Every mark carries them, so a site needs no second file, and a leader that finds a loss restores them. They are in the coordinators' log but not in backups, where an old value could lower them.
+- **Settings.** Every mark carries them, so a site needs no second file, and a leader that finds a loss restores them. Leaving them out of backups was wrong: after the loss of every disk, the bundles' first values returned in silence.
+  The coordinators' backup has them now. That alone is too late, since a shorter window applies before `restore` runs, so a site's backup has them too.
   The first values are stored only once all marks are heard, from the most cautious of the bundles: release 0.4.0 applied the highest count, and expired only by agreement.
 
 ## The fence
@@ -52,6 +53,9 @@ leave equal bytes everywhere. Only a backup can separate them.
 
 **Two restarts (O11).** [Two histories](../bugs/coordinators/o11-two-restarted-coordinators.md) leave both disks equal. The sites' marks would reveal the lost catalog, but could not
 restore it, while the third disk has it. Going on would turn one old disk into a loss.
+
+**The only site is lost.** No member of an old disk can then record an addition. If that site returned beside such a disk while the new one is off, every byte would equal a run without
+the addition, and answers would omit the new site. So `add-site` gets 503 until the lost site takes writes again, if only with empty disks after `restore-site`.
 
 ## New waits
 

@@ -12,15 +12,22 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 class BackupTest {
   private static final String SITE = "site-000";
@@ -181,6 +188,60 @@ class BackupTest {
       Path file = backup.resolve("1.zip");
       Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
       Commands.runBordermine(restore).assertFailure(2, "1.zip is corrupt");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settingsSurviveTheLossOfEveryDisk(boolean restoresSite, @TempDir Path directory)
+      throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--window-days=3");
+        BordermineClient client = cluster.createClient()) {
+      String clusterOption = "--cluster=" + cluster.getClusterFile();
+      String node = SITE + "-primary";
+      Commands.runBordermine(
+              "cluster", "settings", clusterOption, "--window-days=30", "--min-disclosed-count=20")
+          .assertSuccess();
+      client.insertBatch(
+          SITE,
+          "old",
+          LocalDate.now(ZoneOffset.UTC).minusDays(10),
+          RequestBody.ofText("tea".getBytes(UTF_8)));
+      String id = restoresSite ? node : "coordinator-0";
+      Path backup = directory.resolve("backup");
+      Commands.runBordermine("backup", clusterOption, "--id=" + id, backup).assertSuccess();
+      Commands.runBordermine("cluster", "stop", "--data-dir", directory).assertSuccess();
+      for (String processId : cluster.openCluster().listLocalProcessIds()) {
+        cluster.wipeDisk(processId);
+        deleteSharedMemory(cluster, processId);
+      }
+      if (!restoresSite) {
+        cluster.startProcesses();
+      }
+      Commands.runBordermine("restore", clusterOption, "--id=" + id, backup).assertSuccess();
+      cluster.startProcesses();
+
+      JsonNode settings = client.callCoordinator(ApiRequest.createGet("/v1/settings"));
+      assertEquals(30, settings.path("windowDays").asInt());
+      assertEquals(20, settings.path("minDisclosedCount").asInt());
+    }
+  }
+
+  /** Deletes what a reboot of the machine would. */
+  private static void deleteSharedMemory(ClusterFixture cluster, String processId)
+      throws IOException {
+    String identity =
+        cluster.openCluster().getConfiguration().clusterId()
+            + "/"
+            + cluster.getDataDirectory(processId).resolve("sites").resolve(SITE);
+    Path memory =
+        Path.of("/dev/shm", "bordermine-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
+    if (Files.isDirectory(memory)) {
+      try (Stream<Path> files = Files.list(memory)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
     }
   }
 }

@@ -80,7 +80,8 @@ final class LocalClusterTest {
             .toArray();
 
     assertEquals(
-        "{\"windowDays\":" + expectedSuffix, runBordermine(arguments).assertSuccess().strip());
+        "{\"windowDays\":" + expectedSuffix,
+        runBordermine(arguments).assertSuccess().strip().replaceFirst("\"version\":\\d+,", ""));
   }
 
   @Test

@@ -20,20 +20,32 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A directory with the coordinators' catalog, site groups and saved results, one file each. */
+/** A directory with the coordinators' settings, and a file for each of their documents. */
 record DocumentBackup(BordermineClient client, Path directory) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final String SETTINGS_PATH = "/v1/settings";
   private static final String MANIFEST_FILE = "documents.json";
   private static final String DOCUMENT_PATH = "/v1/backup/document";
 
-  /** The document with index N is in the file {@code N.zip}. */
-  private record Manifest(int formatVersion, List<String> documents) {}
+  /** The document with index N is in the file {@code N.zip}. Format 1 has no settings. */
+  private record Manifest(int formatVersion, List<String> documents, @Nullable Settings settings) {}
+
+  private record Settings(int windowDays, String timeZone, int minDisclosedCount) {
+    Settings(JsonNode reply) {
+      this(
+          reply.path("windowDays").asInt(),
+          reply.path("timeZone").asString(),
+          reply.path("minDisclosedCount").asInt());
+    }
+  }
 
   /** Returns the names of the documents. The directory appears only when all are verified. */
   List<String> writeBackup() throws IOException {
     Validation.checkArgument(!Files.exists(directory), directory + " already exists");
+    var settings = new Settings(client.callCoordinator(ApiRequest.createGet(SETTINGS_PATH)));
     List<String> listed =
         client
             .callCoordinator(ApiRequest.createGet("/v1/backup"))
@@ -49,7 +61,8 @@ record DocumentBackup(BordermineClient client, Path directory) {
           names.add(name);
         }
       }
-      StrictJson.writeFile(temporary.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, names));
+      StrictJson.writeFile(
+          temporary.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, names, settings));
       partial.moveToTarget();
       return names;
     }
@@ -90,6 +103,10 @@ record DocumentBackup(BordermineClient client, Path directory) {
       verifyFile(resolveFile(directory, index), names.get(index));
     }
     Map<String, Boolean> restoredByName = new LinkedHashMap<>();
+    // First, so that no saved result is shown under a lower minDisclosedCount.
+    if (manifest.settings() != null) {
+      restoredByName.put("settings", restoreSettings(manifest.settings(), replace));
+    }
     for (int index = 0; index < names.size(); index++) {
       var body =
           new RequestBody("application/zip", Files.readAllBytes(resolveFile(directory, index)));
@@ -99,6 +116,30 @@ record DocumentBackup(BordermineClient client, Path directory) {
       restoredByName.put(names.get(index), reply.path("restored").asBoolean());
     }
     return restoredByName;
+  }
+
+  /** Returns false if it has kept other values that an administrator has set. */
+  private boolean restoreSettings(Settings settings, boolean replace) {
+    JsonNode current = client.callCoordinator(ApiRequest.createGet(SETTINGS_PATH));
+    if (new Settings(current).equals(settings)) {
+      return true;
+    }
+    if (current.path("version").asLong() > 1 && !replace) {
+      return false;
+    }
+    client.callCoordinator(
+        new ApiRequest(
+            "POST",
+            SETTINGS_PATH,
+            RequestBody.ofJson(
+                Map.of(
+                    "windowDays",
+                    settings.windowDays(),
+                    "timeZone",
+                    settings.timeZone(),
+                    "minDisclosedCount",
+                    settings.minDisclosedCount()))));
+    return true;
   }
 
   /** Returns a summary such as "the catalog, 2 site groups and 5 saved results". */

@@ -16,7 +16,8 @@ import java.util.concurrent.ExecutionException;
 public record SettingsApi(SettingsService settings, LeaderRouter router) {
   private static final String PATH = "/v1/settings";
 
-  private record SettingsJson(int windowDays, String timeZone, int minDisclosedCount) {}
+  private record SettingsJson(
+      long version, int windowDays, String timeZone, int minDisclosedCount) {}
 
   public void registerRoutes(Routes routes) {
     routes.get(PATH, Access.ANALYST, router.requireLeader(this::handleGet));
@@ -53,6 +54,9 @@ public record SettingsApi(SettingsService settings, LeaderRouter router) {
     SharedSettings values = ClientConnection.of(context).awaitResult(result);
     context.json(
         new SettingsJson(
-            values.getWindowDays(), values.getTimeZone(), values.getMinDisclosedCount()));
+            values.getVersion(),
+            values.getWindowDays(),
+            values.getTimeZone(),
+            values.getMinDisclosedCount()));
   }
 }

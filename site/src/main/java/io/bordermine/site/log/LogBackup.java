@@ -17,6 +17,14 @@ import java.util.stream.Stream;
 
 /** Copies a log between directories. A backup has the format of the log, so this also restores. */
 public final class LogBackup {
+  /** The mark of the coordinators' last change, which has the settings. */
+  public static final String MARK_FILE = "coordinator-change";
+
+  /**
+   * That mark in a backup or a restored directory. It may be of another cluster, so it is no echo.
+   */
+  public static final String BACKUP_MARK_FILE = "coordinator-change.backup";
+
   /** The files that know of a committed record which the segments may have lost. */
   private static final List<String> STATE_FILES =
       Stream.concat(GenerationFiles.NAMES.stream(), Stream.of(CommitFile.NAME)).toList();
@@ -120,6 +128,15 @@ public final class LogBackup {
       // Before the segments, so that these hold every record that the state files name.
       for (String name : STATE_FILES) {
         copyIfPresent(source.resolve(name), partial.getPath().resolve(name));
+      }
+      Path mark = partial.getPath().resolve(BACKUP_MARK_FILE);
+      if (!copyIfPresent(source.resolve(MARK_FILE), mark)) {
+        copyIfPresent(source.resolve(BACKUP_MARK_FILE), mark);
+      }
+      if (Files.exists(mark)) {
+        try (Disk.File file = disk.open(BACKUP_MARK_FILE)) {
+          file.sync();
+        }
       }
       copySegments(source, partial.getPath());
       LogIndex index = verifyLog(site, disk, source);

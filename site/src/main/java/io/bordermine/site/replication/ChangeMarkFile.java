@@ -5,6 +5,7 @@ import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.LogBackup;
 import io.bordermine.site.log.StateFile;
 import java.io.IOException;
 import java.util.Collections;
@@ -33,7 +34,7 @@ final class ChangeMarkFile {
     files =
         Stream.of(disk, memory)
             .filter(Objects::nonNull)
-            .map(location -> new StateFile(location, "coordinator-change"))
+            .map(location -> new StateFile(location, LogBackup.MARK_FILE))
             .toList();
   }
 
@@ -51,7 +52,7 @@ final class ChangeMarkFile {
   }
 
   /** A corrupt or unreadable file is no evidence, and the other copy sends its mark again. */
-  private static ChangeMark readMark(StateFile file) {
+  static ChangeMark readMark(StateFile file) {
     try {
       byte[] content = file.readContent();
       return content == null ? ChangeMark.getDefaultInstance() : ChangeMark.parseFrom(content);

@@ -8,6 +8,8 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.log.StateFile;
 
 /**
  * What this node stores for the coordinators: their last change, with the settings, and their last
@@ -16,21 +18,28 @@ import io.bordermine.site.log.DiskQueue;
  * method says otherwise.
  */
 final class CoordinatorRecordStore {
-  private final SharedSettings initialSettings;
+  private final StateFile backupMarkFile;
   private final CopyState state;
   private final ChangeMarkFile mark;
   private final LeadershipRecord leadership;
+  private volatile SharedSettings initialSettings;
   private CoordinatorRecord peerRecord = CoordinatorRecord.getDefaultInstance();
 
   CoordinatorRecordStore(Disk disk, SiteSettings settings, DiskQueue queue, CopyState state) {
     this.state = state;
     initialSettings = settings.initialSettings();
+    backupMarkFile = new StateFile(disk, LogBackup.BACKUP_MARK_FILE);
     mark = new ChangeMarkFile(disk, settings.sharedMemory(), queue, state::notifyListeners);
     leadership = new LeadershipRecord(disk, settings.sharedMemory(), queue, state::notifyListeners);
   }
 
   /** Runs in the disk queue, before the log's recovery. */
   void recoverRecord() {
+    // Empty coordinators take their first settings from the sites, and a bundle may be years old.
+    ChangeMark backupMark = ChangeMarkFile.readMark(backupMarkFile);
+    if (backupMark.hasSettings()) {
+      initialSettings = backupMark.getSettings().toBuilder().clearVersion().build();
+    }
     mark.recoverMark();
     leadership.recoverLeadership();
   }

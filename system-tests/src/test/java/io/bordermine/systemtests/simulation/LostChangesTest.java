@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -352,6 +353,36 @@ class LostChangesTest {
     machine.getDisk().wipe();
     test.cluster.startIfStopped(machine);
     test.assertRefused();
+  }
+
+  @Test
+  void lostOnlySiteIsReplacedAfterItsRestore() {
+    var cluster = new SimulatedCluster(1, Shape.createFlat(1));
+    var client = new RecordingClient(cluster);
+    client.insertBatch(0, "milk");
+    client.queryCounts("0.1");
+    SimulatedCluster.Site lost = cluster.sites.getFirst();
+    lost.nodes().forEach(node -> node.machine.losePower());
+    SimulatedCluster.Site added = cluster.createSite();
+    added.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    MembershipService membership = cluster.getLeader().getMembership();
+    Runnable addition =
+        () ->
+            cluster.simulation.waitFor(
+                membership.addSite(added.toSiteNodes()), SimulatedCluster.TIMEOUT);
+    assertUnavailable(addition::run, "restore-site");
+
+    for (SimulatedCluster.Copy node : lost.nodes()) {
+      node.machine.getDisk().wipe();
+      cluster.startIfStopped(node.machine);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    cluster.simulation.waitFor(membership.restoreSite(lost.id()), SimulatedCluster.TIMEOUT);
+    addition.run();
+    cluster.simulation.waitFor(membership.retireSite(lost.id()), SimulatedCluster.TIMEOUT);
+    client.insertBatch(1, "tea");
+    assertEquals(Set.of("tea"), client.queryCounts("0.1").keySet());
   }
 
   @Test

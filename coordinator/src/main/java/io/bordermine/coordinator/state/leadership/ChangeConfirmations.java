@@ -19,7 +19,7 @@ public final class ChangeConfirmations {
   private static final Duration ECHO_TIMEOUT = Duration.ofSeconds(10);
 
   private static final String REMEDY =
-      ". `bordermine status` names the copies to start or replace; then repeat the request";
+      ". `bordermine status` names the copies to start or replace. A site that is lost for good takes writes again after a start with empty disks and `cluster restore-site`";
 
   private final StateLog log;
   private final long leadershipId;
