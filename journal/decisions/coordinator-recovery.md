@@ -145,3 +145,28 @@ One query of a cluster run took 26.5 s, until the pause ended. The first guess w
 unsaved result exists only on its coordinator, and the peers kept redirecting there, because the kernel of a frozen process accepts their test
 connection. They now answer `RESULT_EXPIRED` for a coordinator that no longer leads and has failed its last poll, which takes 2 s. Every client
 then repeats its query, as after a crash.
+
+## Abandoned histories
+
+The fence orders logs by term, which assumes that no term was led twice. That fails once a majority of the disks has been emptied or restored. A former disk that
+returned later [overwrote both current ones](../bugs/coordinators/l80-abandoned-raft-history.md).
+
+| Option | Verdict |
+|---|---|
+| Start a new history at a term from the clock | A wrong clock undoes it |
+| A random id in a file, drawn at an empty start | Misses restored disks, which keep their id, and the disks of earlier releases |
+| Compare the whole logs | Uncommitted entries differ in a healthy group too. Beside one old disk, that could discard the only copy of an entry. |
+| Compare the committed leadership ids | Built first, and failed the test with restored disks: a leader does not always log its id |
+| Compare an id for each committed term (chosen) | Two logs of one history never conflict |
+
+A term's id is the random client id that Ratis stores in each entry of its leader, so the logs of earlier releases have one too. Snapshots keep the last 1,024. Ratis stores no commit index
+here. But every release logs a change only once the previous one is committed, so a start reads the log up to its last change but one. Two prefixes conflict if their ids differ in a term
+that both cover, if their first membership events differ, or if the later term has the lower index.
+
+A conflicting peer supplies no fence, so a recovering coordinator exchanges no Raft message. It renames its log if both peers conflict with it and not with each other, or if the
+holder of its promise does. Those are the peers that could supply its fence, so this is as safe as a start with an empty disk. Otherwise it waits for the operator.
+
+| Limit | Reason |
+|---|---|
+| Two former disks that return at a restart of all three outvote the current one | The three disks equal those after one former disk has returned. The marks reveal the loss, and the renamed log stays. |
+| After restored disks, a former one is not recognized if it shares no covered term with them, or if its only later entry is the configuration that starts a term | Its prefix then equals that of a peer of the same history. Raft decides by the terms, and the marks reveal a loss. |

@@ -256,9 +256,9 @@ final class RaftDirectory {
     syncAncestors(snapshotDirectory);
   }
 
-  /** Renames the directory to {@code raft.corrupt-ID}, which nothing deletes, and returns that. */
-  Path quarantineFiles(long id) throws IOException {
-    Path target = root.resolveSibling(root.getFileName() + ".corrupt-" + Long.toHexString(id));
+  /** Renames the directory to {@code raft.REASON-ID}, which nothing deletes, and returns that. */
+  Path quarantineFiles(String reason, long id) throws IOException {
+    Path target = root.resolveSibling("%s.%s-%x".formatted(root.getFileName(), reason, id));
     FileDisk.createDirectories(root);
     return Files.move(root, target);
   }

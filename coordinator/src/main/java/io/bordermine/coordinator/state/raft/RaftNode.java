@@ -5,6 +5,7 @@ import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.log.DiskWitness;
 import io.bordermine.coordinator.state.log.LogPositions;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogHistory;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.PeerReply;
 import io.bordermine.coordinator.state.wire.PeerRequest;
@@ -73,6 +74,7 @@ public final class RaftNode implements Closeable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final DiskWitness witness;
+  private final LogHistory historyAtStart;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final AtomicBoolean catchUpEntryInFlight = new AtomicBoolean();
@@ -117,6 +119,7 @@ public final class RaftNode implements Closeable {
       if (stateMachine.getLastAppliedTermIndex().getIndex() < snapshotIndex) {
         throw new IOException("Ratis has not loaded the snapshot at index " + snapshotIndex);
       }
+      historyAtStart = LogHistories.readHistory(division.getRaftLog(), stateMachine.getHistory());
       witness =
           new DiskWitness(runtime.disk(), memory, new SecureRandom().nextLong(), readPosition());
     } catch (IOException | RuntimeException e) {
@@ -200,6 +203,17 @@ public final class RaftNode implements Closeable {
         && (checkCount > MAX_CHECKS_WITHOUT_SYNC || unwritable);
   }
 
+  boolean isHistoryAbandoned() {
+    return gate.isHistoryAbandoned();
+  }
+
+  private LogHistory getHistory() {
+    LogHistory applied = stateMachine.getHistory();
+    return applied.getCommittedIndex() > historyAtStart.getCommittedIndex()
+        ? applied
+        : historyAtStart;
+  }
+
   boolean hasLostMajority() {
     return Collections.frequency(logLossByPeerId.values(), true) + (isLogLost() ? 1 : 0) >= 2;
   }
@@ -237,10 +251,16 @@ public final class RaftNode implements Closeable {
       return Optional.of(FAILURE_DESCRIPTION);
     }
     if (gate.isRecovering()) {
+      List<String> conflicting = gate.listConflictingPeers();
       List<String> missing =
           settings.getPeerIds().stream()
-              .filter(peerId -> gate.findStatus(peerId).isEmpty())
+              .filter(peerId -> gate.findStatus(peerId).isEmpty() && !conflicting.contains(peerId))
               .toList();
+      if (missing.isEmpty() && !conflicting.isEmpty() && !isHistoryAbandoned()) {
+        return Optional.of(
+            "the Raft logs of %s and of coordinators %s have different histories: on the machine whose disk is outdated, run `bordermine cluster stop`, empty the data directory, and run `bordermine cluster start`"
+                .formatted(settings.id(), conflicting));
+      }
       return Optional.of(
           "this coordinator has restarted and waits for coordinators %s: run `bordermine cluster start` there, with an empty data directory if the machine is lost"
               .formatted(missing));
@@ -317,13 +337,15 @@ public final class RaftNode implements Closeable {
         && request.getLeaderTerm() == division.getInfo().getCurrentTerm()) {
       transport.recordLeaderContact(server, leaderId, request.getLeaderTerm());
     }
-    return commitReports.describeStatus(
-        policy.describeStatus(
-            gate.answerStatusRequest(request, this::readPosition)
-                .setLeader(leaderId)
-                .setLogLost(isLogLost())
-                .setCaughtUp(isCaughtUp()),
-            System.nanoTime()));
+    PeerStatus.Builder status =
+        gate.answerStatusRequest(request, this::readPosition)
+            .setLeader(leaderId)
+            .setLogLost(isLogLost())
+            .setCaughtUp(isCaughtUp());
+    if (request.getRecovering()) {
+      status.setHistory(getHistory());
+    }
+    return commitReports.describeStatus(policy.describeStatus(status, System.nanoTime()));
   }
 
   /** Asks {@code peerId} for its status and acts on the result. */
@@ -341,6 +363,10 @@ public final class RaftNode implements Closeable {
       status = channel.call(PeerRequest.newBuilder().setStatus(request)).getStatus();
     } catch (IOException e) {
       gate.recordFailure(peerId, !(e instanceof SocketTimeoutException));
+      return;
+    }
+    if (LogHistories.areConflicting(historyAtStart, status.getHistory())) {
+      gate.recordConflict(peerId, status);
       return;
     }
     RaftPosition position = readPosition();

@@ -47,6 +47,8 @@ public final class RaftStateLog implements StateLog {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final String ABANDONED_LOG_DESCRIPTION =
+      "the Raft log has another history than those of the other coordinators";
   private static final long MIN_FREE_BYTES = 16 << 20;
   private static final int WRITE_PROBE_BYTES = 4 << 20;
   private static final ThreadFactory THREADS =
@@ -63,6 +65,7 @@ public final class RaftStateLog implements StateLog {
   private Optional<RaftNode> stoppedNode = Optional.empty();
   private volatile DocumentSet documentsAtStop = ClusterState.EMPTY.getDocuments();
   private volatile boolean logDamaged;
+  private boolean logAbandoned;
   private volatile boolean diskFull;
   private final AtomicInteger checksWithoutProbe = new AtomicInteger();
 
@@ -139,6 +142,10 @@ public final class RaftStateLog implements StateLog {
     if (node.filter(RaftNode::hasFailed).isPresent()) {
       stopNode(RaftNode.FAILURE_DESCRIPTION);
     }
+    if (node.filter(RaftNode::isHistoryAbandoned).isPresent()) {
+      logAbandoned = true;
+      stopNode(ABANDONED_LOG_DESCRIPTION);
+    }
     boolean unwritable =
         checksWithoutProbe.incrementAndGet() > RaftNode.MAX_CHECKS_WITHOUT_SYNC || diskFull;
     if (node.filter(current -> current.checkLeaderDisk(unwritable)).isPresent()) {
@@ -159,6 +166,10 @@ public final class RaftStateLog implements StateLog {
       return;
     }
     try {
+      if (logAbandoned) {
+        logAbandoned = false;
+        replaceLog("abandoned", ABANDONED_LOG_DESCRIPTION);
+      }
       if (!new RaftDirectory(settings).exists() && Attachments.existOn(runtime.disk())) {
         throw new DamagedLogException(
             directory + " is empty, although the disk has saved results", null);
@@ -187,9 +198,13 @@ public final class RaftStateLog implements StateLog {
               + "repair the disk, or accept their loss by starting it with an empty data directory");
       return;
     }
+    replaceLog("corrupt", Objects.requireNonNull(damage.getMessage()));
+  }
+
+  private void replaceLog(String reason, String description) throws IOException {
     var directory = new RaftDirectory(settings);
-    Path target = directory.quarantineFiles(runtime.random().nextLong());
-    LOGGER.error("{}. Moved the log to {}; copying it from the peers", damage.getMessage(), target);
+    Path target = directory.quarantineFiles(reason, runtime.random().nextLong());
+    LOGGER.error("{}. Moved the log to {}; copying it from the peers", description, target);
     directory.prepareFiles();
   }
 

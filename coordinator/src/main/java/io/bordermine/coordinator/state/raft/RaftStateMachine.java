@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.wire.LogHistory;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
@@ -40,6 +41,7 @@ public final class RaftStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Runnable onRoleChange;
   private volatile ClusterState state = ClusterState.EMPTY;
+  private volatile LogHistory history = LogHistory.getDefaultInstance();
   private volatile TermIndex lastVerifiedEntry = TermIndex.INITIAL_VALUE;
   private volatile boolean paused;
   private volatile boolean logFailed;
@@ -50,6 +52,10 @@ public final class RaftStateMachine extends BaseStateMachine {
 
   ClusterState getState() {
     return state;
+  }
+
+  LogHistory getHistory() {
+    return history;
   }
 
   TermIndex getLastVerifiedEntry() {
@@ -82,7 +88,9 @@ public final class RaftStateMachine extends BaseStateMachine {
         byte[] payload =
             Frames.readFrame(file, 0)
                 .orElseThrow(() -> new IOException("snapshot " + path + " is corrupt"));
-        state = ClusterState.EMPTY.applyChange(StateChange.parseFrom(payload));
+        StateChange content = StateChange.parseFrom(payload);
+        state = ClusterState.EMPTY.applyChange(content);
+        history = LogHistories.describeSnapshot(content, snapshot.getTermIndex());
         // Ratis does not sync a snapshot that it has received from the leader.
         file.sync();
       }
@@ -102,12 +110,7 @@ public final class RaftStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    StateChange change;
-    try {
-      change = StateChange.parseFrom(entry.getStateMachineLogEntry().getLogData().toByteArray());
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    StateChange change = parseChange(entry);
     boolean effective = change.getTerm() == entry.getTerm();
     if (effective) {
       state = state.applyChange(change);
@@ -115,16 +118,26 @@ public final class RaftStateMachine extends BaseStateMachine {
         lastVerifiedEntry = TermIndex.valueOf(entry);
       }
     }
+    history = LogHistories.appendEntry(history, entry, change);
     updateLastAppliedTermIndex(TermIndex.valueOf(entry));
     return CompletableFuture.completedFuture(effective ? APPLIED : Message.EMPTY);
+  }
+
+  static StateChange parseChange(LogEntryProto entry) {
+    try {
+      return StateChange.parseFrom(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
     Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    Frames.replaceFile(
-        openDirectory(path), path.getFileName().toString(), state.toSnapshot().toByteArray());
+    StateChange content =
+        state.toSnapshot().toBuilder().putAllTermIds(history.getTermIdsMap()).build();
+    Frames.replaceFile(openDirectory(path), path.getFileName().toString(), content.toByteArray());
     FileInfo file = new FileInfo(path, writeDigest(path));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(file, applied));
     return applied.getIndex();

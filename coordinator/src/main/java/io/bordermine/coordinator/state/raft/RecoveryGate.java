@@ -48,6 +48,8 @@ public final class RecoveryGate {
 
   private static final class PeerState {
     @Nullable PeerStatus status;
+    // The last reply, in place of `status`, if the peer's log has another history.
+    @Nullable PeerStatus conflictingStatus;
     int refusalCount;
     int failureCount;
     boolean hasPolled;
@@ -125,6 +127,7 @@ public final class RecoveryGate {
       String peerId, PeerStatus status, RaftPosition ownPosition) {
     PeerState peer = getPeer(peerId);
     peer.status = status;
+    peer.conflictingStatus = null;
     peer.refusalCount = 0;
     peer.failureCount = 0;
     if (peer.requestedPromise != 0
@@ -145,10 +148,37 @@ public final class RecoveryGate {
     updateFence(ownPosition);
   }
 
+  /** Records the reply of a peer whose log has another history. It supplies no fence. */
+  synchronized void recordConflict(String peerId, PeerStatus status) {
+    PeerState peer = getPeer(peerId);
+    peer.status = null;
+    peer.conflictingStatus = status;
+    peer.refusalCount = 0;
+    peer.failureCount = 0;
+  }
+
+  synchronized List<String> listConflictingPeers() {
+    return peers.keySet().stream()
+        .filter(peerId -> getPeer(peerId).conflictingStatus != null)
+        .toList();
+  }
+
+  /** Returns whether the peers that could supply the fence share another history than this log. */
+  synchronized boolean isHistoryAbandoned() {
+    List<PeerStatus> conflicts =
+        peers.values().stream().flatMap(peer -> Stream.ofNullable(peer.conflictingStatus)).toList();
+    return fence == null
+        && (conflicts.stream().anyMatch(status -> status.getHeldPromise() != 0)
+            || (conflicts.size() == 2
+                && !LogHistories.areConflicting(
+                    conflicts.getFirst().getHistory(), conflicts.getLast().getHistory())));
+  }
+
   /** Records a failed poll. {@code refused} is false for a timeout. */
   public synchronized void recordFailure(String peerId, boolean refused) {
     PeerState peer = getPeer(peerId);
     peer.status = null;
+    peer.conflictingStatus = null;
     peer.refusalCount = refused ? peer.refusalCount + 1 : 0;
     peer.failureCount++;
   }
