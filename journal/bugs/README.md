@@ -343,6 +343,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
+| C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
 | C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest` |
 | O131 | [`unlistedUpperBound` rose at a lower threshold](coordinators/o131-bound-at-lower-threshold.md) | Fixed | `SiteOutageTest.unlistedBoundDoesNotRiseWhenAStreamLowersItsThresholdToIt` |

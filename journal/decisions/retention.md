@@ -67,8 +67,8 @@ After a correction of the clocks, retained dates accept writes again. If their k
 3,000 seeds pass. The tests fail with 6 days, with one later date fewer, without the reinsertion before a write, without the refusal of loads, and without the undoing of a truncated record.
 The last of these mutations survived at first: no simulated fault left such a record on one copy only, so `truncationUndoesEachTransition` was added.
 
-Seeds 479 and 1518 of the simulation, whose logs keep records for 2 days instead of 90, met an older rule: an old or corrupt log whose last record has a time far beyond the other copy's base counts as another history, and the copies
-wait until it is moved away. That takes clocks that were over 90 days ahead, and loses nothing. The simulation applies that remedy.
+Seeds 479 and 1518 of the simulation, whose logs keep records for 2 days instead of 90, met an older rule: an old or corrupt log whose last record has a time far beyond the other copy's base counted as another history. The simulation
+wiped that disk at first; [the cause is now removed](../bugs/sites/c80-old-disk-with-future-times.md).
 
 | Earlier test | Now |
 |---|---|

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last record that a log has dropped. Every batch up to it has expired.
  *
- * @param timeMillis the time of that record
+ * @param timeMillis the latest time of any dropped record; before release 0.5.0, that of the last
  * @param lastExpiry the committed record by which those batches had expired; a log that ends before
  *     it is incomplete
  */

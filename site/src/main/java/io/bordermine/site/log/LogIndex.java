@@ -497,7 +497,8 @@ public final class LogIndex {
     }
     RecordId lastExpiry =
         expiry.getSequence() > base.lastExpiry().sequence() ? expiry.getId() : base.lastExpiry();
-    base = new LogBase(first.position(), first.stamp().timeMillis(), lastExpiry);
+    long latestMillis = Math.max(base.timeMillis(), first.stamp().timeMillis());
+    base = new LogBase(first.position(), latestMillis, lastExpiry);
     entries.removeFirstEntry(first.getSequence());
   }
 

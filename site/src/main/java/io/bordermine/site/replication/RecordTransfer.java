@@ -148,7 +148,8 @@ final class RecordTransfer {
       return;
     }
     checkReplaceable(id);
-    // No hash links this log to the base. Its time shows whether it can be an earlier part.
+    // No hash links this log to the base. No dropped record is later than the base, whatever the
+    // clocks showed. The margin is for a base from before release 0.5.0.
     long sequence = Math.min(index.getCommitted().sequence(), index.getTail().sequence());
     if (sequence > index.getBase().getSequence()
         && index.getHeader(sequence).stamp().timeMillis() > base.timeMillis() + retentionMillis) {

@@ -174,6 +174,22 @@ class LogBaseTest {
     assertNotNull(site.replica.getLog().getIndex().findInsert("acknowledged"));
   }
 
+  @Test
+  void oldDiskFromATimeOfWrongClocksCatchesUp() {
+    List<Node> nodes = List.of(site.primary, site.replica, site.spare);
+    nodes.forEach(node -> node.machine.setClockSkew(Duration.ofSeconds(200)));
+    slideWindow(1);
+    Node restored = site.getReplica();
+    SimulatedDisk.Snapshot oldDisk = restored.disk.takeSnapshot();
+    nodes.forEach(node -> node.machine.setClockSkew(Duration.ZERO));
+    slideWindow(100);
+    assertTrue(site.getPrimary().getLog().getBaseSequence() > 1);
+    restored.restartWith(disk -> disk.restoreSnapshot(oldDisk));
+    site.waitUntil(
+        () -> restored.getLog().getIndex().getTail().equals(site.getPrimary().getCommitted()));
+    site.waitUntilWritable();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void damagedNodeCatchesUpFromTheBase(int permanentCount) throws IOException {

@@ -160,11 +160,6 @@ class RetentionSimulationTest {
         }
       }
       window.runChecks();
-      // A short log whose last time is far beyond the other's base waits until it is moved away.
-      if (window.getPrimary().getProblem().contains("different committed histories")) {
-        (site.primary.isServing() ? site.replica : site.primary).restartWith(SimulatedDisk::wipe);
-        window.runChecks();
-      }
       site.waitUntil(
           () -> site.primary.getLog().isReplicating() && site.replica.getLog().isReplicating());
     }
