@@ -71,13 +71,13 @@ the addition, and answers would omit the new site. So `add-site` gets 503 until 
 | Test | Change |
 |---|---|
 | `LostChangesTest` | Where a repeat or an empty log ended a refusal, the test now asserts that it lasts, and ends with `confirm-cut`. `laterChangesHideNoLossFromSitesThatWereOff` asserts that those changes are refused. |
-| `ClusterScenario`, `CoordinatorScenario`, `MembershipFaultsTest` | After each step, an operator accepts the changes that a single coordinator has lost. Its configuration used to end that refusal. |
+| `ClusterScenario`, `CoordinatorScenario`, `MembershipFaultsTest` | After each step, an operator accepts the changes that a single coordinator has lost, and a refusal without a lost disk fails the test. Its configuration used to end that refusal. |
 | `MembershipSimulationTest` | Two cases relied on a spare that had not yet fetched a write, and now cut its links first. A lost addition needs `confirm-cut`. |
 | `MembershipCommandsTest`, `UpgradeTest`, `SaveCommandTest` | A lost addition and a restored backup need `confirm-cut`. A second site runs while the first one is off. |
 | `SecuredFailoverTest` | One of the two stopped sites starts before the coordinators' backup is restored |
 | `UnwitnessedLossTest`, the retirement | The same faults. It asserts that the retirement is not confirmed. |
 | `MonotonicCutTest.uncertainSiteDelaysOnlyTheScopesThatHaveIt` | Split into an unheard site, which delays every scope, and an added one, which does not |
-| `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` | The moved coordinator may now refuse its query. The history check is unchanged. |
+| `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` | The moved coordinator now refuses its query, and the test asserts that. The history check is unchanged. |
 | `OutdatedSettingsTest`, `OutdatedBundleTest` | The same outdated bundles. Rolling restarts became the command, and suspensions and 503s became right results. |
 | `UnmarkedLogTest`, `ChangeWitnessesTest` | The first settings, and not a publication, mark an earlier release's log |
 

@@ -27,6 +27,7 @@ public final class SimulatedDisk {
   private boolean almostFull;
   private long capacityBytes = Long.MAX_VALUE;
   private long syncCount;
+  private int replacementCount;
   private long writtenBytes;
   private @Nullable Runnable fault;
   private int operationsBeforeFault;
@@ -55,9 +56,15 @@ public final class SimulatedDisk {
 
   /** Replaces all files with those of {@code snapshot}. Stop the process first. */
   public void restoreSnapshot(Snapshot snapshot) {
+    replacementCount++;
     durableFiles.clear();
     snapshot.files.forEach((name, bytes) -> durableFiles.put(name, new SimulatedFile(bytes)));
     dropDirectoryCache();
+  }
+
+  /** Returns how often this disk was wiped or restored from a snapshot. */
+  public int getReplacementCount() {
+    return replacementCount;
   }
 
   /** Deletes all files. Stop the process first. */

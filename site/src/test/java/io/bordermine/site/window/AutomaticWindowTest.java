@@ -488,8 +488,9 @@ class AutomaticWindowTest {
     setClocks(clockSkewHours, clockSkewHours);
   }
 
-  /** Corrects the clocks, and reinserts the batch {@code oldest}. */
+  /** Expects only the batch {@code oldest} to be hidden, corrects the clocks, and reinserts it. */
   private void assertOldestIsRecoverable() {
+    assertEquals(List.of("oldest"), getExpiredIds());
     long windowCount = site.primary.getCommitted().getBasketCount();
     site.replica.machine.setClockSkew(Duration.ZERO);
     setClocks(0, 0);

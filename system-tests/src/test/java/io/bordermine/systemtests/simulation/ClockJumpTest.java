@@ -380,9 +380,11 @@ class ClockJumpTest {
       assertTrue(getState().problem().contains("clock/confirm"), getState().problem());
     }
 
-    /** Corrects the clocks, reinserts, and expects every batch in an exact answer. */
+    /** Expects the jump to hide the first batch only, and its reinsertion to restore the answer. */
     void assertNothingLost() {
       runSeconds(120);
+      assertEquals(
+          batchCount - 1, client.queryCounts("50%").getOrDefault("milk", 0L), "visible batches");
       setAllClocks(Duration.ZERO);
       runSeconds(30);
       cluster.simulation.waitFor(

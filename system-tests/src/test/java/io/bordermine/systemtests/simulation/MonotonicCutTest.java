@@ -254,7 +254,9 @@ class MonotonicCutTest extends SimulatedClusterTest {
     SimulatedDisk.Snapshot oldDisk = primary.getDisk().takeSnapshot();
     HostSnapshot formerHost = moveCoordinator();
     client.insertBatch(SOUTH_INDEX, "jam");
-    tryQuery();
+    // One disk cannot fence the former host, so no cut that it lacks may be published.
+    assertWaitingForSite();
+    assertFalse(tryConfirmCut(false));
     getCoordinator().crash();
     if (copyReboots) {
       primary.losePower();

@@ -22,6 +22,8 @@ import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
+import io.bordermine.protocol.wire.ChangeMark;
+import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.simulation.SimulatedNode;
@@ -66,6 +68,10 @@ final class SimulatedCluster {
   private final boolean spares;
   private final List<ProcessConfiguration> processes = new ArrayList<>();
   private @Nullable ClusterConfiguration configuration;
+
+  // The single coordinator's disk when `acceptLostChanges` last found no refusal.
+  private int checkedReplacementCount;
+  private boolean lossUndetected;
 
   record Shape(
       int siteCount,
@@ -296,15 +302,24 @@ final class SimulatedCluster {
 
   /**
    * Accepts the changes that a single coordinator has lost, as {@code confirm-cut} does, without
-   * confirming any site. Its configuration has already repeated each lost addition.
+   * confirming any site. Its configuration has already repeated each lost addition. A refusal that
+   * no old or empty disk explains fails the test.
    */
   void acceptLostChanges() {
     Coordinator leader = getLeader();
-    if (raft == null
-        && leader.machine.isRunning()
-        && leader.listWarnings().toString().contains(LossNotice.REFUSAL)) {
+    if (raft != null || !leader.machine.isRunning()) {
+      return;
+    }
+    int replacementCount = leader.machine.getDisk().getReplacementCount();
+    if (leader.listWarnings().toString().contains(LossNotice.REFUSAL)) {
+      assertTrue(
+          replacementCount > checkedReplacementCount || lossUndetected,
+          "the coordinator refuses queries, although its disk has lost no change");
       var _ = leader.getStore().getDocuments().deleteDocument(LossNotice.DOCUMENT_NAME);
       simulation.runFor(Duration.ofMillis(100));
+    } else {
+      checkedReplacementCount = replacementCount;
+      lossUndetected = replacementCount > 0 && leader.lacksEarlierChange();
     }
   }
 
@@ -457,10 +472,31 @@ final class SimulatedCluster {
     final SimulatedNode machine;
     private @Nullable CoordinatorServices services;
 
+    /** The last change of each earlier process. */
+    private final List<ChangeMark> earlierChanges = new ArrayList<>();
+
     Coordinator(String host) {
       addProcess(host, Role.COORDINATOR);
-      machine =
-          addMachine(() -> host, host, context -> services = CoordinatorServices.start(context));
+      machine = addMachine(() -> host, host, this::startServices);
+    }
+
+    private void startServices(NodeContext context) throws IOException {
+      if (services != null && describeChanges(List.of()).hasLastChange()) {
+        earlierChanges.add(describeChanges(List.of()).getLastChange());
+      }
+      services = CoordinatorServices.start(context);
+    }
+
+    private SiteAssignment describeChanges(List<ChangeMark> echoes) {
+      return getStore().describeLastChange(SiteAssignment.getDefaultInstance(), echoes);
+    }
+
+    /**
+     * Returns whether an earlier process logged a change that is neither stored nor known as lost.
+     */
+    private boolean lacksEarlierChange() {
+      return earlierChanges.stream()
+          .anyMatch(change -> describeChanges(List.of(change)).getCheckedChangesCount() == 0);
     }
 
     MembershipService getMembership() {
