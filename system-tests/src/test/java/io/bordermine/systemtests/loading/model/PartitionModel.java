@@ -129,13 +129,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   private Counts writeReceipt(Write write, Basket receipt, boolean replaces, boolean isTill) {
     Version live = findLiveVersion(receipt.id()).orElse(null);
     Boolean hasMatchedVoid = live == null ? findTombstone(receipt.id()).orElse(null) : null;
-    boolean isSuperseded =
-        writes.stream()
-            .flatMap(other -> other.versions.stream())
-            .filter(version -> version.correction != null && !version.correction.isExpired)
-            .anyMatch(version ->
-                version.basket.id().equals(receipt.id())
-                    && version.basket.items().equals(receipt.items()));
+    boolean isSuperseded = writes.stream().anyMatch(other -> other.hasSuperseded(receipt));
     if (live != null && live.basket.items().equals(receipt.items())) {
       write.skippedIds.add(receipt.id());
       return Counts.PRESENT;

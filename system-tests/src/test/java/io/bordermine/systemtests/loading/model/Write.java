@@ -76,6 +76,15 @@ final class Write {
     return claim != null || versions.stream().anyMatch(version -> version.basket.id().isEmpty());
   }
 
+  /** Until its adoption, a write of an earlier release has unnamed values, the till's first. */
+  boolean hasSuperseded(Basket receipt) {
+    List<String> id = kind == null ? receipt.id().reversed() : receipt.id();
+    return versions.stream()
+        .filter(version -> version.correction != null && !version.correction.isExpired)
+        .anyMatch(version ->
+            version.basket.id().equals(id) && version.basket.items().equals(receipt.items()));
+  }
+
   boolean hasBrought(List<String> id) {
     return skippedIds.contains(id)
         || versions.stream().anyMatch(version -> version.basket.id().equals(id));
