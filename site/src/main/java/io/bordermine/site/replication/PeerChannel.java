@@ -25,6 +25,7 @@ final class PeerChannel implements Cancellable {
   private static final byte[] GREETING = PeerMessage.getDefaultInstance().toByteArray();
 
   private final PeerConnections peers;
+  private final PeerRoutes routes;
   private final String ownAddress;
   private final BiConsumer<PeerMessage, Connection> receiver;
   private final LongConsumer onLoss;
@@ -43,6 +44,7 @@ final class PeerChannel implements Cancellable {
     this.state = state;
     this.receiver = receiver;
     peers = new PeerConnections(copy, PeerConnections.EPOCH);
+    routes = copy.routes();
     ownAddress = NodeAddresses.formatAddress(copy.settings().node());
   }
 
@@ -73,12 +75,16 @@ final class PeerChannel implements Cancellable {
   }
 
   private void connectNode(NodeEndpoint node, long formerProcessId) {
-    String address = NodeAddresses.formatAddress(node);
+    String address = formatRoute(node);
     if (!address.equals(ownAddress) && links.stream().noneMatch(link -> link.reaches(address))) {
       Link link = new Link(node);
       link.formerProcessId = formerProcessId;
       link.connection.send(GREETING);
     }
+  }
+
+  private String formatRoute(NodeEndpoint node) {
+    return NodeAddresses.formatAddress(routes.getRoute(node));
   }
 
   void sendHeartbeat(long elapsedMillis) {
@@ -112,7 +118,7 @@ final class PeerChannel implements Cancellable {
 
   private final class Link implements Connection.Handler {
     final Connection connection;
-    final @Nullable String dialedAddress;
+    final @Nullable NodeEndpoint dialed;
 
     /** The first state that has arrived. */
     @Nullable NodeState peer;
@@ -125,20 +131,19 @@ final class PeerChannel implements Cancellable {
 
     Link(Connection accepted) {
       connection = accepted;
-      dialedAddress = null;
+      dialed = null;
       links.add(this);
     }
 
     Link(NodeEndpoint node) {
       connection = peers.openConnection(node, this);
-      dialedAddress = NodeAddresses.formatAddress(node);
+      dialed = routes.getRoute(node);
       links.add(this);
     }
 
     boolean reaches(String address) {
-      return address.equals(dialedAddress)
-          || (peer != null
-              && address.equals(NodeAddresses.formatAddress(peer.getMember().getNode())));
+      return (dialed != null && address.equals(NodeAddresses.formatAddress(dialed)))
+          || (peer != null && address.equals(formatRoute(peer.getMember().getNode())));
     }
 
     @Override
@@ -164,29 +169,33 @@ final class PeerChannel implements Cancellable {
       authorized = peers.isAuthorized(connection);
       if (authorized && !wasAuthorized) {
         connection.send(encodeState());
-      } else if (!authorized && dialedAddress != null) {
-        unauthorizedAddresses.add(dialedAddress);
+      } else if (!authorized && dialed != null) {
+        unauthorizedAddresses.add(NodeAddresses.formatAddress(dialed));
       }
       return authorized;
     }
 
     private void identifyPeer(NodeState first) {
       peer = first;
-      unauthorizedAddresses.remove(NodeAddresses.formatAddress(first.getMember().getNode()));
+      if (dialed != null) {
+        routes.removeRoutes(dialed);
+        routes.addRoute(first.getMember().getNode(), dialed);
+      }
+      unauthorizedAddresses.remove(formatRoute(first.getMember().getNode()));
       // Both processes may have dialed. The one with the lower id closes its own connection.
       List<Link> duplicates =
           links.stream()
               .filter(link -> link.peer != null && link.peer.getProcessId() == first.getProcessId())
               .toList();
       if (state.getProcessId() < first.getProcessId()
-          && duplicates.stream().anyMatch(link -> link.dialedAddress == null)) {
-        duplicates.stream().filter(link -> link.dialedAddress != null).forEach(Link::close);
+          && duplicates.stream().anyMatch(link -> link.dialed == null)) {
+        duplicates.stream().filter(link -> link.dialed != null).forEach(Link::close);
       }
     }
 
     @Override
     public void onClose(String reason) {
-      if (!links.remove(this)) {
+      if (!removeLink()) {
         return;
       }
       if (peer != null) {
@@ -197,8 +206,16 @@ final class PeerChannel implements Cancellable {
     }
 
     void close() {
-      links.remove(this);
+      removeLink();
       connection.close();
+    }
+
+    private boolean removeLink() {
+      boolean removed = links.remove(this);
+      if (removed && dialed != null && peer == null) {
+        routes.removeRoutes(dialed);
+      }
+      return removed;
     }
   }
 }

@@ -22,12 +22,24 @@ final class PeerConnections {
   private final EventLoop loop;
   private final String site;
   private final String service;
+  private final PeerRoutes routes;
 
   PeerConnections(Copy copy, String serviceType) {
-    this(copy.runtime().network(), copy.runtime().loop(), copy.settings().getSite(), serviceType);
+    this(
+        copy.runtime().network(),
+        copy.runtime().loop(),
+        copy.settings().getSite(),
+        serviceType,
+        copy.routes());
   }
 
   PeerConnections(Network network, EventLoop loop, String site, String serviceType) {
+    this(network, loop, site, serviceType, new PeerRoutes());
+  }
+
+  private PeerConnections(
+      Network network, EventLoop loop, String site, String serviceType, PeerRoutes routes) {
+    this.routes = routes;
     this.network = network;
     this.loop = loop;
     this.site = site;
@@ -35,7 +47,8 @@ final class PeerConnections {
   }
 
   Connection openConnection(NodeEndpoint peer, Connection.Handler handler) {
-    Address address = new Address(peer.getHost(), peer.getNodePort(), service);
+    NodeEndpoint route = routes.getRoute(peer);
+    Address address = new Address(route.getHost(), route.getNodePort(), service);
     return network.connect(address, loop, handler);
   }
 

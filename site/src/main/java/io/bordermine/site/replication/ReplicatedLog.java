@@ -67,6 +67,7 @@ public final class ReplicatedLog implements CommittedLog {
             queue,
             state,
             new ClockReadings(runtime.loop()),
+            new PeerRoutes(),
             new SpareRecords(index),
             new CoordinatorRecordStore(runtime.disk(), settings, queue, state));
     writes = new WriteQueue(copy);
