@@ -207,6 +207,8 @@ test("keeps a saved view open across a failover, and signs out at the new leader
   await clickButton("Sign out");
   await page.waitForURL((url) => url.origin !== leader.url);
   await enterText("Analyst token", readToken("analyst"));
+  assert.doesNotMatch(page.url(), /apples/);
+  await page.goto(new URL("/?saved=apples&page=2", page.url()).href);
   await waitForText("#page-summary", "51–100 of 192 itemsets");
 });
 

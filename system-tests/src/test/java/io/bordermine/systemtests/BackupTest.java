@@ -23,12 +23,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
+@Tag("slow")
 class BackupTest {
   private static final String SITE = "site-000";
   private static final String PRIMARY = "site-000-primary";
@@ -124,7 +126,7 @@ class BackupTest {
       cluster.launchProcess(PRIMARY);
       ClusterFixture.waitUntil(
           "the primary has read its log",
-          () -> cluster.readLog(PRIMARY).indexOf("confirm the epoch", logLength) >= 0);
+          () -> cluster.readLog(PRIMARY).indexOf("waiting for node " + REPLICA, logLength) >= 0);
       Commands.runBordermine(
               "backup",
               "--cluster=" + cluster.getClusterFile(),

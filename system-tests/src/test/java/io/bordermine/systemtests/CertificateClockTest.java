@@ -10,12 +10,14 @@ import io.bordermine.node.process.JvmOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The primary of a site with TLS and without a spare restarts with a wrong clock. */
 @Timeout(600)
+@Tag("slow")
 final class CertificateClockTest {
   private static final String SITE = "north";
   private static final String PRIMARY = SITE + "-primary";

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The scopes that an analyst token may use in a deployment with a one-basket store day. */
 @Timeout(180)
+@Tag("slow")
 final class DisclosureTest {
   private static final String HOST_LIST =
       """

@@ -32,6 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** No old {@code cluster.json} or disk of a coordinator lowers {@code minDisclosedCount}. */
 @Timeout(240)
+@Tag("slow")
 final class OutdatedBundleTest {
   private static final String THREE_COORDINATORS = "three-coordinators";
   private static final String COORDINATOR = "coordinator-0";

@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Spreads each public data file over four sites, and compares the results with expected.tsv. */
+@Tag("slow")
 final class PublishedDataTest {
   private static final Path DATA_DIRECTORY = Commands.ROOT.resolve("../shared/data");
 

@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Published data sets, spread over four sites, give the counts that other miners agree on. */
+@Tag("slow")
 final class RealDataQueryTest {
   private static final Path DATA_DIRECTORY = Commands.ROOT.resolve("../shared/data");
 

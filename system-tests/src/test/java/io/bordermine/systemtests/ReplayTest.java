@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code replay} and {@code demo} on real processes. */
+@Tag("slow")
 class ReplayTest {
   private static final String SHORT_RUN =
       "--sites=3 --baskets=90000 --lowest-support=0.1% --analysts=4 --think-time=0.3 --duration=3";

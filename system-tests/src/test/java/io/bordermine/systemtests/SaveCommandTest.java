@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A command that fails replaces neither a saved result nor its output file. */
 @Timeout(300)
+@Tag("slow")
 final class SaveCommandTest {
   private final Path directory;
   @AutoClose private final ClusterFixture cluster;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -30,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Disclosure, the audit log and the coordinators' backup hold through their faults. */
 @Timeout(600)
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 final class SecuredFailoverTest {
   private static final String HOST_LIST =
       """

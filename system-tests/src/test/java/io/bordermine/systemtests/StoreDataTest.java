@@ -11,10 +11,12 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A chain's receipts, loaded by store and date, give the same itemsets as {@code mine}. */
+@Tag("slow")
 final class StoreDataTest {
   private static final Path FILE =
       Commands.ROOT.resolve("../shared/data/complete_journey/transactions.csv.gz");

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * longest time between two steps.
  */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "FULL_DISK needs prlimit")
+@Tag("slow")
 final class FaultHistoryTest {
   private static final long SEED = Long.getLong("faults.seed", 1);
   private static final int CYCLE_COUNT = Integer.getInteger("faults.cycles", 1);

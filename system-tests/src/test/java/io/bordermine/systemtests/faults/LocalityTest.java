@@ -19,10 +19,12 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants baskets of unique items, and searches for them in everything that leaves a site. */
+@Tag("slow")
 final class LocalityTest {
   private static final String SITE = "site-000";
   private static final String PRIMARY = "site-000-primary";

@@ -18,10 +18,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three coordinator processes. */
+@Tag("slow")
 class CoordinatorGroupTest {
   private static final List<String> COORDINATORS =
       List.of("coordinator-0", "coordinator-1", "coordinator-2");

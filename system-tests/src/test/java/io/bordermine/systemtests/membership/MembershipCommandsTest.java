@@ -29,10 +29,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Membership changes on a local cluster of real processes. */
+@Tag("slow")
 class MembershipCommandsTest {
   @TempDir Path directory;
 

@@ -22,9 +22,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A tier grows for a new item while the sites receive that item in large batches. */
+@Tag("slow")
 class BulkGrowthTest extends SimulatedClusterTest {
   private static final String POLLS = "bordermine.polled.itemsets";
 

@@ -13,11 +13,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Runs the seeded scenarios. The properties {@code firstSeed} and {@code seedCount} select them.
  */
+@Tag("slow")
 class ClusterSimulationTest {
   /** Fewer seeds, as in the repeat of one failure, need not reach every mechanism. */
   private static final int MIN_SEED_COUNT_FOR_COVERAGE = 50;

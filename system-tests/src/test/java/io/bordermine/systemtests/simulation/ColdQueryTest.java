@@ -22,9 +22,11 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Limits the work for the questions that no tier is warm for, and for the ladder. */
+@Tag("slow")
 class ColdQueryTest extends SimulatedClusterTest {
   private static final int ITEM_COUNT = 300;
   private static final Threshold SUPPORT = Threshold.parseSupport("2%");

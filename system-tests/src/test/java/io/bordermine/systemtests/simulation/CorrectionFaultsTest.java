@@ -27,9 +27,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Corrections of receipts and dates under random faults, which the recorded history lacks. */
+@Tag("slow")
 class CorrectionFaultsTest {
   private enum Variant {
     PLAIN,

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The size of the reply log, and what it preserves while coordinators fail. */
+@Tag("slow")
 class ReplyLogSimulationTest extends SimulatedClusterTest {
   private static final int SITE_COUNT = 20;
   private static final int SEGMENT_BYTES = 2048;

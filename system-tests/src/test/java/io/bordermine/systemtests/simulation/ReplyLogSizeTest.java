@@ -20,9 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The coordinators' disks in a busy day, with vectors that are much longer than a refresh. */
+@Tag("slow")
 class ReplyLogSizeTest extends SimulatedClusterTest {
   private static final int ITEM_COUNT = 12;
   private static final int ABSENT_SITE_COUNT = 2;

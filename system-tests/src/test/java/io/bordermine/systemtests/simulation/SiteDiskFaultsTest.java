@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * all nodes of a site but one lose data, and the site must keep the log of that one. The properties
  * {@code firstSeed} and {@code seedCount} select the runs.
  */
+@Tag("slow")
 class SiteDiskFaultsTest {
   @Test
   void longestLogOfAnyNodeSurvives() {

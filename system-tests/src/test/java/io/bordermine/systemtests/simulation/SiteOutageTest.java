@@ -33,11 +33,13 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the tiers keep and build while sites are off, and how a site returns. */
+@Tag("slow")
 class SiteOutageTest extends SimulatedClusterTest {
   private static final String BASKETS = "40x tea jam / 30x tea rye / 20x oat / 6x fig nut / 4x yam";
   private static final Threshold THRESHOLD = Threshold.parseSupport("10%");

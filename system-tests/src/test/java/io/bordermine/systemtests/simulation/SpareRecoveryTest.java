@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both copies of a site lose acknowledged writes that another node still holds. */
+@Tag("slow")
 class SpareRecoveryTest extends SpareSiteTest {
 
   private final Map<Copy, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();

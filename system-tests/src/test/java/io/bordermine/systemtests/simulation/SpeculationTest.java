@@ -11,11 +11,13 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A predicted plan saves steps, and a wrong prediction costs only time. */
+@Tag("slow")
 class SpeculationTest extends SimulatedClusterTest {
   @Test
   void predictedPlanNeedsOneStepAndGivesEstimates() {

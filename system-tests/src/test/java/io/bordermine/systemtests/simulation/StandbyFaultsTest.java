@@ -17,12 +17,14 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Failovers among tiers of overlapping site sets, which have grown apart while sites were off. A
  * follower derives the sums of one such tier from those of another.
  */
+@Tag("slow")
 class StandbyFaultsTest {
   private static final int STEP_COUNT = 100;
 

@@ -23,11 +23,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All tiers together stay within the memory of the coordinator and of each site. */
+@Tag("slow")
 class TierMemoryTest extends SimulatedClusterTest {
   /** What a site with the smallest heap reports. */
   private static final int SITE_CAPACITY = 1 << 20;

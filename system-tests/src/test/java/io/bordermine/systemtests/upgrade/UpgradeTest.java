@@ -24,6 +24,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Starts the current code on the files that each earlier release left when it was killed. */
+@Tag("slow")
 final class UpgradeTest {
   private static final String SITE = "site-000";
   private static final List<String> SITE_PROCESSES = List.of("sites-0", "sites-1", "sites-2");
@@ -82,7 +84,7 @@ final class UpgradeTest {
           "restore",
           "--id=sites-1",
           "--site=" + SITE,
-          "--accept-unverified-end",
+          "--accept-unverified-end=" + (release.compareTo("0.4.0") < 0),
           directory.resolve("backup"));
       cluster.startProcesses();
       assertAnswerUnchanged(client);

@@ -21,11 +21,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The schedules, the query mix and the measures of the workloads for R1 to R12. */
+@Tag("slow")
 class TargetWorkloadTest {
   private static final BigDecimal LOWEST = new BigDecimal("0.00005");
   private static final long SECOND = 1_000_000_000;
