@@ -44,7 +44,10 @@ final class WaitMessages {
       SiteWait wait, String site, List<SiteMember> runningMembers) {
     String nodeId = wait.getMembers(0).getNode().getId();
     String command = "cluster replace-node %s %s".formatted(site, nodeId);
-    if (runningMembers.stream().anyMatch(member -> member.getNode().getId().equals(nodeId))) {
+    if (runningMembers.stream()
+        .anyMatch(member ->
+            member.getNode().getId().equals(nodeId)
+                && !NodeAddresses.isSameMember(member, wait.getMembers(0)))) {
       return ("that node now runs with another machine id or data directory. Undo that or, if the former one is"
               + " gone, run `%s --with %s`")
           .formatted(command, nodeId);
