@@ -345,7 +345,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
-| C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest` |
+| C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest`, `DecodingQueueTest` |
 | C81 | [The nodes of a site ignored the peer addresses of their own bundles](membership/c81-announced-address.md) | Fixed | `LocalityTest`, `FaultHistoryTest` |
 | O131 | [`unlistedUpperBound` rose at a lower threshold](coordinators/o131-bound-at-lower-threshold.md) | Fixed | `SiteOutageTest.unlistedBoundDoesNotRiseWhenAStreamLowersItsThresholdToIt` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |

@@ -16,17 +16,35 @@ of 268,000 itemsets, release 0.4.0 ran out of heap.
 
 The same query now gets `RESULT_TOO_LARGE` after 25 s and three attempts, on a shared machine, and the existing tier stays.
 
+## Decoding during a replay
+
+The first fix failed once in a run of the whole suite on 32 cores: a start with 100 MB ran out of heap. Two stored tiers race for the limit of
+75 MiB. Usually the one of 153,000 itemsets wins, and the one of 743,000 is refused at its plan. That time the large one won. Its plan passed at
+71 MiB, and the next check came only after a vector had been decoded. The workers decoded all 12 vectors at once, and nothing counted that memory.
+
+More threads alone did not reproduce it (2 runs). A log with one large tier, of 773,000 itemsets, did at the first attempt, and is now a test.
+
+| Cause | Fix |
+|---|---|
+| The sums' arrays took the tier over the limit, but vectors were still decoded for it | The size is checked before each record or vector is decoded |
+| Each tier decoded one vector for each worker | All tiers share a `DecodingQueue`, whose tasks take at most half of what the tiers leave of the limit. A larger task runs alone. |
+| The last quarter of a small heap is less than an idle process and one vector need. With only the fixes above, a start with 150 MB had 125 MB live. | The limit leaves at least 64 MiB, which changes it only for heaps below 256 MiB |
+
+With 32 workers, the test starts on that log with eight heaps from 100 to 200 MB, and the largest restore the tier. A task's size is an estimate from
+the arrays that it allocates. With a nearly full limit the replay is serial, and a small tier waits for the queued vectors of a large one.
+
 ## Rejected
 
 | Option | Why |
 |---|---|
 | Divide the free memory among the sites as their limit of excesses | Sites mostly name the same candidates, so 600 of them would be refused far too early |
 | Refuse at the first overflow | A predicted step can overshoot where careful ones fit. The existing three attempts cover that. |
+| Reserve the decoded vectors as part of the tier | A follower would refuse tiers that fit, and which ones would depend on its core count |
 | Catch `OutOfMemoryError` | Any thread may get it, and the JVM is told to exit |
 | Delete the reply log after a crash | It has the only vectors of absent sites |
 
 ## The guarantee
 
-The sizes omit transient memory, such as a decoded vector, so no estimate proves that a start succeeds. A file counts the starts in a row that
+The sizes are estimates, and one vector is decoded whatever its size, so nothing proves that a start succeeds. A file counts the starts in a row that
 ended during their replay, and each from the second on divides the limit by 4. The limit thus reaches a value that fits. A process that is
 killed repeatedly while it loads only loses tiers that can be counted again.

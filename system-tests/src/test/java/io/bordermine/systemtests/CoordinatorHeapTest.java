@@ -33,15 +33,10 @@ final class CoordinatorHeapTest {
 
   @Test
   void oversizedQueryIsRefusedAndOversizedTierIsNotLoaded() throws Exception {
-    try (var cluster =
-            ClusterFixture.startCluster(
-                directory, "--sites=12", "--site-processes=2", "--no-count-ahead");
+    try (var cluster = startCluster();
         var client = cluster.createClient().withRetryTimeout(Duration.ofSeconds(20))) {
       restartWithHeap(cluster, 300);
-      var random = new SplittableRandom(1);
-      client
-          .getSites()
-          .forEach(site -> client.insertBatch(site, "sales", null, createBaskets(random)));
+      insertBaskets(client);
       assertTrue(runQuery(client, 5).isExact());
 
       var error = assertThrows(BordermineException.class, () -> runQuery(client, 1));
@@ -56,11 +51,52 @@ final class CoordinatorHeapTest {
     }
   }
 
+  /** No second tier takes a part of the limit, and there are more workers than vectors. */
+  @Test
+  void tierNearTheLimitDoesNotFillTheHeapWhileItsVectorsAreDecoded() throws Exception {
+    try (var cluster = startCluster();
+        var client = cluster.createClient().withRetryTimeout(Duration.ofSeconds(20))) {
+      restartWithHeap(cluster, 2000);
+      insertBaskets(client);
+      assertTrue(runQuery(client, 2).itemsetCount() > 500_000);
+      cluster.killProcess(COORDINATOR);
+      Path snapshot = cluster.snapshotDisk(COORDINATOR);
+
+      for (int mebibytes : new int[] {100, 110, 120, 130, 150, 165, 180, 200}) {
+        cluster.restoreDisk(COORDINATOR, snapshot);
+        startWithHeap(cluster, mebibytes, "-XX:ActiveProcessorCount=32");
+        assertTrue(runQuery(client, 100).isExact());
+        cluster.killProcess(COORDINATOR);
+      }
+      String log = cluster.readLog(COORDINATOR);
+      assertTrue(
+          log.lines().anyMatch(line -> line.matches(".*Restored a tier .* \\d{6} itemsets")), log);
+      assertFalse(log.contains("OutOfMemoryError"), log);
+    }
+  }
+
+  private ClusterFixture startCluster() throws Exception {
+    return ClusterFixture.startCluster(
+        directory, "--sites=12", "--site-processes=2", "--no-count-ahead");
+  }
+
+  private static void insertBaskets(BordermineClient client) {
+    var random = new SplittableRandom(1);
+    client
+        .getSites()
+        .forEach(site -> client.insertBatch(site, "sales", null, createBaskets(random)));
+  }
+
   private void restartWithHeap(ClusterFixture cluster, int mebibytes) throws Exception {
     cluster.killProcess(COORDINATOR);
+    startWithHeap(cluster, mebibytes, "");
+  }
+
+  private void startWithHeap(ClusterFixture cluster, int mebibytes, String jvmOptions)
+      throws Exception {
     Files.writeString(
         JvmOptions.getFile(directory, COORDINATOR),
-        "-Xmx%dm -XX:+UseG1GC -XX:+ExitOnOutOfMemoryError".formatted(mebibytes));
+        "-Xmx%dm -XX:+UseG1GC -XX:+ExitOnOutOfMemoryError %s".formatted(mebibytes, jvmOptions));
     cluster.startProcesses(COORDINATOR);
   }
 

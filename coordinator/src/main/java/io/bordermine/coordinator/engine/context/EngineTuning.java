@@ -36,12 +36,19 @@ public record EngineTuning(
     Duration minStepTimeout,
     Duration checkpointInterval,
     int logSegmentBytes) {
+  /** An idle coordinator and the decoding of one vector need this much, however small the heap. */
+  private static final long MIN_RESERVED_HEAP_BYTES = 64 << 20;
+
   public static final EngineTuning DEFAULT = createForHeap(4L << 30);
 
-  /** Leaves the other half of the heap to replies, snapshots and downloads in progress. */
+  /**
+   * Leaves the other half of the heap to replies, snapshots and downloads in progress. A heap below
+   * 256 MiB gives the tiers less, so that their hard limit, 3/2 of {@code memoryBytes}, leaves
+   * {@link #MIN_RESERVED_HEAP_BYTES}.
+   */
   public static EngineTuning createForHeap(long heapBytes) {
     return new EngineTuning(
-        heapBytes / 2,
+        Math.clamp((heapBytes - MIN_RESERVED_HEAP_BYTES) * 2 / 3, heapBytes / 8, heapBytes / 2),
         200_000,
         5,
         1000,

@@ -51,7 +51,8 @@ public final class CountSums {
     sizeCheck = check;
   }
 
-  private void checkSize() {
+  /** Runs the check of {@link #setSizeCheck}. It may overlap with additions. */
+  public void checkSize() {
     sizeCheck.accept(StepPlanner.estimateByteSize(this, totals.getCapacity()));
   }
 

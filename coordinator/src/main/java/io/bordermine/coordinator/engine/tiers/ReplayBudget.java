@@ -27,6 +27,9 @@ final class ReplayBudget {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplayBudget.class);
 
+  /** The other half of the free bytes is for the excesses that the running tasks add. */
+  final DecodingQueue decodingQueue = new DecodingQueue(() -> getFreeBytes() / 2);
+
   private final NodeRuntime runtime;
   private final long unfinishedCount;
   private final long maxByteSize;
@@ -97,6 +100,10 @@ final class ReplayBudget {
     }
     byteSizesByTier.put(tierId, byteSize);
     totalByteSize += byteSize;
+  }
+
+  private synchronized long getFreeBytes() {
+    return maxByteSize - totalByteSize;
   }
 
   synchronized void releaseAllTiers() {

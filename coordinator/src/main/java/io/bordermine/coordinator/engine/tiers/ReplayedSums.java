@@ -43,9 +43,16 @@ final class ReplayedSums {
   /** A reply in transit is for one of this many last versions. */
   private static final int RECENT_VERSION_COUNT = 64;
 
+  /** A decoded report has its counts in two dense and two sparse forms. */
+  private static final int REPORT_BYTES_PER_ITEMSET = 52;
+
+  /** An excess takes about a byte in the log, and 16 bytes in each copy of a decoded report. */
+  private static final int REPORT_BYTES_PER_STORED_BYTE = 64;
+
   private final NodeRuntime runtime;
   private final ReplyLog log;
   private final Executor workers;
+  private final DecodingQueue queue;
   private final CountSums sums;
   private final LongConsumer sizeCheck;
   private final Map<Long, PlanVersion> versions = new ConcurrentHashMap<>();
@@ -89,11 +96,17 @@ final class ReplayedSums {
   }
 
   /** {@code sizeCheck} is that of {@link CountSums#setSizeCheck}. */
-  ReplayedSums(NodeRuntime runtime, ReplyLog log, LongConsumer sizeCheck) {
-    this(runtime, log, new CountSums(1), sizeCheck);
+  ReplayedSums(NodeRuntime runtime, ReplyLog log, DecodingQueue queue, LongConsumer sizeCheck) {
+    this(runtime, log, queue, new CountSums(1), sizeCheck);
   }
 
-  private ReplayedSums(NodeRuntime runtime, ReplyLog log, CountSums sums, LongConsumer sizeCheck) {
+  private ReplayedSums(
+      NodeRuntime runtime,
+      ReplyLog log,
+      DecodingQueue queue,
+      CountSums sums,
+      LongConsumer sizeCheck) {
+    this.queue = queue;
     this.sizeCheck = sizeCheck;
     sums.setSizeCheck(sizeCheck);
     this.runtime = runtime;
@@ -104,7 +117,7 @@ final class ReplayedSums {
   }
 
   ReplayedSums copy(LongConsumer copySizeCheck) {
-    ReplayedSums copy = new ReplayedSums(runtime, log, sums.copy(), copySizeCheck);
+    ReplayedSums copy = new ReplayedSums(runtime, log, queue, sums.copy(), copySizeCheck);
     copy.versions.putAll(versions);
     copy.otherPlans.putAll(otherPlans);
     copy.lostSites.addAll(lostSites);
@@ -283,9 +296,13 @@ final class ReplayedSums {
   }
 
   private CompletableFuture<Void> addReport(LoggedContribution contribution, int sign) {
-    return createReportReader(contribution, workers)
-        .get()
-        .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), workers);
+    return submitDecoding(
+        (long) REPORT_BYTES_PER_ITEMSET * plan.getPlan().size()
+            + REPORT_BYTES_PER_STORED_BYTE * contribution.vector().countBytes(),
+        () ->
+            createReportReader(contribution, workers)
+                .get()
+                .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), workers));
   }
 
   /** Returns a task that decodes a vector. It may overlap with later operations. */
@@ -300,7 +317,18 @@ final class ReplayedSums {
   }
 
   private CompletableFuture<Void> useReply(Chunk chunk, Consumer<Reply> action) {
-    return log.readPayload(chunk, Reply.parser(), workers).thenAcceptAsync(action, workers);
+    // The record and its parsed copy, and a byte for each itemset if it has dense decrements.
+    return submitDecoding(
+        2 * chunk.countBytes() + plan.getPlan().size(),
+        () -> log.readPayload(chunk, Reply.parser(), workers).thenAcceptAsync(action, workers));
+  }
+
+  /** Decodes nothing for a tier that already exceeds its limit. */
+  private CompletableFuture<Void> submitDecoding(
+      long byteSize, Supplier<CompletableFuture<Void>> task) {
+    return queue.submitTask(
+        byteSize,
+        () -> CompletableFuture.runAsync(sums::checkSize, workers).thenCompose(_ -> task.get()));
   }
 
   /** One worker stays free for the other tiers. */

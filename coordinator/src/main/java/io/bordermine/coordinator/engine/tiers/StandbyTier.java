@@ -306,7 +306,8 @@ final class StandbyTier {
     List<Change> changes = start == null ? List.of() : List.copyOf(history);
     CompletableFuture<ReplayedSums> empty =
         loadPlans(
-            CompletableFuture.completedFuture(new ReplayedSums(runtime, log, this::reserveBytes)),
+            CompletableFuture.completedFuture(
+                new ReplayedSums(runtime, log, budget.decodingQueue, this::reserveBytes)),
             changes);
     if (start == null) {
       List<LoggedContribution> summed =
