@@ -15,10 +15,8 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Coordinator recovery from an old or empty disk](decisions/coordinator-recovery.md)
 - [Checkpoints and attachments outside the Raft log](decisions/coordinator-values.md)
 - [Replacing a site copy](decisions/copy-replacement.md)
-- [Replacing a machine when the site is the authority](decisions/replacing-a-machine.md)
 - [The count codec](decisions/count-codec.md)
 - [The counting kernel](decisions/counting-kernel.md)
-- [No clock destroys data](decisions/retention.md)
 - [Credentials](decisions/credentials.md)
 - [Rows that are stored when they are read](decisions/deferred-rows.md)
 - [Drift summaries](decisions/drift-summaries.md)
@@ -46,13 +44,13 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Loading from Python](decisions/python-loading.md)
 - [Stages, timeouts and answers that only improve](decisions/query-progress.md)
 - [Receipt identity](decisions/receipt-identity.md)
+- [Replacing a machine when the site is the authority](decisions/replacing-a-machine.md)
 - [The replica is inside the site](decisions/replica-inside-the-site.md)
 - [Marks, leadership ids and settings that a site replicates like a write](decisions/replicated-marks.md)
-- [A leader with a slow disk hands over](decisions/slow-leader-disk.md)
-- [Heap limits for a step and for the replay of stored tiers](decisions/tier-memory-limits.md)
 - [The reply log, and followers that keep every tier](decisions/reply-log.md)
 - [One client's retained results, and pages of saved ones](decisions/result-budgets.md)
 - [Delivering and retaining results](decisions/result-delivery.md)
+- [No clock destroys data](decisions/retention.md)
 - [Rules on approximate results](decisions/rule-intervals.md)
 - [Filters, rules and top-k on a mined result](decisions/rules-and-filters.md)
 - [The schema decides whether a table is read](decisions/schema-decides-reading.md)
@@ -67,12 +65,15 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Memory and restart of a site node](decisions/site-memory.md)
 - [Steps, restarts and expiries at a site](decisions/site-steps.md)
 - [Plan versions, scopes and scheduling at a site](decisions/site-versions.md)
+- [A leader with a slow disk hands over](decisions/slow-leader-disk.md)
 - [Masking small counts](decisions/small-counts.md)
 - [The cost of a small step](decisions/small-steps.md)
 - [Paging a sorted result](decisions/sorted-pages.md)
 - [Speculation: one scan instead of eleven](decisions/speculation.md)
 - [Caps as a function of the count](decisions/stateless-caps.md)
+- [One queue of test classes](decisions/test-queue.md)
 - [Test reliability](decisions/test-reliability.md)
+- [Heap limits for a step and for the replay of stored tiers](decisions/tier-memory-limits.md)
 - [Independent tiers, and freshness apart from counting](decisions/tiers-and-probes.md)
 - [The node transport](decisions/transport.md)
 - [Answering after a coordinator restart while a site is off](decisions/uncertain-sites.md)

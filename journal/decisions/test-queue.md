@@ -1,0 +1,31 @@
+# One queue of test classes
+
+**Problem.** `bin/test` took 33 minutes on 32 cores. Maven starts a module only after the tests of its dependencies, so `coordinator`, `cli`, `system-tests` and Python ran as a
+chain, and only `system-tests` forked.
+
+| Option | Why not |
+|---|---|
+| Forks in every module | The chain stays, and each module ends with its slowest class |
+| One Maven process for each module, after one build | Maven 3.8 resolves a sibling only if the same run has compiled it, so each process would regenerate the protobuf sources under the others |
+| One Surefire execution over all modules' classes | One working directory and one class path: `ArchitectureTest` and the logging and JUnit settings of `system-tests` would apply to every test |
+
+None of these was timed. **Chosen:** Maven lints, compiles and writes each module's class path once. Then each class runs in its own JVM through JUnit's console launcher, in one queue with
+the Python client, slow classes first. There is one job for every two cores. Simulations use every core and no real clock, so they run at a lower priority than tests with
+real timeouts. The console's three parts are three classes. Arguments still go to Maven, for single tests.
+
+| Run on 32 cores, shared with other builds | Seconds |
+|---|---|
+| The build with static analysis | 86 to 94 |
+| The tests of 0.4.0 in the queue, at a load average near 100 | 768 |
+| After the redesigns, with eight failing classes that waited for their timeouts | 1,009 |
+
+A class has the tag `slow` if it took 65 s or more in one of those runs.
+
+**What went wrong.**
+
+- `xargs grep -l` exits with 123 without a match, which ended the first run after one job.
+- Maven's `--quiet` hides the warnings that `failOnWarning` fails on. The build now logs everything, and prints all but `[INFO]` after a failure.
+- One browser test found a paused site healthy. Seven repeats of its pauses showed no fault. The run had been started in the background, and its shell ended at about that second: the kernel
+  sends SIGCONT to the stopped members of a process group that becomes orphaned. Start a background run with `setsid`.
+
+**What bounds it.** `UpgradeTest` runs its cases in turn, because the stored clusters fix their ports.
