@@ -58,3 +58,14 @@ The first version of the L65 scenario passed on 0.4.0: its two dates had equal r
 | The model | Wrong guesses where the contract was silent: a repeated void is not unmatched; a till's write does not keep a day rule alive, and is no change if it is wholly skipped; an adoption is refused beside ids with another number of values |
 
 The first generator reached the refusal of an expiry with shared receipts once in 384 seeds. It now expires the sources that a seed has used, and often stays on one partition: 53 times in 2,000.
+
+## Measured
+
+All on a shared machine at a load average of 50 to 180.
+
+| Run | Cores | Result |
+|---|---|---|
+| The default 48 seeds | 11 and 2 | Passed in 37 s and 125 s |
+| Seeds 48 to 2047, first run | 11 | 6 failed: 2 for the adopted id fields above, and 4 for the reply to an equal overwrite, in which the window was right |
+| Second run | 11 | Seed 1144 failed. The model expected named fields in the ids of an overwritten batch that had never been adopted. |
+| Third run, at 06b68906 | 11 | All passed in 699 s: 56,112 single commands, 21,536 of them during a node's fault, 4,768 killed clients and 3,889 concurrent pairs. All 15 reasons for a refusal occurred. One seed was reset after a slow refusal. |
