@@ -361,3 +361,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](tests/t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
 | T7 | [A console test assumed which node is the spare](tests/t7-console-spare-role.md) | Fixed | `outages.test.js` |
 | T8 | [Four tests were weaker than the redesigns required](tests/t8-weaker-after-redesign.md) | Fixed | `MonotonicCutTest`, `ClockJumpTest` |
+| T190 | [The test's operator accepted a lost addition, and its history did not record that](tests/t190-accepted-retirement.md) | Fixed | `MembershipFaultsTest` |

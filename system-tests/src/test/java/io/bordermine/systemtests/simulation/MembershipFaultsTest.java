@@ -41,7 +41,7 @@ class MembershipFaultsTest {
     Simulation simulation = cluster.simulation;
     RandomGenerator random = simulation.getRandom();
     for (int step = 0; step < 150; step++) {
-      cluster.acceptLostChanges();
+      administrator.acceptLostChanges();
       Site site = faults.chooseElement(cluster.sites);
 
       switch (random.nextInt(20)) {

@@ -56,6 +56,15 @@ final class RandomAdministrator {
     }
   }
 
+  /** Accepting a disk from before a retired site was added again retires that site. */
+  void acceptLostChanges() {
+    cluster.acceptLostChanges(() -> {
+      if (cluster.getLeader().getStore().findAssignment(transientSite.id()).isEmpty()) {
+        client.history.startAbsence(transientSite);
+      }
+    });
+  }
+
   /** A command may declare the disk of its node lost. */
   private CompletableFuture<?> changeNode(BiFunction<Site, Copy, CompletableFuture<?>> command) {
     Site site = faults.chooseElement(cluster.sites);

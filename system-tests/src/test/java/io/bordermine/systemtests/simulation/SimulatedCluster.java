@@ -302,10 +302,15 @@ final class SimulatedCluster {
 
   /**
    * Accepts the changes that a single coordinator has lost, as {@code confirm-cut} does, without
-   * confirming any site. Its configuration has already repeated each lost addition. A refusal that
-   * no old or empty disk explains fails the test.
+   * confirming any site. Its configuration has already repeated each lost first addition. A refusal
+   * that no old or empty disk explains fails the test.
    */
   void acceptLostChanges() {
+    acceptLostChanges(() -> {});
+  }
+
+  /** Calls {@code onAcceptance} just before a refusal ends. */
+  void acceptLostChanges(Runnable onAcceptance) {
     Coordinator leader = getLeader();
     if (raft != null || !leader.machine.isRunning()) {
       return;
@@ -315,6 +320,7 @@ final class SimulatedCluster {
       assertTrue(
           replacementCount > checkedReplacementCount || lossUndetected,
           "the coordinator refuses queries, although its disk has lost no change");
+      onAcceptance.run();
       var _ = leader.getStore().getDocuments().deleteDocument(LossNotice.DOCUMENT_NAME);
       simulation.runFor(Duration.ofMillis(100));
     } else {
