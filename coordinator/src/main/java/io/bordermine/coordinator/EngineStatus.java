@@ -18,6 +18,11 @@ public record EngineStatus(
     List<TierStatus> tiers,
     List<FrequentSetStatus> frequentSets,
     List<SiteStatus> sites) {
+  /** Includes the writes that the sites have reported and no answer has published yet. */
+  public long countLatestBaskets() {
+    return sites.stream().mapToLong(site -> site.countLatestBaskets(published)).sum();
+  }
+
   /**
    * One plan and its totals.
    *
@@ -61,7 +66,11 @@ public record EngineStatus(
       String blockingReason,
       SiteDirective directive,
       boolean publishedPositionKnown,
-      List<NodeStatus> copies) {}
+      List<NodeStatus> copies) {
+    public long countLatestBaskets(Cut published) {
+      return SitePosition.max(latest, published.getPosition(site)).getBasketCount();
+    }
+  }
 
   /**
    * One copy of a site that has connected since this coordinator started.

@@ -1,8 +1,8 @@
 package io.bordermine.benchmarks.delivery;
 
 import io.bordermine.client.ResultParser;
-import io.bordermine.coordinator.api.LeaderRouter;
 import io.bordermine.coordinator.api.QueryApi;
+import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
 import io.bordermine.coordinator.state.documents.InMemoryDocumentStore;
 import io.bordermine.runtime.security.CertificateAuthority;

@@ -3,7 +3,7 @@ package io.bordermine.cli.backup;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
-import io.bordermine.coordinator.api.DocumentArchive;
+import io.bordermine.coordinator.api.administration.DocumentArchive;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;

@@ -9,6 +9,7 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
+import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.state.documents.InMemoryDocumentStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;

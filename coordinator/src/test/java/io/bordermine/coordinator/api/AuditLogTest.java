@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.api.disclosure.AuditLog;
+import io.bordermine.coordinator.api.disclosure.AuditQuota;
 import io.bordermine.core.BordermineException;
 import io.bordermine.runtime.security.Token;
 import java.io.IOException;

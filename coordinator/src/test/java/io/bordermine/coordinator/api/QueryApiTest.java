@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.github.luben.zstd.ZstdInputStream;
+import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.bordermine.coordinator.api.http.LeaderRouter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.api.documents.Documents;
+import io.bordermine.coordinator.api.endpoints.SavedResults;
+import io.bordermine.coordinator.api.endpoints.SavedView;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;

@@ -9,6 +9,7 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
+import io.bordermine.coordinator.api.disclosure.AuditLog;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;

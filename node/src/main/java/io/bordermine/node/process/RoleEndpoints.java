@@ -1,9 +1,9 @@
 package io.bordermine.node.process;
 
-import io.bordermine.coordinator.api.LeaderRouter;
-import io.bordermine.coordinator.api.MembershipApi;
 import io.bordermine.coordinator.api.QueryApi;
-import io.bordermine.coordinator.api.SettingsApi;
+import io.bordermine.coordinator.api.administration.MembershipApi;
+import io.bordermine.coordinator.api.administration.SettingsApi;
+import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;

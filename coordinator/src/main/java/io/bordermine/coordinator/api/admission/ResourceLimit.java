@@ -1,0 +1,214 @@
+package io.bordermine.coordinator.api.admission;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.javalin.http.Handler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A bounded quantity, such as concurrent requests or bytes. A request that does not fit takes the
+ * share of a stalled client, or waits briefly, or is refused.
+ */
+public final class ResourceLimit {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+  private static final long STALL_CHECK_INTERVAL_MILLIS = 50;
+  private static final int MAX_WAITER_COUNT = 256;
+
+  /**
+   * A quarter more than the capacity is reserved for clients that hold at most a sixteenth each.
+   */
+  private static final int RESERVE_DIVISOR = 4;
+
+  private static final int SMALL_SHARE_DIVISOR = 16;
+
+  private final long capacity;
+  private final String unit;
+  private final Set<Reservation> holders = new HashSet<>();
+  private final Map<String, Long> usedByClient = new HashMap<>();
+
+  /** In order of arrival. */
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  private long used;
+
+  private record Waiter(Reservation reservation, long amount, CountDownLatch granted) {}
+
+  public ResourceLimit(long capacity, String unit) {
+    this.capacity = capacity;
+    this.unit = unit;
+  }
+
+  public long getCapacity() {
+    return capacity;
+  }
+
+  /** Returns a handler that holds one unit while {@code handler} runs. */
+  public Handler limitHandler(Handler handler) {
+    return context -> {
+      try (Reservation reservation = createReservation(ClientConnection.of(context))) {
+        reservation.resize(1);
+        handler.handle(context);
+      }
+    };
+  }
+
+  public Reservation createReservation(ClientConnection connection) {
+    return new Reservation(connection);
+  }
+
+  /** Returns the longest-stalled holders whose shares the waiters need, each only once. */
+  private synchronized List<ClientConnection> selectStalledClients() {
+    long shortage =
+        used
+            - capacity
+            + waiters.stream()
+                .mapToLong(waiter -> waiter.amount() - waiter.reservation().amount)
+                .sum()
+            - holders.stream()
+                .filter(holder -> holder.aborted)
+                .mapToLong(holder -> holder.amount)
+                .sum();
+    List<Reservation> stalled =
+        holders.stream()
+            .filter(holder -> !holder.aborted)
+            .map(holder -> Map.entry(holder, holder.connection.getStallTime()))
+            .filter(stall -> stall.getValue().compareTo(STALL_TIMEOUT) >= 0)
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .toList();
+    List<ClientConnection> selected = new ArrayList<>();
+    for (Reservation holder : stalled.reversed()) {
+      if (shortage > 0) {
+        shortage -= holder.amount;
+        holder.aborted = true;
+        selected.add(holder.connection);
+      }
+    }
+    return selected;
+  }
+
+  private BordermineException createOverloadError() {
+    return new BordermineException(
+        ErrorCode.OVERLOADED,
+        "the coordinator has reached its limit of %d %s".formatted(capacity, unit));
+  }
+
+  /** One request's share, which is initially zero. */
+  public final class Reservation implements AutoCloseable {
+    private final ClientConnection connection;
+    private long amount;
+    private boolean aborted;
+    private boolean indefinite;
+
+    private Reservation(ClientConnection connection) {
+      this.connection = connection;
+    }
+
+    public void resize(long newAmount) {
+      if (newAmount > capacity) {
+        throw new BordermineException(
+            ErrorCode.RESULT_TOO_LARGE,
+            "the request exceeds the limit of %d %s; request fewer rows".formatted(capacity, unit));
+      }
+      var waiter = new Waiter(this, newAmount, new CountDownLatch(1));
+      synchronized (ResourceLimit.this) {
+        if (tryResize(newAmount)) {
+          waiters.removeIf(Reservation::tryGrant);
+          return;
+        }
+        if (waiters.size() >= MAX_WAITER_COUNT) {
+          throw createOverloadError();
+        }
+        waiters.add(waiter);
+      }
+      awaitGrant(waiter);
+    }
+
+    /**
+     * Adds {@code increment} if that needs no waiting and at most half of the capacity is then
+     * used.
+     */
+    public boolean tryGrowOptionally(long increment) {
+      synchronized (ResourceLimit.this) {
+        return used + increment <= capacity / 2 && tryResize(amount + increment);
+      }
+    }
+
+    /**
+     * Keeps the share for a request without a timeout. Returns false if the client's shares of that
+     * kind would exceed half of the capacity, because waiting for them would not help other
+     * clients.
+     */
+    boolean tryHoldIndefinitely() {
+      synchronized (ResourceLimit.this) {
+        long heldAmount =
+            holders.stream()
+                .filter(holder ->
+                    holder.indefinite
+                        && holder.connection.getClientId().equals(connection.getClientId()))
+                .mapToLong(holder -> holder.amount)
+                .sum();
+        indefinite = amount == 0 || heldAmount + amount <= capacity / 2;
+        return indefinite;
+      }
+    }
+
+    private void awaitGrant(Waiter waiter) {
+      long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+      try {
+        do {
+          selectStalledClients().forEach(ClientConnection::abortRequest);
+        } while (!waiter.granted().await(STALL_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+            && System.nanoTime() - deadlineNanos < 0);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      synchronized (ResourceLimit.this) {
+        if (waiters.remove(waiter)) {
+          throw createOverloadError();
+        }
+      }
+    }
+
+    private static boolean tryGrant(Waiter waiter) {
+      boolean granted = waiter.reservation().tryResize(waiter.amount());
+      if (granted) {
+        waiter.granted().countDown();
+      }
+      return granted;
+    }
+
+    private boolean tryResize(long newAmount) {
+      long change = newAmount - amount;
+      long share = usedByClient.getOrDefault(connection.getClientId(), 0L) + change;
+      long reserve = share <= capacity / SMALL_SHARE_DIVISOR ? capacity / RESERVE_DIVISOR : 0;
+      if (change > 0 && used + change > capacity + reserve) {
+        return false;
+      }
+      used += change;
+      amount = newAmount;
+      usedByClient.compute(connection.getClientId(), (_, _) -> share == 0 ? null : share);
+      if (amount == 0) {
+        holders.remove(this);
+      } else {
+        holders.add(this);
+      }
+      return true;
+    }
+
+    @Override
+    public void close() {
+      resize(0);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.bordermine.coordinator.api.disclosure;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.security.Token;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.server.Requests;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Appends one JSON line for each request that asks the sites for counts. Thread-safe. */
+public final class AuditLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
+  private static final long DEFAULT_MAX_FILE_BYTES = 64 << 20;
+  private static final int MAX_FILE_COUNT = 16;
+
+  /** A longer field is truncated, so that few requests cannot displace the earlier lines. */
+  private static final int MAX_FIELD_LENGTH = 8192;
+
+  /** A request with more fields, or a longer name, is refused. */
+  private static final int MAX_FIELD_COUNT = 32;
+
+  private static final int MAX_NAME_LENGTH = 100;
+
+  private final AuditQuota quota = new AuditQuota(System::nanoTime);
+  private final Path file;
+  private final long maxFileBytes;
+
+  private record Line(
+      String time,
+      String serial,
+      String role,
+      String address,
+      String path,
+      Map<String, Object> request) {}
+
+  public AuditLog(Path file) {
+    this(file, DEFAULT_MAX_FILE_BYTES);
+  }
+
+  public AuditLog(Path file, long maxFileBytes) {
+    this.file = file;
+    this.maxFileBytes = maxFileBytes;
+  }
+
+  /** Does nothing in a cluster without tokens. */
+  public void recordRequest(Context context, JsonNode body) {
+    Requests.findToken(context)
+        .ifPresent(
+            token -> recordRequest(token, context.req().getRemoteAddr(), context.path(), body));
+  }
+
+  /** Fails with {@code UNAVAILABLE} if the line cannot be written. */
+  public void recordRequest(Token token, String address, String path, JsonNode body) {
+    var line =
+        new Line(
+            Instant.now().toString(),
+            token.serial().toString(16),
+            token.role().toString(),
+            address,
+            path,
+            truncateFields(body, true));
+    String text = JsonMapper.shared().writeValueAsString(line) + "\n";
+    quota.chargeBytes(line.serial() + "@" + address, text.getBytes(StandardCharsets.UTF_8).length);
+    try {
+      appendLine(text);
+    } catch (IOException e) {
+      LOGGER.warn("cannot append to {}: {}", file, e.toString());
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "the coordinator cannot write its audit log; see its log");
+    }
+  }
+
+  /** Truncates each field by itself, so that padding in one cannot hide another. */
+  private static Map<String, Object> truncateFields(JsonNode object, boolean hasScopes) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    object
+        .propertyStream()
+        .limit(MAX_FIELD_COUNT)
+        .forEach(field -> {
+          String name = field.getKey();
+          JsonNode value = field.getValue();
+          fields.put(
+              name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)),
+              hasScopes && Set.of("scope", "baseScope").contains(name) && value.isObject()
+                  ? truncateFields(value, false)
+                  : truncateValue(value));
+        });
+    return fields;
+  }
+
+  private static Object truncateValue(JsonNode value) {
+    // Repeated entries of a list do not change a request.
+    Set<String> seen = new HashSet<>();
+    JsonNode distinct =
+        value.isArray() && value.toString().length() > MAX_FIELD_LENGTH
+            ? JsonMapper.shared()
+                .createArrayNode()
+                .addAll(value.valueStream().filter(entry -> seen.add(entry.toString())).toList())
+            : value;
+    String text = distinct.toString();
+    return text.length() <= MAX_FIELD_LENGTH
+        ? distinct
+        : text.substring(0, MAX_FIELD_LENGTH) + "...";
+  }
+
+  /** Syncs outside the lock, so that concurrent requests share a flush of the disk. */
+  private void appendLine(String line) throws IOException {
+    try (RandomAccessFile output = writeLine(line)) {
+      output.getChannel().force(false);
+    }
+  }
+
+  private synchronized RandomAccessFile writeLine(String line) throws IOException {
+    if (file.toFile().length() >= maxFileBytes) {
+      for (int index = MAX_FILE_COUNT - 1; index > 0; index--) {
+        if (Files.exists(getFile(index - 1))) {
+          Files.move(getFile(index - 1), getFile(index), StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+    }
+    var output = new RandomAccessFile(file.toFile(), "rw");
+    try {
+      if (output.length() == 0) {
+        FileDisk.syncPath(file.toAbsolutePath().resolveSibling(""));
+      }
+      // A power loss or a full disk can leave a partial line, which must not swallow this one.
+      output.seek(Math.max(0, output.length() - 1));
+      int lastByte = output.read();
+      output.write(
+          ((lastByte < 0 || lastByte == '\n' ? "" : "\n") + line).getBytes(StandardCharsets.UTF_8));
+      return output;
+    } catch (IOException e) {
+      output.close();
+      throw e;
+    }
+  }
+
+  private Path getFile(int index) {
+    return index == 0 ? file : Path.of(file + "." + index);
+  }
+}

@@ -1,0 +1,47 @@
+package io.bordermine.coordinator.api.documents;
+
+import io.bordermine.coordinator.api.http.RequestParameters;
+import io.bordermine.core.Validation;
+import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A scope as a client wrote it. Absent fields are null. */
+public record ScopeRequest(
+    @Nullable List<String> sites,
+    @Nullable String siteGroup,
+    @Nullable LocalDate fromDate,
+    @Nullable LocalDate toDate,
+    @Nullable String level) {
+  private static final ScopeRequest ALL = new ScopeRequest(null, null, null, null, null);
+
+  public static ScopeRequest readField(RequestParameters parameters, String name) {
+    return parameters
+        .findField(name)
+        .map(json -> readObject(new RequestParameters(name, json)))
+        .orElse(ALL);
+  }
+
+  private static ScopeRequest readObject(RequestParameters fields) {
+    var scope =
+        new ScopeRequest(
+            fields.findField("sites").map(_ -> fields.getStrings("sites")).orElse(null),
+            fields.findText("siteGroup").orElse(null),
+            Validation.parseDate("fromDate", fields.findText("fromDate").orElse(null)),
+            Validation.parseDate("toDate", fields.findText("toDate").orElse(null)),
+            fields.findText("level").orElse(null));
+    fields.rejectUnknownNames();
+    Validation.checkArgument(
+        scope.sites == null || !scope.sites.isEmpty(),
+        "sites must name at least one site; omit it for all sites");
+    Validation.checkDateRange(scope.fromDate, scope.toDate);
+    return scope;
+  }
+
+  /** Returns the fields that are present. */
+  ObjectNode toJson() {
+    return JsonMapper.shared().<ObjectNode>valueToTree(this).removeNulls();
+  }
+}

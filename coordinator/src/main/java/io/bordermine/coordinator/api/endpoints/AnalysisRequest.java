@@ -1,0 +1,31 @@
+package io.bordermine.coordinator.api.endpoints;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.api.documents.ResolvedScope;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.ItemsetFilter;
+import java.time.Duration;
+
+/** A request with one answer, which counts further itemsets at the cut of a query. */
+interface AnalysisRequest {
+  Threshold threshold();
+
+  ItemsetFilter filter();
+
+  Duration timeout();
+
+  QueryEngine.AllowLag allowLag();
+
+  boolean heartbeats();
+
+  default QueryEngine.Query toEngineQuery(ResolvedScope queriedScope) {
+    return new QueryEngine.Query(
+        threshold(),
+        allowLag(),
+        timeout(),
+        true,
+        allowLag() == QueryEngine.AllowLag.UNREACHABLE,
+        queriedScope.engineScope(),
+        QueryRequest.toRestriction(filter()));
+  }
+}

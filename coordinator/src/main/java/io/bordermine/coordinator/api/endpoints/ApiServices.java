@@ -1,0 +1,46 @@
+package io.bordermine.coordinator.api.endpoints;
+
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.api.delivery.ResultWorkspace;
+import io.bordermine.coordinator.api.disclosure.AuditLog;
+import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.documents.ScopeResolver;
+import io.bordermine.coordinator.api.http.RequestParameters;
+import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.javalin.http.Context;
+import java.io.IOException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What the endpoints of one coordinator share. */
+public record ApiServices(
+    QueryEngine engine,
+    ResultStore results,
+    ResultWorkspace workspace,
+    DisclosurePolicy disclosure,
+    ScopeResolver scopes,
+    AuditLog audit) {
+  /** Reads the body of a request for counts, and records it before it is checked. */
+  RequestParameters readAuditedBody(Context context) throws IOException {
+    RequestParameters parameters;
+    try {
+      parameters = RequestParameters.readBody(context);
+    } catch (BordermineException e) {
+      audit.recordRequest(context, JsonMapper.shared().createObjectNode());
+      throw e;
+    }
+    audit.recordRequest(context, parameters.getFields());
+    return parameters;
+  }
+
+  /** Leases a result that the current request has just stored. */
+  ResultStore.Lease leaseNewResult(String resultId) {
+    ResultStore.Lease lease = results.findResult(resultId);
+    if (lease == null) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "the result expired while the coordinator was paused");
+    }
+    return lease;
+  }
+}

@@ -1,0 +1,403 @@
+package io.bordermine.coordinator.api.endpoints;
+
+import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.api.admission.ClientConnection;
+import io.bordermine.coordinator.api.delivery.PageRequest;
+import io.bordermine.coordinator.api.delivery.ResultWorkspace;
+import io.bordermine.coordinator.api.disclosure.SavedScopes;
+import io.bordermine.coordinator.api.documents.Documents;
+import io.bordermine.coordinator.api.http.JsonReplies;
+import io.bordermine.coordinator.api.http.QueryParameters;
+import io.bordermine.coordinator.api.http.RequestParameters;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultArchive;
+import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.runtime.security.Token;
+import io.bordermine.server.Requests;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Serves {@code /v1/saved-results}. */
+public final class SavedResultEndpoints {
+  private static final int MAX_RESULT_COUNT = 1000;
+
+  /** Leaves room for the catalog and the site groups. */
+  private static final int MAX_DESCRIPTION_BYTES = DocumentStore.MAX_TOTAL_BYTES / 2;
+
+  /** Masking changes these fields, so they are not stored. */
+  private static final List<String> TOKEN_DEPENDENT_FIELDS =
+      List.of("hasIntervals", "itemBasketCount");
+
+  private final ApiServices services;
+  private final SavedResults saved;
+  private final DocumentStore store;
+
+  /** Two requests for one name would both find it unused. */
+  private final Set<String> pendingNames = ConcurrentHashMap.newKeySet();
+
+  public SavedResultEndpoints(ApiServices services, SavedResults saved) {
+    this.services = services;
+    this.saved = saved;
+    store = saved.store();
+  }
+
+  public void handleList(Context context) {
+    Requests.rejectQueryParameters(context);
+    List<DocumentStore.Document> documents = store.listDocuments(SavedResults.DOCUMENT_PREFIX);
+    // A refusal must precede the first byte.
+    documents.forEach(ClientConnection.of(context).getMemory()::reserveDocument);
+    JsonReplies.streamReply(
+        context,
+        Map.of(
+            "savedResults",
+            documents.stream()
+                .flatMap(document -> findDescription(context, document).stream())
+                .map(description ->
+                    ResultDescription.removeFields(description, List.of("cut", "membership")))
+                .iterator()));
+  }
+
+  public void handleGet(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    Requests.rejectQueryParameters(context);
+    String name = Documents.readName(context);
+    writeDescription(
+        context,
+        findDocument(name).orElseThrow(() -> Documents.createNotFoundError("saved result", name)));
+  }
+
+  /** Replies with the stored fields, and with {@link #TOKEN_DEPENDENT_FIELDS} from the rows. */
+  private void writeDescription(Context context, DocumentStore.Document document)
+      throws IOException, InterruptedException, ExecutionException {
+    ObjectNode description = getDescription(context, document);
+    if (description.has("item") || description.has("base")) {
+      ClientConnection connection = ClientConnection.of(context);
+      String resultId = SavedResults.getResultId(document);
+      try (ResultStore.Lease lease = saved.findResult(resultId, connection);
+          var session = services.workspace().openSession(connection)) {
+        if (lease == null) {
+          throw SavedResults.createExpiredError(resultId);
+        }
+        description.setAll(describeResult(context, lease, session).retain(TOKEN_DEPENDENT_FIELDS));
+      }
+    }
+    JsonReplies.streamReply(context, description);
+  }
+
+  private ObjectNode describeResult(
+      Context context, ResultStore.Lease lease, ResultWorkspace.Session session) {
+    Disclosure disclosure = services.disclosure().getDisclosure(context);
+    return ResultDescription.describeResult(
+        lease, lease.getResult().applyDisclosure(disclosure), session);
+  }
+
+  public void handleDelete(Context context) throws InterruptedException, ExecutionException {
+    String name = Documents.readName(context);
+    reserveName(name);
+    try {
+      findDocument(name)
+          .ifPresent(document -> checkEditable(context, getDescription(context, document)));
+      Documents.handleDelete(context, store, SavedResults.DOCUMENT_PREFIX);
+    } finally {
+      releaseName(name);
+    }
+  }
+
+  public void releaseName(String name) {
+    pendingNames.remove(name);
+  }
+
+  public void reserveName(String name) {
+    if (!pendingNames.add(name)) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED, "another request is changing saved result '" + name + "'");
+    }
+  }
+
+  private static void checkEditable(Context context, ObjectNode description) {
+    if (!description.path("editable").asBoolean()) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          "only the token that saved '%s', or an administrator token, may replace or delete it"
+              .formatted(context.pathParam("name")));
+    }
+  }
+
+  private static String formatSerial(Token token) {
+    return token.serial().toString(16);
+  }
+
+  public void handlePut(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    String name = Documents.readName(context);
+    RequestParameters parameters = RequestParameters.readBody(context);
+    String resultId = parameters.findText("resultId").orElse("");
+    boolean replace = parameters.getBoolean("replace");
+    JsonNode view = parameters.findField("view").orElse(null);
+    parameters.rejectUnknownNames();
+    Validation.checkArgument(!resultId.isEmpty(), "resultId is required");
+    reserveName(name);
+    try {
+      Optional<DocumentStore.Document> existing = findDocument(name);
+      String documentName = SavedResults.DOCUMENT_PREFIX + name;
+      if (existing.isPresent()) {
+        ObjectNode description = getDescription(context, existing.get());
+        SavedResults.StoredResult stored = SavedResults.decodeDocument(existing.get());
+        boolean sameRows =
+            stored.sourceResultId().equals(resultId)
+                || SavedResults.getResultId(existing.get()).equals(resultId);
+        if (sameRows
+            && String.valueOf(view).equals(String.valueOf(stored.view()))
+            && !needsScopeCheck(description, stored.sourceResultId())) {
+          ClientConnection.of(context).awaitResult(store.confirmChanges());
+          writeDescription(context, existing.get());
+          return;
+        }
+        Validation.checkArgument(
+            replace || sameRows,
+            "saved result '%s' exists; choose another name, or replace it".formatted(name));
+        checkEditable(context, description);
+        if (sameRows) {
+          writeDescription(context, changeView(context, existing.get(), stored, view));
+          return;
+        }
+      }
+      String savedAt = ResultDescription.formatCurrentTime();
+      writeDescription(
+          context, saveResult(context, documentName, resultId, resultId, savedAt, view));
+    } finally {
+      releaseName(name);
+    }
+  }
+
+  /**
+   * A site may have been absent from the first check. Only the retained source has the cut that its
+   * repetition needs.
+   */
+  private boolean needsScopeCheck(JsonNode description, String sourceResultId) {
+    return SavedScopes.isFlagged(description) && isRetained(sourceResultId);
+  }
+
+  private boolean isRetained(String resultId) {
+    try (ResultStore.Lease lease = saved.results().findResult(resultId)) {
+      return lease != null;
+    }
+  }
+
+  /** Uses the source of {@code document} only for rules whose subsets are not stored. */
+  private DocumentStore.Document changeView(
+      Context context,
+      DocumentStore.Document document,
+      SavedResults.StoredResult stored,
+      @Nullable JsonNode view)
+      throws IOException, InterruptedException, ExecutionException {
+    String sourceId = stored.sourceResultId();
+    String savedAt = stored.description().path("savedAt").asString();
+    try {
+      return saveResult(
+          context, document.name(), SavedResults.getResultId(document), sourceId, savedAt, view);
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.RESULT_EXPIRED || !isRetained(sourceId)) {
+        throw e;
+      }
+      return saveResult(context, document.name(), sourceId, sourceId, savedAt, view);
+    }
+  }
+
+  private DocumentStore.Document saveResult(
+      Context context,
+      String documentName,
+      String resultId,
+      String sourceResultId,
+      String savedAt,
+      @Nullable JsonNode view)
+      throws IOException, InterruptedException, ExecutionException {
+    ClientConnection connection = ClientConnection.of(context);
+    try (ResultStore.Lease lease = saved.findResult(resultId, connection);
+        var session = services.workspace().openSession(connection)) {
+      if (lease == null) {
+        throw SavedResults.createExpiredError(resultId);
+      }
+      Result result = lease.getResult();
+      ItemCatalog catalog =
+          saved.selectCatalog(resultId, result, services.scopes().catalogs().getCatalog().items());
+      SavedView.StoredMatches viewMatches =
+          view == null ? null : SavedView.resolveView(view, result, catalog);
+      ObjectNode description =
+          describeResult(context, lease, session)
+              .remove(List.of("name", "resultId", "view"))
+              .remove(TOKEN_DEPENDENT_FIELDS)
+              .put("savedAt", savedAt);
+      if (Documents.isSavedResultId(resultId)) {
+        SavedScopes.checkVisible(description, services.disclosure().getDisclosure(context));
+      }
+      SavedScopes.checkSource(services.disclosure(), context, lease);
+      try (ResultStore.Lease source = saved.results().findResult(sourceResultId)) {
+        if (source != null
+            && (!Documents.isSavedResultId(resultId) || SavedScopes.isFlagged(description))) {
+          SavedScopes.flagSmallScope(services.disclosure(), context, description, source);
+        }
+      }
+      if (description.has("item")) {
+        // Substitutes have no rows if the item's count is 0, which is a masked count.
+        description.set(
+            "itemsetCount",
+            ResultDescription.describeResult(lease, result, session).path("itemsetCount"));
+        description.put(
+            "maskedItemsetCount", session.readPage(result, PageRequest.NO_ROWS).matchCount());
+      }
+      byte[] content =
+          Documents.encodeContent(
+              new SavedResults.StoredResult(
+                  SavedResults.FORMAT_VERSION,
+                  sourceResultId,
+                  description,
+                  Requests.findToken(context).map(SavedResultEndpoints::formatSerial).orElse(null),
+                  view,
+                  viewMatches));
+      checkLimits(documentName, content.length);
+      var counter =
+          new SubsetCounter(
+              services, context, Disclosure.UNRESTRICTED, QueryParameters.DEFAULT_TIMEOUT);
+      ItemsetTable subsets = null;
+      if (result.subsetSource() instanceof Result.SiteSubsets) {
+        // An earlier save of this result has only the subsets that it could count for its view.
+        subsets =
+            findSubsets(session, result, PageRequest.NO_ROWS, counter, false)
+                .or(() -> findViewSubsets(session, result, view, catalog, counter))
+                .orElseGet(() ->
+                    new ItemsetTable(
+                        result.rows().itemNames(), new int[1], new int[0], new long[0], null));
+      } else {
+        if (result.subsetSource() != null && SavedView.hasRules(view)) {
+          var _ = findViewSubsets(session, result, view, catalog, counter);
+        }
+        Optional<DocumentStore.Document> source = saved.findDocument(resultId);
+        if (source.isPresent()) {
+          return store.copyDocument(source.get(), documentName, content).get();
+        }
+        if (Documents.isSavedResultId(resultId)) {
+          throw SavedResults.createExpiredError(resultId);
+        }
+      }
+      // The store reads the leased rows until it completes, even if the client disconnects.
+      return store
+          .saveDocument(
+              documentName,
+              content,
+              ResultArchive.encodeResult(result, subsets, session.findViewMatches(result)))
+          .get();
+    }
+  }
+
+  /** Fails if {@code view} is one of rules that are refused, because it could never be read. */
+  private static Optional<ItemsetTable> findViewSubsets(
+      ResultWorkspace.Session session,
+      Result result,
+      @Nullable JsonNode view,
+      ItemCatalog catalog,
+      SubsetCounter counter) {
+    return view == null
+        ? Optional.empty()
+        : findSubsets(
+            session, result, SavedView.readRows(view, catalog), counter, SavedView.hasRules(view));
+  }
+
+  /** Unless {@code required}, returns nothing if the rules of {@code rows} are refused. */
+  private static Optional<ItemsetTable> findSubsets(
+      ResultWorkspace.Session session,
+      Result result,
+      PageRequest rows,
+      SubsetCounter counter,
+      boolean required) {
+    try {
+      return Optional.of(session.selectWithSubsets(result, rows, counter).getSource().getTable());
+    } catch (BordermineException e) {
+      if (required
+          || (e.getCode() != ErrorCode.RESULT_TOO_LARGE
+              && e.getCode() != ErrorCode.RESULT_EXPIRED)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void checkLimits(String documentName, int contentBytes) {
+    List<DocumentStore.Document> others =
+        store.listDocuments(SavedResults.DOCUMENT_PREFIX).stream()
+            .filter(document -> !document.name().equals(documentName))
+            .toList();
+    long byteCount =
+        contentBytes + others.stream().mapToLong(document -> document.content().size()).sum();
+    if (others.size() >= MAX_RESULT_COUNT || byteCount > MAX_DESCRIPTION_BYTES) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the limit is %d saved results with %d bytes of compressed cuts and filters; delete some"
+              .formatted(MAX_RESULT_COUNT, MAX_DESCRIPTION_BYTES));
+    }
+  }
+
+  private Optional<DocumentStore.Document> findDocument(String name) {
+    return store.findDocument(SavedResults.DOCUMENT_PREFIX + name);
+  }
+
+  /** Fails with {@code PERMISSION_DENIED} if the client may not read the result. */
+  private ObjectNode getDescription(Context context, DocumentStore.Document document) {
+    return findDescription(context, document)
+        .orElseThrow(() ->
+            new BordermineException(
+                ErrorCode.PERMISSION_DENIED,
+                "saved result '%s' has a lower threshold or a smaller scope than an analyst token may use"
+                    .formatted(context.pathParam("name"))));
+  }
+
+  /** Below the lowest permitted threshold, even the number of itemsets reveals small counts. */
+  private Optional<ObjectNode> findDescription(Context context, DocumentStore.Document document) {
+    Disclosure disclosure = services.disclosure().getDisclosure(context);
+    ClientConnection.of(context).getMemory().reserveDocument(document);
+    SavedResults.StoredResult stored = SavedResults.decodeDocument(document);
+    ObjectNode description =
+        SavedResults.describeDocument(document, stored)
+            .put(
+                "editable",
+                Requests.findToken(context)
+                    .map(token ->
+                        token.role() == Token.Role.ADMINISTRATOR
+                            || formatSerial(token).equals(stored.authorSerial()))
+                    .orElse(true));
+    JsonNode maskedItemsetCount = description.remove("maskedItemsetCount");
+    if (maskedItemsetCount != null && !disclosure.equals(Disclosure.UNRESTRICTED)) {
+      description.set("itemsetCount", maskedItemsetCount);
+    }
+    if (description.has("unlistedUpperBound")) {
+      description.put(
+          "unlistedUpperBound",
+          disclosure.maskUpperBound(description.path("unlistedUpperBound").asLong()));
+    }
+    boolean permitted =
+        Stream.of(description, description.path("base"))
+            .filter(JsonNode::isObject)
+            .allMatch(answer ->
+                disclosure.permitsThreshold(
+                    answer.path("minCount").asLong(), answer.path("basketCount").asLong()));
+    return permitted && !SavedScopes.isHidden(description, disclosure)
+        ? Optional.of(description)
+        : Optional.empty();
+  }
+}

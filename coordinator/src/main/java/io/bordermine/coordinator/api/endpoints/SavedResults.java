@@ -1,0 +1,157 @@
+package io.bordermine.coordinator.api.endpoints;
+
+import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.api.admission.ClientConnection;
+import io.bordermine.coordinator.api.admission.ResourceLimit;
+import io.bordermine.coordinator.api.documents.Documents;
+import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.ResultArchive;
+import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.analysis.ItemCatalog;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Finds retained results, and loads saved ones from their documents on demand. */
+public record SavedResults(DocumentStore store, ResultStore results, ResourceLimit loads) {
+  public static final String DOCUMENT_PREFIX = "saved-results/";
+
+  /** Version 1 has no author and no view, and version 2 has no {@code viewMatches}. */
+  static final int FORMAT_VERSION = 3;
+
+  /** The heap that a result takes is known only once it is loaded. */
+  private static final int MAX_LOAD_COUNT = 4;
+
+  /**
+   * The content of a document, whose attachment has the rows.
+   *
+   * @param sourceResultId identifies a repeated request
+   * @param authorSerial the serial of the token that saved it, if it had one
+   * @param view the type of rows and the download parameters that clients show it with
+   * @param viewMatches keeps the rows of {@code view} independent of later catalogs
+   */
+  public record StoredResult(
+      int version,
+      String sourceResultId,
+      ObjectNode description,
+      @Nullable String authorSerial,
+      @Nullable JsonNode view,
+      SavedView.@Nullable StoredMatches viewMatches) {
+    public StoredResult {
+      view = view == null || view.isNull() ? null : view;
+    }
+  }
+
+  public SavedResults(DocumentStore store, ResultStore results) {
+    this(store, results, new ResourceLimit(MAX_LOAD_COUNT, "concurrent loads of saved results"));
+  }
+
+  public static StoredResult decodeDocument(DocumentStore.Document document) {
+    return Documents.decodeContent(
+        document, StoredResult.class, StoredResult::version, FORMAT_VERSION);
+  }
+
+  static ObjectNode describeDocument(DocumentStore.Document document, StoredResult stored) {
+    ObjectNode description =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("name", document.name().substring(DOCUMENT_PREFIX.length()))
+            .put("resultId", getResultId(document))
+            .setAll(stored.description());
+    return stored.view() == null
+        ? description
+        : description.set("view", SavedView.describeView(stored.view()));
+  }
+
+  public static String getResultId(DocumentStore.Document document) {
+    return Documents.SAVED_RESULT_ID_PREFIX + document.id();
+  }
+
+  /** Returns a document that has the rows of {@code resultId}. */
+  Optional<DocumentStore.Document> findDocument(String resultId) {
+    return store.listDocuments(DOCUMENT_PREFIX).stream()
+        .filter(saved ->
+            resultId.equals(
+                Documents.isSavedResultId(resultId)
+                    ? getResultId(saved)
+                    : Documents.readField(saved, "sourceResultId")))
+        .findFirst();
+  }
+
+  /**
+   * Returns the catalog that filters and names the rows of {@code result}, which has {@code
+   * resultId}.
+   */
+  ItemCatalog selectCatalog(String resultId, Result result, ItemCatalog currentCatalog) {
+    ItemCatalog catalog =
+        result.view().catalog().hasLevelValues() ? result.view().catalog() : currentCatalog;
+    if (!Documents.isSavedResultId(resultId)) {
+      return catalog;
+    }
+    SavedView.StoredMatches matches =
+        decodeDocument(findDocument(resultId).orElseThrow(() -> createExpiredError(resultId)))
+            .viewMatches();
+    return matches == null
+        ? catalog
+        : catalog.withFixedMatches(matches.decodeMatches(result.rows().itemNames()));
+  }
+
+  static BordermineException createExpiredError(String resultId) {
+    return new BordermineException(
+        ErrorCode.RESULT_EXPIRED,
+        "result '%s' %s"
+            .formatted(
+                resultId,
+                Documents.isSavedResultId(resultId)
+                    ? "was deleted or replaced"
+                    : "has expired or its coordinator has stopped; repeat the query"));
+  }
+
+  /** Returns null if the result has expired, was deleted or never existed. */
+  ResultStore.@Nullable Lease findResult(String resultId, ClientConnection connection)
+      throws IOException, InterruptedException, ExecutionException {
+    if (!Documents.isSavedResultId(resultId)) {
+      // The sets of watches are in the same store, under ids without an underscore.
+      return resultId.contains("_") ? results.findResult(resultId) : null;
+    }
+    connection.awaitResult(store.confirmLeadership());
+    Optional<DocumentStore.Document> document = findDocument(resultId);
+    if (document.isEmpty()) {
+      return null;
+    }
+    connection.getMemory().reserveDocument(document.get());
+    // The description changes with the version.
+    String cacheId = resultId + "." + document.get().version();
+    ResultStore.Lease loaded = results.findResult(cacheId);
+    if (loaded != null) {
+      return loaded;
+    }
+    try (var load = loads.createReservation(connection)) {
+      load.resize(1);
+      return results.cacheResult(
+          cacheId,
+          describeDocument(document.get(), decodeDocument(document.get())).toString(),
+          connection.getClientId(),
+          ResultArchive.openResult(() -> openArchive(document.get())),
+          connection.getMemory()::addBytes);
+    }
+  }
+
+  private InputStream openArchive(DocumentStore.Document document) {
+    try {
+      return store.openAttachment(document).join();
+    } catch (CompletionException e) {
+      throw findDocument(getResultId(document)).isEmpty()
+          ? createExpiredError(getResultId(document))
+          : e;
+    }
+  }
+}
