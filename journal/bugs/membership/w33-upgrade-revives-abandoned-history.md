@@ -14,4 +14,5 @@ snapshots, the Raft log and a site that is added again all get it, and nothing s
 
 **Cost.** The copies of such a site reconcile once more. **Test.** `EarlierRestoreTest`.
 
-**Since 0.5.0** the sites upgrade first, so a node takes the epoch of its last assignment for an accepted loss. `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` replaces that test.
+**Since 0.5.0** the sites upgrade first, and know only the `accepted_loss_epoch` that 0.3.0 or 0.4.0 has sent them: `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched`.
+A direct upgrade from an earlier release is a [limit](l185-upgrade-accepts-a-loss.md#limit-a-restore-under-010-or-020).

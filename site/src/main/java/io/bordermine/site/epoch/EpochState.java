@@ -157,7 +157,10 @@ public final class EpochState {
 
   /** Returns a position that the reconciled log of {@code epoch} must contain. */
   public Position getKnownPosition(SiteEpoch epoch) {
-    return epoch.getHistoryId() == knownHistoryId ? knownPosition : Position.getDefaultInstance();
+    return epoch.getHistoryId() == knownHistoryId
+            && knownPosition.getSequence() > epoch.getMinPosition().getSequence()
+        ? knownPosition
+        : epoch.getMinPosition();
   }
 
   /** {@code epoch} is the default instance if the disk has none. */

@@ -160,6 +160,9 @@ final class SurveyPlan {
                         .reduce(0, Math::max))
             .setMigrated(
                 !directives.isReceived() && epochs.stream().allMatch(SiteEpoch::getMigrated));
+    if (last.hasMinPosition()) {
+      successor.setMinPosition(last.getMinPosition());
+    }
     return Change.newBuilder()
         .setStep(Change.Step.STORE_AT_MEMBERS)
         .setSuccessor(successor)

@@ -39,10 +39,16 @@ final class EarlierReleases {
     SiteEpoch.Builder epoch =
         SiteEpoch.newBuilder()
             .setNumber(Math.max(assignment.getEpoch(), Epochs.getReconciledEpoch(generation)))
-            // Releases before 0.3.0 did not record whether the epoch follows a restore.
-            .setHistoryEpoch(assignment.getEpoch())
-            .setAcceptedLossEpoch(assignment.getEpoch())
+            // A restore of a release before 0.3.0 is unrecorded, and so abandons no log.
+            .setHistoryEpoch(assignment.getAcceptedLossEpoch())
+            .setAcceptedLossEpoch(assignment.getAcceptedLossEpoch())
             .setMigrated(true);
+    if (assignment.getMinSequence() > 0) {
+      epoch
+          .getMinPositionBuilder()
+          .setSequence(assignment.getMinSequence())
+          .setChainHash(assignment.getMinChainHash());
+    }
     nodesById.values().forEach(node -> epoch.addMembers(SiteMember.newBuilder().setNode(node)));
     return epoch.build();
   }
