@@ -134,7 +134,7 @@ public final class Aggregator {
           .addAllCopies(
               children
                   .streamCopies()
-                  .filter(copy -> copy.heardNanos() >= oldestNanos)
+                  .filter(copy -> copy.lastContactNanos() >= oldestNanos)
                   .map(Aggregator::createStatus)
                   .toList())
           .build();

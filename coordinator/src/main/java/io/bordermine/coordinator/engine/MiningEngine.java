@@ -16,8 +16,8 @@ import io.bordermine.coordinator.engine.queries.QuerySources;
 import io.bordermine.coordinator.engine.queries.ThresholdWatch;
 import io.bordermine.coordinator.engine.queries.WindowExecution;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.standby.StandbyTiers;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
-import io.bordermine.coordinator.engine.tiers.StandbyTiers;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.BordermineException;
@@ -111,7 +111,7 @@ public final class MiningEngine implements QueryEngine {
     store.reportCopies(
         children
             .streamCopies()
-            .filter(copy -> copy.isConnected() && copy.heardNanos() >= oldestNanos)
+            .filter(copy -> copy.isConnected() && copy.lastContactNanos() >= oldestNanos)
             .map(SiteCopy::status)
             .toList());
     runtime.loop().schedule(Duration.ofSeconds(1), this::reportCopies);

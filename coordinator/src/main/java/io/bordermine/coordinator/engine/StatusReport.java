@@ -61,7 +61,7 @@ final class StatusReport {
                     site.isServing(copy),
                     copy.status().hasCommitted() && site.isReplaced(copy.status()),
                     TimeUnit.NANOSECONDS.toMillis(
-                        sources.context().nanoTime() - copy.heardNanos())))
+                        sources.context().nanoTime() - copy.lastContactNanos())))
             .toList();
     String reason =
         site.isUnreachable()
@@ -100,7 +100,8 @@ final class StatusReport {
     return directive.getNodesList().stream().anyMatch(node -> node.getId().equals(copy.getNode()))
         && site.getCopies().stream()
             .filter(other -> other.getNode().equals(copy.getNode()))
-            .noneMatch(other -> other.isConnected() || other.heardNanos() > copy.heardNanos());
+            .noneMatch(
+                other -> other.isConnected() || other.lastContactNanos() > copy.lastContactNanos());
   }
 
   private static String describeOutage(

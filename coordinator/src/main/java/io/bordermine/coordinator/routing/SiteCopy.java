@@ -7,7 +7,8 @@ import io.bordermine.protocol.wire.CopyStatus;
  *
  * @param servingSinceNanos when the copy last connected or finished its recovery
  */
-public record SiteCopy(CopyStatus status, ChildLink link, long heardNanos, long servingSinceNanos) {
+public record SiteCopy(
+    CopyStatus status, ChildLink link, long lastContactNanos, long servingSinceNanos) {
   public String getNode() {
     return status.getNode();
   }

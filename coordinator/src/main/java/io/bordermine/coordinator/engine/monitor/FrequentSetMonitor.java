@@ -197,7 +197,7 @@ public final class FrequentSetMonitor {
     long maxSilenceNanos =
         sites.stream()
             .flatMap(site -> site.getServingCopies().stream())
-            .mapToLong(copy -> now - copy.heardNanos())
+            .mapToLong(copy -> now - copy.lastContactNanos())
             .max()
             .orElse(0);
     return Optional.of(

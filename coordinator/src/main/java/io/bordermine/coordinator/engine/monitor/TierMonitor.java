@@ -3,14 +3,14 @@ package io.bordermine.coordinator.engine.monitor;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
-import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.Tier;
-import io.bordermine.coordinator.engine.tiers.TierCounts;
 import io.bordermine.coordinator.engine.tiers.TierManager;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;

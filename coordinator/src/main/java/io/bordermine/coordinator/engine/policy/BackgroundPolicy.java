@@ -45,14 +45,14 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
     }
     List<TierView> ladder =
         tiers.stream().filter(tier -> tier.getRole() != TierRole.SCOPED).toList();
-    return new LadderPolicy(ladder, cluster, settings).selectRung().or(this::rebuildBloatedTier);
+    return new LadderPolicy(ladder, cluster, settings).selectRung().or(this::rebuildOversizedTier);
   }
 
-  private Optional<TierAction> rebuildBloatedTier() {
+  private Optional<TierAction> rebuildOversizedTier() {
     return tiers.stream()
         .filter(tier ->
             tier.getRole() != TierRole.SCOPED || tier.wasUsedWithin(BuildHistory.ABANDONMENT_DELAY))
-        .filter(tier -> tier.isServing() && isBloated(tier))
+        .filter(tier -> tier.isServing() && isOversized(tier))
         .filter(cluster.history()::allowsRebuild)
         .filter(tier ->
             tiers.stream()
@@ -64,7 +64,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
         .map(tier -> new TierAction.Create(tier.space(), tier.support(), true));
   }
 
-  private boolean isBloated(TierView tier) {
+  private boolean isOversized(TierView tier) {
     return tier.findCurrentStatistics()
         .filter(statistics ->
             tier.deltaCount() > settings.tuning().maxDeltaCount()

@@ -104,7 +104,8 @@ final class EvictionPolicy {
   }
 
   /**
-   * A tier that has failed only below its support goes on serving, and is rebuilt if it is bloated.
+   * A tier that has failed only below its support goes on serving, and is rebuilt if it is
+   * oversized.
    */
   private static boolean hasOutgrownLimit(TierView tier) {
     StepPlanner.TooLarge failure = tier.failure();

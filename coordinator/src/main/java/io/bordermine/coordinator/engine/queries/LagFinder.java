@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.Tier;
-import io.bordermine.coordinator.engine.tiers.TierCounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

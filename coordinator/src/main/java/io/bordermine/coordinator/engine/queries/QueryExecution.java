@@ -3,6 +3,8 @@ package io.bordermine.coordinator.engine.queries;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.Approximation;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
@@ -12,9 +14,7 @@ import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.sites.VerifiedPosition;
-import io.bordermine.coordinator.engine.tiers.Contribution;
 import io.bordermine.coordinator.engine.tiers.Tier;
-import io.bordermine.coordinator.engine.tiers.TierCounts;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
@@ -214,10 +214,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
           (demanding && demand.basketCount().isPresent())
               || ((isPastSlowSiteDelay() || haveReachableSitesAnswered()) && refreshBuildSources());
     } else if (state == State.WAITING) {
-      pursueFinalAnswer(serving);
+      awaitFinalAnswer(serving);
     }
     if (isPastSlowSiteDelay() && query.allowLag() != QueryEngine.AllowLag.NONE) {
-      pursueLaggingAnswer(serving);
+      awaitLaggingAnswer(serving);
     }
     sources.tiers().getFailedTiers().forEach(this::reviseDemand);
     if (demanding) {
@@ -348,7 +348,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   /** Tries a larger tier only if the smaller one is current, but must grow or is not exact. */
-  private void pursueFinalAnswer(List<Tier> serving) {
+  private void awaitFinalAnswer(List<Tier> serving) {
     if (serving.size() > 1 && isInteractive() && isPastSlowSiteDelay()) {
       // A slow site then becomes overdue in both tiers at about the same time.
       sources.tiers().requestRefresh(serving.get(1));
@@ -372,7 +372,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   /** Tries the tiers that only the uncounted baskets of lagging sites keep from serving. */
-  private void pursueLaggingAnswer(List<Tier> serving) {
+  private void awaitLaggingAnswer(List<Tier> serving) {
     for (Tier tier : sources.tiers().findTiersWarmAtTheirCut(demand)) {
       if (state == State.WAITING && !serving.contains(tier)) {
         requestRefresh(tier);

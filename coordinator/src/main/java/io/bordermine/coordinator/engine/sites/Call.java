@@ -243,7 +243,8 @@ public final class Call {
   /** Returns the copy to ask, if a request is due. */
   private Optional<SiteCopy> selectCopy(PendingSite pending, long now) {
     List<SiteCopy> copies = listCopies(pending.site);
-    Predicate<SiteCopy> isSuspect = copy -> now - copy.heardNanos() > SUSPECT_SILENCE.toNanos();
+    Predicate<SiteCopy> isSuspect =
+        copy -> now - copy.lastContactNanos() > SUSPECT_SILENCE.toNanos();
     if (copies.stream().anyMatch(isSuspect) && !copies.stream().allMatch(isSuspect)) {
       copies = copies.stream().filter(isSuspect.negate()).toList();
     }

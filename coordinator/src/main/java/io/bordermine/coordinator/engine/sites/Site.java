@@ -195,7 +195,7 @@ public final class Site {
         verified.confirm(
             0,
             loop.currentTimeMillis()
-                - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.heardNanos()));
+                - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.lastContactNanos()));
       }
     }
     if (position.sequence() >= verified.getSequence()) {
@@ -315,6 +315,6 @@ public final class Site {
 
   boolean isReachable(SiteCopy copy) {
     return copy.isConnected()
-        && loop.nanoTime() - copy.heardNanos() < UNREACHABLE_SILENCE.toNanos();
+        && loop.nanoTime() - copy.lastContactNanos() < UNREACHABLE_SILENCE.toNanos();
   }
 }

@@ -1,6 +1,8 @@
 package io.bordermine.coordinator.engine.tiers;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.core.SitePosition;

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import io.bordermine.coordinator.engine.growth.StepStrategy;
 import io.bordermine.core.Cut;
 import java.util.Map;
 

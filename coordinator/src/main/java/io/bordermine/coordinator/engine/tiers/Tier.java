@@ -3,6 +3,11 @@ package io.bordermine.coordinator.engine.tiers;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.ExpiryForecasts;
+import io.bordermine.coordinator.engine.contributions.Priority;
+import io.bordermine.coordinator.engine.contributions.SiteAdvancer;
+import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ItemTrend;
@@ -11,9 +16,13 @@ import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.growth.Growth;
+import io.bordermine.coordinator.engine.persistence.PersistentTier;
+import io.bordermine.coordinator.engine.persistence.TierDescription;
 import io.bordermine.coordinator.engine.policy.TierRole;
 import io.bordermine.coordinator.engine.policy.TierState;
 import io.bordermine.coordinator.engine.policy.TierView;
+import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.VectorStore;
@@ -35,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One tier: its counts, the support that they are kept warm for, and its growth. */
-public final class Tier {
+public final class Tier implements PersistentTier {
   private static final Logger LOGGER = LoggerFactory.getLogger(Tier.class);
 
   /** Background growth goes on until the untracked bound is below this fraction of the support. */
@@ -104,15 +113,6 @@ public final class Tier {
   private long memoryRetryNanos;
   private long lastUseNanos;
 
-  /**
-   * What a checkpoint keeps of a tier besides its counts.
-   *
-   * @param freshSizeRatio the tracked itemsets for each frequent one when the tier was new; 0 if
-   *     that is yet to be seen
-   */
-  public record Description(
-      long id, TierState state, double support, boolean countedAhead, double freshSizeRatio) {}
-
   /** Why a tier grows. */
   enum Purpose {
     QUERY,
@@ -127,7 +127,7 @@ public final class Tier {
       EngineContext context,
       RequestDispatcher dispatcher,
       VectorStore vectors,
-      Description description,
+      TierDescription description,
       TierCounts counts) {
     this.context = context;
     this.counts = counts;
@@ -148,20 +148,29 @@ public final class Tier {
     memoryRetryNanos = lastUseNanos;
   }
 
+  @Override
   public long getId() {
     return id;
   }
 
-  public Description describe() {
-    return new Description(id, state, support, countedAhead, freshSizeRatio);
+  @Override
+  public TierDescription describe() {
+    return new TierDescription(id, state, support, countedAhead, freshSizeRatio);
   }
 
+  @Override
   public TierCounts getCounts() {
     return counts;
   }
 
+  @Override
   public boolean isServing() {
     return state == TierState.SERVING;
+  }
+
+  @Override
+  public Call.Routing getScanRouting() {
+    return advancer.getScanRouting();
   }
 
   public TierRole getRole() {

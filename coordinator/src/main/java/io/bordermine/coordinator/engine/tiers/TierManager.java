@@ -3,6 +3,8 @@ package io.bordermine.coordinator.engine.tiers;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.PlanMapping;
@@ -10,6 +12,9 @@ import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.growth.StepStrategy;
+import io.bordermine.coordinator.engine.persistence.TierDescription;
+import io.bordermine.coordinator.engine.persistence.TierStorage;
 import io.bordermine.coordinator.engine.policy.BuildHistory;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.policy.MemoryPolicy;
@@ -22,6 +27,7 @@ import io.bordermine.coordinator.engine.sites.CutPublisher;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.standby.StandbyTiers;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
@@ -133,7 +139,7 @@ public final class TierManager {
     return restored;
   }
 
-  private Tier addTier(Tier.Description description, TierCounts counts) {
+  private Tier addTier(TierDescription description, TierCounts counts) {
     counts.updateSites(directory.selectSites(counts.getSpace().sites()));
     Tier tier = new Tier(context, dispatcher, vectors, description, counts);
     tiers.put(description.id(), tier);
@@ -507,7 +513,7 @@ public final class TierManager {
   private void startTier(TierCounts counts, double support, boolean countedAhead) {
     context.metrics().tierConstructions().increment();
     addTier(
-        new Tier.Description(
+        new TierDescription(
             context.runtime().random().nextLong() | 1,
             TierState.BUILDING,
             support,

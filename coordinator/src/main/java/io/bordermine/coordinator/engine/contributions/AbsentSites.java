@@ -1,0 +1,151 @@
+package io.bordermine.coordinator.engine.contributions;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.counts.AbsentBounds;
+import io.bordermine.coordinator.engine.counts.AbsentSite;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SiteReport;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the bounds of the sites that lack a version of one tier. It decodes a site's vector
+ * once, and keeps it for later steps while the memory budget allows. Confined to the event loop.
+ */
+public final class AbsentSites {
+  /** The decoded vectors of one tier take at most the memory for counts divided by this. */
+  private static final int MEMORY_DIVISOR = 5;
+
+  /** A count or a pair of bounds, and a share of the excesses. */
+  private static final int DECODED_BYTES_PER_ITEMSET = 12;
+
+  private final EngineContext context;
+  private final VectorStore vectors;
+  private final TierCounts counts;
+  private final Map<Key, Decoder> decoders = new HashMap<>();
+  private final Map<PlanVersion, Computation> computations = new HashMap<>();
+
+  /**
+   * Identifies a vector's content, however it is stored. A borrowed one is not in the tier's sums,
+   * and thus needs other bounds than an equal one that the tier has subtracted.
+   */
+  private record Key(Site site, SiteState state, boolean borrowed) {
+    Key(Site site, Contribution contribution) {
+      this(site, contribution.state(), contribution.otherChain() != null);
+    }
+  }
+
+  private record Computation(List<Key> keys, CompletableFuture<AbsentBounds> bounds) {}
+
+  /** Starts {@code task} when a thread first needs its result. */
+  private static final class Decoder implements Supplier<CompletableFuture<AbsentSite>> {
+    private final Supplier<CompletableFuture<AbsentSite>> task;
+    private @Nullable CompletableFuture<AbsentSite> site;
+
+    Decoder(Supplier<CompletableFuture<AbsentSite>> task) {
+      this.task = task;
+    }
+
+    @Override
+    public synchronized CompletableFuture<AbsentSite> get() {
+      if (site == null) {
+        site = task.get();
+      }
+      return site;
+    }
+  }
+
+  AbsentSites(EngineContext context, VectorStore vectors, TierCounts counts) {
+    this.context = context;
+    this.vectors = vectors;
+    this.counts = counts;
+  }
+
+  /**
+   * Computes the bounds ahead of their use, unless a computation is running, and returns the
+   * running one. While many late sites arrive, one computation for each arrival would exhaust the
+   * heap.
+   */
+  CompletableFuture<?> prepareBounds(PlanVersion version, Predicate<Site> filter) {
+    Computation last = computations.get(version);
+    return last != null && !last.bounds().isDone() ? last.bounds() : computeBounds(version, filter);
+  }
+
+  /** Returns the bounds of the selected sites that lack {@code version} of the tier's plan. */
+  CompletableFuture<AbsentBounds> computeBounds(PlanVersion version, Predicate<Site> filter) {
+    Map<Key, Contribution> absent = new LinkedHashMap<>();
+    counts
+        .getContributions()
+        .forEach((site, contribution) -> {
+          if (contribution.lacks(version) && filter.test(site)) {
+            absent.put(new Key(site, contribution), contribution);
+          }
+        });
+    List<Key> keys = List.copyOf(absent.keySet());
+    Computation computation = computations.get(version);
+    if (computation == null || !computation.keys().equals(keys)) {
+      computation = new Computation(keys, startComputation(version, absent));
+      computations.keySet().removeIf(other -> other.isBefore(counts.getSettled()));
+      computations.put(version, computation);
+    }
+    return computation.bounds();
+  }
+
+  private CompletableFuture<AbsentBounds> startComputation(
+      PlanVersion version, Map<Key, Contribution> absent) {
+    context.metrics().absentBoundComputations().increment(absent.isEmpty() ? 0 : 1);
+    decoders.keySet().removeIf(key -> !isCurrent(key));
+    int firstIndex =
+        absent.values().stream()
+            .mapToInt(contribution -> contribution.getSummedState().version().size())
+            .reduce(version.size(), Math::min);
+    AbsentBounds bounds = new AbsentBounds(counts.getPlan().getPlan(), version, firstIndex);
+    long maxDecoderCount = computeMaxDecodedCount(context.tuning().memoryBytes(), version.size());
+    List<Supplier<CompletableFuture<AbsentSite>>> sources = new ArrayList<>();
+    absent.forEach((key, contribution) -> {
+      Supplier<CompletableFuture<AbsentSite>> task = createTask(contribution);
+      if (decoders.size() < maxDecoderCount) {
+        decoders.putIfAbsent(key, new Decoder(task));
+      }
+      sources.add(Objects.requireNonNullElse(decoders.get(key), task));
+    });
+    Executor workers = counts.getExecutor();
+    CompletableFuture<AbsentBounds> result =
+        Futures.runForEach(
+                sources,
+                Math.ceilDiv(context.runtime().parallelism(), 2),
+                source -> source.get().thenAcceptAsync(bounds::addSite, workers))
+            .thenApply(_ -> bounds);
+    absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));
+    context.continueWith(result, _ -> {}, _ -> {});
+    return result;
+  }
+
+  public static long computeMaxDecodedCount(long memoryBytes, int planSize) {
+    return memoryBytes / MEMORY_DIVISOR / DECODED_BYTES_PER_ITEMSET / planSize;
+  }
+
+  private Supplier<CompletableFuture<AbsentSite>> createTask(Contribution contribution) {
+    Supplier<CompletableFuture<SiteReport>> reader = counts.createReportReader(contribution);
+    return () ->
+        reader.get().thenApply(report -> new AbsentSite(report, contribution.otherChain() != null));
+  }
+
+  private boolean isCurrent(Key key) {
+    Contribution current = counts.getContributions().get(key.site());
+    return current != null && new Key(key.site(), current).equals(key);
+  }
+}

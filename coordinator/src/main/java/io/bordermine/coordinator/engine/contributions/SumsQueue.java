@@ -1,0 +1,111 @@
+package io.bordermine.coordinator.engine.contributions;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.CountSums;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the workers' access to a tier's sums without blocking any of them. An operation sees the
+ * effects of exactly those submitted before it, so the event loop may treat a reply as applied once
+ * it is queued.
+ */
+final class SumsQueue {
+  private final EngineContext context;
+  private final Deque<Operation<?>> waiting = new ArrayDeque<>();
+  private @Nullable CountSums sums;
+  private @Nullable Throwable failure;
+  private Mode runningMode = Mode.READ;
+  private int runningCount;
+
+  /** Consecutive reads run in parallel, and so do consecutive additions. */
+  enum Mode {
+    READ,
+    ADD,
+    EXCLUSIVE
+  }
+
+  private record Operation<T>(
+      Mode mode, Function<CountSums, CompletableFuture<T>> starter, CompletableFuture<T> result) {}
+
+  SumsQueue(EngineContext context, CompletableFuture<CountSums> initialSums) {
+    this.context = context;
+    context.continueWith(
+        initialSums,
+        initial -> {
+          sums = initial;
+          startOperations();
+        },
+        this::fail);
+  }
+
+  /**
+   * Calls {@code starter} on the event loop in its turn. The operation lasts until its future
+   * completes.
+   */
+  <T> CompletableFuture<T> submit(Mode mode, Function<CountSums, CompletableFuture<T>> starter) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    Operation<T> operation = new Operation<>(mode, starter, new CompletableFuture<>());
+    waiting.add(operation);
+    startOperations();
+    return operation.result();
+  }
+
+  private void startOperations() {
+    while (sums != null && !waiting.isEmpty() && mayStart(waiting.getFirst().mode())) {
+      startOperation(waiting.removeFirst(), sums);
+    }
+  }
+
+  /** One worker stays free for the other tiers. */
+  private boolean mayStart(Mode mode) {
+    return runningCount == 0
+        || (mode == runningMode
+            && mode != Mode.EXCLUSIVE
+            && runningCount < context.runtime().parallelism() - 1);
+  }
+
+  private <T> void startOperation(Operation<T> operation, CountSums target) {
+    runningMode = operation.mode();
+    runningCount++;
+    var _ =
+        CompletableFuture.completedFuture(target)
+            .thenCompose(operation.starter())
+            .whenCompleteAsync(
+                (result, cause) -> {
+                  runningCount--;
+                  if (cause == null) {
+                    operation.result().complete(result);
+                  } else {
+                    fail(cause);
+                    operation.result().completeExceptionally(cause);
+                  }
+                  startOperations();
+                },
+                context.loop());
+  }
+
+  boolean isBacklogged() {
+    return waiting.size() > context.runtime().parallelism();
+  }
+
+  /** Returns why the sums are no longer valid. */
+  Optional<Throwable> getFailure() {
+    return Optional.ofNullable(failure);
+  }
+
+  void fail(Throwable cause) {
+    failure = failure == null ? cause : failure;
+    sums = null;
+    while (!waiting.isEmpty()) {
+      waiting.removeFirst().result().completeExceptionally(cause);
+    }
+    context.onProgress().run();
+  }
+}

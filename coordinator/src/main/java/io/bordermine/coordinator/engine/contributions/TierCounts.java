@@ -1,0 +1,491 @@
+package io.bordermine.coordinator.engine.contributions;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.CountSums;
+import io.bordermine.coordinator.engine.counts.MemoryLimitException;
+import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.SharedPlan;
+import io.bordermine.coordinator.engine.counts.SiteReport;
+import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.counts.TierLayout;
+import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.sites.VerifiedPosition;
+import io.bordermine.coordinator.engine.storage.Chunk;
+import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.routing.CountChanges;
+import io.bordermine.core.Cut;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.Reply;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The plan of a tier, each site's contribution, and their sums. */
+public final class TierCounts {
+  /** Larger steps are added at a low priority, so that builds delay no other tier's answers. */
+  private static final int MAX_FOREGROUND_STEP_BYTES = 1 << 20;
+
+  private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
+
+  private static final Duration ADOPTED_REPORT_LIFETIME = Duration.ofMinutes(1);
+
+  private final EngineContext context;
+  private final VectorStore vectors;
+  private final SearchSpace space;
+  private final SumsQueue queue;
+  private final AbsentSites absentSites;
+  private final Map<Site, Contribution> contributions = new LinkedHashMap<>();
+  private final Executor executor;
+  private Map<SiteVector, SiteReport> decodedReports = Map.of();
+  private SharedPlan plan;
+  private volatile int planSize;
+  private volatile long maxByteSize = Long.MAX_VALUE;
+  private PlanVersion settled;
+  private long revision;
+  private long structureRevision;
+  private Set<Site> changedSites = new LinkedHashSet<>();
+
+  /** The snapshot of the current revision, if one has been queued. */
+  private @Nullable CompletableFuture<TierSnapshot> snapshot;
+
+  /** The snapshot that is queued when its turn comes, of the revision at that time. */
+  private @Nullable CompletableFuture<TierSnapshot> nextSnapshot;
+
+  private CompletableFuture<?> lastQueuedSnapshot = CompletableFuture.completedFuture(true);
+  private @Nullable TierSnapshot lastSnapshot;
+  private long lastSnapshotNanos;
+
+  public TierCounts(
+      EngineContext context,
+      VectorStore vectors,
+      SearchSpace space,
+      SharedPlan plan,
+      PlanVersion settled,
+      CompletableFuture<CountSums> sums) {
+    this.context = context;
+    this.vectors = vectors;
+    this.space = space;
+    this.plan = plan;
+    this.settled = settled;
+    this.planSize = plan.getPlan().size();
+    this.executor = task -> context.work().submitTask(planSize, task);
+    this.queue =
+        new SumsQueue(
+            context,
+            sums.thenApply(initial -> {
+              initial.setSizeCheck(this::checkSize);
+              return initial;
+            }));
+    this.absentSites = new AbsentSites(context, vectors, this);
+  }
+
+  /** Makes the sums fail once the plan and the sums exceed {@code limit} bytes. */
+  public void setMaxByteSize(long limit) {
+    maxByteSize = limit;
+  }
+
+  private void checkSize(long byteSize) {
+    if (byteSize > maxByteSize) {
+      throw new MemoryLimitException(maxByteSize);
+    }
+  }
+
+  /** Returns an independent copy, which shares the vectors. */
+  public TierCounts fork() {
+    TierCounts fork = new TierCounts(context, vectors, space, plan, settled, copySums());
+    fork.contributions.putAll(contributions);
+
+    return fork;
+  }
+
+  /** Returns the counts of some {@code sites}, added up from their vectors. */
+  public TierCounts selectSites(SearchSpace subspace, List<Site> sites) {
+    TierCounts subset =
+        new TierCounts(
+            context,
+            vectors,
+            subspace,
+            plan,
+            settled,
+            CompletableFuture.completedFuture(new CountSums(plan.getPlan().size())));
+    for (Site site : sites) {
+      subset.putContribution(site, getContribution(site));
+      subset.addVector(getContribution(site), 1);
+    }
+    return subset;
+  }
+
+  public CompletableFuture<CountSums> copySums() {
+    return queue.submit(
+        SumsQueue.Mode.READ, sums -> CompletableFuture.supplyAsync(sums::copy, executor));
+  }
+
+  /** Returns the executor for computations on this tier, which yield to those on smaller ones. */
+  public Executor getExecutor() {
+    return executor;
+  }
+
+  /**
+   * Returns the sites whose contributions, or the versions that they need, have changed since the
+   * last call.
+   */
+  public Set<Site> takeChangedSites() {
+    Set<Site> changed = changedSites;
+    changedSites = new LinkedHashSet<>();
+    return changed;
+  }
+
+  public SearchSpace getSpace() {
+    return space;
+  }
+
+  /** Returns the newest plan, to which all sites are moving. */
+  public SharedPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns the version from which answers are built. */
+  public PlanVersion getSettled() {
+    return settled;
+  }
+
+  /** Returns a number that changes whenever a snapshot would. */
+  public long getRevision() {
+    return revision;
+  }
+
+  /** Returns a number that changes with each change that is not a site's reply. */
+  public long getStructureRevision() {
+    return structureRevision;
+  }
+
+  public Map<Site, Contribution> getContributions() {
+    return Collections.unmodifiableMap(contributions);
+  }
+
+  public Contribution getContribution(Site site) {
+    return requireNonNull(contributions.get(site));
+  }
+
+  /** Returns whether snapshots have only bounds for some counts of {@code contribution}. */
+  public boolean lacksSettledVersion(Contribution contribution) {
+    return contribution.lacks(settled);
+  }
+
+  public Optional<Throwable> getFailure() {
+    return queue.getFailure();
+  }
+
+  public void close() {
+    queue.fail(new CancellationException("the tier has been discarded"));
+  }
+
+  private void recordChange() {
+    revision++;
+    snapshot = null;
+  }
+
+  private void recordStructureChange() {
+    structureRevision++;
+    lastSnapshot = null;
+    recordChange();
+  }
+
+  /** Adds the new {@code sites}, and subtracts those that are no longer among them. */
+  public void updateSites(List<Site> sites) {
+    Set<Site> removed = new LinkedHashSet<>(contributions.keySet());
+    sites.forEach(removed::remove);
+    changedSites.addAll(removed);
+    changedSites.addAll(sites);
+    removed.forEach(site -> addVector(requireNonNull(contributions.remove(site)), -1));
+    sites.forEach(site -> contributions.computeIfAbsent(site, Contribution::createEmpty));
+    recordStructureChange();
+  }
+
+  /** Subtracts a site that can no longer continue from its position. */
+  void resetSite(Site site) {
+    addVector(getContribution(site), -1);
+    putContribution(site, Contribution.createEmpty(site));
+    recordStructureChange();
+  }
+
+  /** Bounds a site that has counted nothing for this tier by its vector in {@code source}. */
+  public void borrowContribution(Site site, TierCounts source) {
+    Contribution borrowed = source.getContribution(site);
+    putContribution(
+        site,
+        new Contribution(
+            borrowed.state(),
+            borrowed.position(),
+            borrowed.vector(),
+            Objects.requireNonNullElse(borrowed.otherChain(), source.plan)));
+    recordStructureChange();
+  }
+
+  public void addVector(Contribution contribution, int sign) {
+    if (!contribution.getSummedState().version().isEmpty()) {
+      vectors.retainUntil(
+          contribution.vector(),
+          queue.submit(
+              SumsQueue.Mode.ADD,
+              sums ->
+                  createReportReader(contribution)
+                      .get()
+                      .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), executor)));
+    }
+  }
+
+  /** Records a contribution. The caller adds to the sums whatever that changes. */
+  public void putContribution(Site site, Contribution contribution) {
+    contributions.put(site, contribution);
+    changedSites.add(site);
+    recordChange();
+  }
+
+  /** Replaces the start of a site's vector by an equivalent one. */
+  public void replaceVectorPrefix(Site site, SiteVector prefix, SiteVector replacement) {
+    contributions.computeIfPresent(
+        site,
+        (_, old) ->
+            new Contribution(
+                old.state(),
+                old.position(),
+                old.vector().replacePrefix(prefix, replacement),
+                old.otherChain()));
+  }
+
+  /**
+   * Applies the reply, stored as {@code chunk}, that moves a site from its state to {@code target}.
+   * The reply leaves out the changes in {@code forecast}.
+   */
+  CompletableFuture<Void> applyAdvance(
+      Site site,
+      SiteState target,
+      VerifiedPosition position,
+      Reply reply,
+      SiteVector chunk,
+      SiteVector forecast) {
+    Contribution old = getContribution(site);
+    PlanVersion base = old.getSummedState().version();
+    Plan tree = plan.getPlan();
+    putContribution(
+        site,
+        new Contribution(
+            target,
+            position,
+            base.isEmpty() ? chunk : old.vector().append(chunk).append(forecast),
+            null));
+    for (Chunk part : forecast.chunks()) {
+      vectors.retainUntil(
+          forecast,
+          queue.submit(
+              SumsQueue.Mode.ADD,
+              sums -> vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
+    }
+    context.metrics().reportedCandidates().increment(VectorCodec.readSize(reply.getExcesses()));
+    Executor workers =
+        base.isBefore(target.version()) && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES
+            ? context.runtime().backgroundWorkers()
+            : executor;
+    return queue.submit(
+        SumsQueue.Mode.ADD,
+        sums ->
+            CompletableFuture.runAsync(() -> sums.addAdvance(tree, base, target, reply), workers));
+  }
+
+  /** Adds what {@code decoder} returns on a worker. */
+  public CompletableFuture<Void> addChanges(Supplier<CountChanges> decoder) {
+    recordChange();
+    return queue.submit(
+        SumsQueue.Mode.ADD,
+        sums -> CompletableFuture.runAsync(() -> sums.add(decoder.get(), 1), executor));
+  }
+
+  /** Lets the sites move to {@code successor}, which extends the settled version by one delta. */
+  public void startVersion(SharedPlan successor) {
+    plan = successor;
+    planSize = successor.getPlan().size();
+    changedSites.addAll(contributions.keySet());
+    recordChange();
+    var _ =
+        queue.submit(
+            SumsQueue.Mode.EXCLUSIVE,
+            sums ->
+                CompletableFuture.runAsync(
+                    () -> sums.ensureCapacity(successor.getPlan().size()), executor));
+    // The unreachable sites will lack this version, and their vectors take long to decode.
+    var _ = absentSites.prepareBounds(successor.getVersion(), Site::isUnreachable);
+  }
+
+  /**
+   * Computes the bounds that snapshots of the newest version need, and returns whether that is
+   * done.
+   */
+  public boolean prepareNewestBounds() {
+    return absentSites.prepareBounds(plan.getVersion(), _ -> true).isDone();
+  }
+
+  /**
+   * Answers from the newest version. The sites that have not reached it are bounded from now on.
+   */
+  public void settleVersion() {
+    settled = plan.getVersion();
+    changedSites.addAll(contributions.keySet());
+    recordChange();
+  }
+
+  /** Serves the first reads of a term from the {@code reports} that a follower has decoded. */
+  public void adoptReports(Map<SiteVector, SiteReport> reports) {
+    decodedReports = reports;
+    context.loop().schedule(ADOPTED_REPORT_LIFETIME, () -> decodedReports = Map.of());
+  }
+
+  /** Returns a task that decodes the vector of {@code contribution}. Any thread may start it. */
+  public Supplier<CompletableFuture<SiteReport>> createReportReader(Contribution contribution) {
+    SiteReport decoded = decodedReports.get(contribution.vector());
+    if (decoded != null) {
+      return () -> CompletableFuture.supplyAsync(() -> decoded, executor);
+    }
+    Plan tree = Objects.requireNonNullElse(contribution.otherChain(), plan).getPlan();
+    // A deep vector takes a second to decode, so the tier's replies and snapshots go first.
+    Executor workers = task -> context.work().submitTask(planSize + 1, task);
+    return () -> {
+      context.metrics().decodedVectors().increment();
+      return vectors
+          .readVector(contribution.vector(), workers)
+          .thenApplyAsync(replies -> new SiteReport(tree, contribution.state(), replies), workers);
+    };
+  }
+
+  /**
+   * Returns a snapshot of at least the contributions so far. It fails if the tier is discarded. The
+   * callers that arrive while one is being taken share the next.
+   */
+  public CompletableFuture<TierSnapshot> takeSnapshot() {
+    if (snapshot != null) {
+      return snapshot;
+    }
+    if (nextSnapshot != null) {
+      return nextSnapshot;
+    }
+    CompletableFuture<?> turn = CompletableFuture.allOf(lastQueuedSnapshot, prepareAbsentBounds());
+    if (turn.isDone()) {
+      return queueSnapshot();
+    }
+    nextSnapshot =
+        continueAfter(
+            turn,
+            () -> {
+              nextSnapshot = null;
+              return queueSnapshot();
+            });
+    return nextSnapshot;
+  }
+
+  private <T> CompletableFuture<T> continueAfter(
+      CompletableFuture<?> turn, Supplier<CompletableFuture<T>> task) {
+    return turn.handle((_, _) -> true).thenComposeAsync(_ -> task.get(), context.loop());
+  }
+
+  private CompletableFuture<TierSnapshot> queueSnapshot() {
+    if (snapshot == null) {
+      CompletableFuture<TierLayout> layout = describeLayout();
+      snapshot =
+          queue.submit(
+              SumsQueue.Mode.READ,
+              sums ->
+                  layout.thenApplyAsync(described -> new TierSnapshot(sums, described), executor));
+      lastQueuedSnapshot = snapshot;
+      long takenStructure = structureRevision;
+      context
+          .loop()
+          .whenComplete(
+              snapshot,
+              taken -> {
+                lastSnapshot = takenStructure == structureRevision ? taken : null;
+                lastSnapshotNanos = context.nanoTime();
+              },
+              _ -> {});
+    }
+    return snapshot;
+  }
+
+  /** Returns a snapshot of any age, for a prediction that must not wait for the tier's queue. */
+  public CompletableFuture<TierSnapshot> takeAnySnapshot() {
+    return lastSnapshot == null ? takeSnapshot() : CompletableFuture.completedFuture(lastSnapshot);
+  }
+
+  /** Returns a snapshot that may lack the latest contributions, if that is cheaper. */
+  public CompletableFuture<TierSnapshot> takeRecentSnapshot(int minPlanSize) {
+
+    if (lastSnapshot != null
+        && lastSnapshot.getLayout().plan().size() >= minPlanSize
+        && (queue.isBacklogged()
+            || (snapshot == null
+                && !context.hasElapsed(lastSnapshotNanos, MAX_RECENT_SNAPSHOT_AGE)))) {
+      return CompletableFuture.completedFuture(lastSnapshot);
+    }
+    return takeSnapshot();
+  }
+
+  /** Runs {@code inspector} on a worker, with the sums and their snapshot. */
+  public <T> CompletableFuture<T> inspect(BiFunction<CountSums, TierSnapshot, T> inspector) {
+    // A read that waited for the bounds in the queue would delay all replies behind it.
+    return continueAfter(
+        prepareAbsentBounds(),
+        () -> {
+          CompletableFuture<TierSnapshot> current = queueSnapshot();
+          return queue.submit(
+              SumsQueue.Mode.READ,
+              sums -> current.thenApplyAsync(taken -> inspector.apply(sums, taken), executor));
+        });
+  }
+
+  private CompletableFuture<TierLayout> describeLayout() {
+    List<SiteState> states = contributions.values().stream().map(Contribution::state).toList();
+    long basketCount = states.stream().mapToLong(SiteState::basketCount).sum();
+    long quotaSum = states.stream().mapToLong(SiteState::getQuota).sum();
+    long newestQuotaSum =
+        contributions.values().stream()
+            .map(Contribution::getSummedState)
+            .filter(state -> state.version().equals(plan.getVersion()))
+            .mapToLong(SiteState::getQuota)
+            .sum();
+    Cut cut = getCut();
+    Plan tree = plan.getPlan();
+    PlanVersion version = settled;
+    return absentSites
+        .computeBounds(settled, _ -> true)
+        .thenApply(bounds ->
+            new TierLayout(
+                tree, version, space, cut, basketCount, quotaSum, newestQuotaSum, bounds));
+  }
+
+  public Cut getCut() {
+    return SiteDirectory.createCut(
+        List.copyOf(contributions.keySet()), site -> getContribution(site).state().position());
+  }
+
+  private CompletableFuture<?> prepareAbsentBounds() {
+    return absentSites.prepareBounds(settled, _ -> true);
+  }
+}
