@@ -420,6 +420,7 @@ paths:
       description: >-
         The reply follows the move. A replacement for a copy must be running. If the site waits for the node, its membership ends;
         503 means that it was heard in the last 5 s, that the other disks lack a known write, or that the site makes no progress.
+        400 means that the copy stopped during its handover; a repeated request then states its loss.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NodeReplacement"}}}

@@ -59,6 +59,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L55 | [An old disk's configuration lacked the spare](membership/l55-configuration-without-the-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.spareIsNotAdmittedWhileACopyIsIsolated` |
 | L64 | [Removing a former spare abandons the writes of its successor](membership/l64-removal-of-a-former-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `OutdatedDiskTest.removalOfAFormerSpareDoesNotEndTheWaitForItsSuccessor` |
 | L60 | [An id of several columns depended on their order](loading/l60-basket-column-order.md) | Gone | `ReceiptLoadingTest.smallCorrectionInAnotherColumnOrderKeepsOtherReceipts` |
+| L160 | [A handover declared its copy lost](membership/l160-handover-states-a-loss.md) | Fixed | `MembershipSimulationTest.copyThatCrashesDuringItsHandoverIsNotDeclaredLost` |
 | L65 | [`--replace-dates` replaced the date of one late receipt](loading/l65-o128-explicit-keys.md) | Fixed | `OverwriteTest.lateReceiptOfThePreviousDayDoesNotReplaceThatDay` |
 | L67 | [A late return line removed its whole receipt](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.lateReturnLineRemovesNoReceipt`, `lateExchangeReplacesNoReceipt`, `test_late_return_removes_no_receipt` |
 | L61 | [A staged part that was resent with another date replaced its first date](loading/l61-staged-part-date.md) | Fixed | `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` |
@@ -362,4 +363,5 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](tests/t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
 | T7 | [A console test assumed which node is the spare](tests/t7-console-spare-role.md) | Fixed | `outages.test.js` |
 | T8 | [Four tests were weaker than the redesigns required](tests/t8-weaker-after-redesign.md) | Fixed | `MonotonicCutTest`, `ClockJumpTest` |
+| T9 | [Simulations were weaker than before the sites' own epochs](tests/t9-weaker-simulations.md) | Fixed | `MembershipFaultsTest`, `SiteSimulationTest` |
 | T190 | [The test's operator accepted a lost addition, and its history did not record that](tests/t190-accepted-retirement.md) | Fixed | `MembershipFaultsTest` |

@@ -56,10 +56,13 @@ public final class MembershipService {
    *
    * @param timeNanos when {@link SiteView#measureProgress} first returned {@code value}
    */
-  private record Progress(long startNanos, boolean handedOver, long value, long timeNanos) {
-    Progress advance(NodeReplacement.Step step, long nextValue, long nowNanos) {
+  private record Progress(
+      long startNanos, boolean copyHasRun, boolean handedOver, long value, long timeNanos) {
+    Progress advance(NodeReplacement planner, NodeReplacement.Step step, long nowNanos) {
+      long nextValue = planner.site().measureProgress();
       return new Progress(
           startNanos,
+          copyHasRun || planner.movesRunningCopy(),
           handedOver || step instanceof NodeReplacement.Handover,
           nextValue,
           nextValue == value ? timeNanos : nowNanos);
@@ -180,7 +183,7 @@ public final class MembershipService {
   public CompletableFuture<Snapshot> replaceNode(
       String site, String nodeId, @Nullable NodeEndpoint replacement) {
     return continueReplacement(
-            site, nodeId, replacement, new Progress(loop.nanoTime(), false, -1, 0))
+            site, nodeId, replacement, new Progress(loop.nanoTime(), false, false, -1, 0))
         .whenComplete((_, _) -> store.setHandover(site, null))
         .thenCompose(_ -> readMembership());
   }
@@ -199,12 +202,13 @@ public final class MembershipService {
                   nodeId,
                   requested,
                   previous.getCommandMillis(loop.nanoTime()),
+                  previous.copyHasRun,
                   store.getState().getEvents());
           NodeReplacement.Step step = planner.planStep();
           if (step instanceof NodeReplacement.Done) {
             return CompletableFuture.completedFuture(null);
           }
-          Progress progress = previous.advance(step, view.measureProgress(), loop.nanoTime());
+          Progress progress = previous.advance(planner, step, loop.nanoTime());
           if (loop.nanoTime() - progress.timeNanos > SITE_CHANGE_TIMEOUT.toNanos()) {
             throw planner.createTimeoutRefusal();
           }

@@ -52,6 +52,9 @@ final class SiteFaultScenario {
   private long acknowledgedSequence;
   private long maxServedEpoch;
 
+  /** The epoch whose pair committed the last of {@link #served}. */
+  private long lastRecordEpoch;
+
   /** The node that has lost data and has not yet been healthy again. */
   private @Nullable Node damaged;
 
@@ -231,6 +234,14 @@ final class SiteFaultScenario {
     if (random.nextBoolean()) {
       network.clearFaults();
     }
+    if (isCurrent(node)
+        && !served.isEmpty()
+        && node.getLog().getState().epoch() >= lastRecordEpoch) {
+      SitePosition published = served.getLast().position();
+      assertTrue(
+          node.getLog().confirmPosition(published, true), () -> node + " lacks " + published);
+      assertTrue(node.getCommitted().sequence() >= published.sequence());
+    }
     checkRead(node);
   }
 
@@ -261,6 +272,9 @@ final class SiteFaultScenario {
       }
       while (served.size() < committed.sequence()) {
         served.add(node.getLog().getIndex().getHeader(served.size() + 1L));
+        // A survivor commits with its new replica before it stores their epoch.
+        boolean hasLeftEpoch = node.getLog().getRole() == SiteRole.NO_ROLE;
+        lastRecordEpoch = log.getState().epoch() + (hasLeftEpoch ? 1 : 0);
       }
       assertFalse(
           isCurrent(node) && committed.sequence() < acknowledgedSequence,
@@ -296,6 +310,9 @@ final class SiteFaultScenario {
     startCall(site.getPrimary(), last);
     runChecked(Duration.ofSeconds(1));
     assertTrue(calls.isEmpty() && acknowledged.containsKey(last), () -> "no progress: " + nodes);
+    for (Node copy : List.of(site.getPrimary(), site.getReplica())) {
+      assertTrue(site.waitFor(copy.confirmRead()), () -> copy + " confirms no read");
+    }
 
     Map<Operation, Long> logged = new HashMap<>();
     served.forEach(header ->

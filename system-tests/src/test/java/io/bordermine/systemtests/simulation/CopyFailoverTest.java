@@ -64,8 +64,16 @@ class CopyFailoverTest extends SpareSiteTest {
     cutLink(site.nodes().get(senderIndex), site.nodes().get(1 - senderIndex));
     waitForSpareAsCopy(5);
     List<Copy> copies = site.getCopies();
-    runSeconds(60);
-    assertEquals(copies, site.getCopies());
+    // The pair drops the replaced copy at most once.
+    long maxEpoch = site.getEpoch().getNumber() + 1;
+    assertFalse(
+        simulation.runUntil(
+            () ->
+                !site.getCopies().equals(copies)
+                    || !site.isHealthy()
+                    || site.getEpoch().getNumber() > maxEpoch,
+            Duration.ofSeconds(60)),
+        site::toString);
     assertSecondBatchCounts();
   }
 

@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.Simulation;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -19,18 +23,19 @@ import org.junit.jupiter.api.Test;
 class MembershipFaultsTest {
   @Test
   void everyPromiseHoldsWhileTheMembershipChanges() {
-    List<Long> epochCounts =
+    List<Long> moveCounts =
         SeededRuns.runSeeds(
             100,
             seed ->
                 runScenario(
                     new SimulatedCluster(
                         seed, Shape.createFlat(2).withAggregators((int) (seed % 3)), true)));
-    long epochCount = epochCounts.stream().mapToLong(Long::longValue).sum();
-    System.out.printf("%d seeds: %d epochs%n", epochCounts.size(), epochCount);
-    assertTrue(epochCount >= epochCounts.size());
+    long moveCount = moveCounts.stream().mapToLong(Long::longValue).sum();
+    System.out.printf("%d seeds: %d moved copies%n", moveCounts.size(), moveCount);
+    assertTrue(moveCount >= moveCounts.size());
   }
 
+  /** Returns how often a healthy site's copies were on other machines than before. */
   private static long runScenario(SimulatedCluster cluster) {
     Site transientSite = cluster.createSite();
     RecordingClient client = new RecordingClient(cluster);
@@ -40,7 +45,14 @@ class MembershipFaultsTest {
     var administrator = new RandomAdministrator(cluster, client, faults);
     Simulation simulation = cluster.simulation;
     RandomGenerator random = simulation.getRandom();
+    Map<String, Set<Copy>> copiesBySite = new HashMap<>();
+    long moveCount = 0;
     for (int step = 0; step < 150; step++) {
+      for (Site healthy : cluster.sites.stream().filter(Site::isHealthy).toList()) {
+        Set<Copy> copies = Set.copyOf(healthy.getCopies());
+        Set<Copy> previous = copiesBySite.put(healthy.id(), copies);
+        moveCount += previous == null || previous.equals(copies) ? 0 : 1;
+      }
       administrator.acceptLostChanges();
       Site site = faults.chooseElement(cluster.sites);
 
@@ -74,6 +86,6 @@ class MembershipFaultsTest {
     cluster.acceptLostChanges();
     client.queryCounts("0.1");
     client.checkHistory();
-    return cluster.sites.stream().mapToLong(site -> site.getEpoch().getNumber()).sum();
+    return moveCount;
   }
 }

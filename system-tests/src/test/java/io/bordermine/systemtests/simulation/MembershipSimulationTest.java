@@ -64,6 +64,13 @@ class MembershipSimulationTest {
     assertTrue(simulation.runUntil(site::isHealthy, MINUTE), site::toString);
   }
 
+  private boolean hasAllPayloads(Copy copy) {
+    var index = copy.getLog().getIndex();
+    return index.getTail().sequence() > 0
+        && index.isComplete()
+        && index.getMissingPayloads().isEmpty();
+  }
+
   private void restartWithEmptyDisk(SimulatedNode machine) {
     machine.crash();
     machine.getDisk().wipe();
@@ -125,9 +132,13 @@ class MembershipSimulationTest {
     simulation.runFor(MINUTE);
     simulation.getNetwork().clearFaults();
     simulation.runFor(MINUTE);
+    assertFalse(site.isHealthy(), site::toString);
+    assertFalse(hasAllPayloads(firstReplica) || hasAllPayloads(spare), site::toString);
     cluster.startIfStopped(firstPrimary.machine);
-    simulation.runFor(MINUTE);
-    waitUntilHealthy();
+    simulation.waitUntil(
+        () -> site.isHealthy() && site.nodes().stream().allMatch(this::hasAllPayloads), MINUTE);
+    restartWithEmptyDisk(firstPrimary.machine);
+    waitForCopies(firstReplica, spare, MINUTE);
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
@@ -274,6 +285,31 @@ class MembershipSimulationTest {
     assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
   }
 
+  /** The operator has asked to move a running copy, and has stated no loss. */
+  @Test
+  void copyThatCrashesDuringItsHandoverIsNotDeclaredLost() {
+    keepSpareEmpty();
+    client.insertBatch(0, "tea");
+    spare.machine.crash();
+    cluster.startIfStopped(spare.machine);
+    simulation.runFor(Duration.ofSeconds(20));
+    SimulatedDisk.Snapshot oldDisk = firstReplica.machine.getDisk().takeSnapshot();
+    var command = cluster.getLeader().getMembership().replaceNode(site.id(), firstPrimary.id, null);
+    simulation.runFor(Duration.ofSeconds(1));
+    site.nodes().forEach(node -> simulation.getNetwork().cutLink(node.id, "coordinator-0"));
+    client.insertBatch(0, "tea");
+    firstPrimary.machine.losePower();
+    firstReplica.machine.losePower();
+    restartWithOldDisk(firstReplica.machine, oldDisk);
+    simulation.getNetwork().clearFaults();
+    simulation.runFor(MINUTE);
+    cluster.startIfStopped(firstPrimary.machine);
+    assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));
+    // Clients repeat a request after 503, and the repeat would state the loss.
+    assertEquals(
+        ErrorCode.INVALID_ARGUMENT, ErrorResponses.toPublicError(command.exceptionNow()).getCode());
+  }
+
   @Test
   void survivorThatLosesItsDiskDoesNotPairWithTheEmptySpare() {
     keepSpareEmpty();
@@ -306,8 +342,10 @@ class MembershipSimulationTest {
     client.insertBatch(0, "tea");
     restartWithEmptyDisk(cluster.getLeader().machine);
     restartWithEmptyDisk(spare.machine);
-    simulation.runFor(MINUTE);
-    waitUntilHealthy();
+    waitForCopies(firstReplica, firstPrimary, Duration.ofSeconds(5));
+    simulation.waitUntil(spare::isVoter, MINUTE);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertEquals(List.of(firstReplica, firstPrimary), site.getCopies());
     SitePair pair = callService(MembershipService::readMembership).sites().getFirst().getPair();
     assertEquals(
         List.of(site.primary().id, site.replica().id),

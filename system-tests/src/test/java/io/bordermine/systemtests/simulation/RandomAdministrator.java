@@ -1,5 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.Simulation;
@@ -31,6 +33,9 @@ final class RandomAdministrator {
   /** The machines that have lost their host names, and may return. */
   private final Map<Copy, Site> formerMachines = new LinkedHashMap<>();
 
+  /** Those that never return, and for which no command is open or has succeeded. */
+  private final List<Copy> unreplacedMachines = new ArrayList<>();
+
   private boolean retired;
 
   RandomAdministrator(SimulatedCluster cluster, RecordingClient client, FaultInjector faults) {
@@ -43,11 +48,15 @@ final class RandomAdministrator {
   }
 
   void sendCommand() {
+    for (Copy former : List.copyOf(unreplacedMachines)) {
+      var _ = replaceDestroyedMachine(former);
+    }
     CompletableFuture<?> result =
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
           case 0, 1 -> changeNode(this::replaceNode);
           case 2 -> changeNode(this::replaceMachine);
           case 3 -> listSpares();
+          case 4, 5 -> replaceRunningNode();
           default -> retired ? addSite() : retireSite();
         };
     if (random.nextBoolean()) {
@@ -74,6 +83,30 @@ final class RandomAdministrator {
         .orElseGet(this::listSpares);
   }
 
+  /** The command states no loss for a node that the leader hears, so all faults go on. */
+  private CompletableFuture<?> replaceRunningNode() {
+    Site site = faults.chooseElement(cluster.sites);
+    Copy copy = faults.chooseElement(site.nodes());
+    MembershipService membership = getMembership();
+    return cluster
+        .getLeader()
+        .getEngine()
+        .getStatus()
+        .thenCompose(status -> {
+          boolean isHeard =
+              status.sites().stream()
+                  .flatMap(siteStatus -> siteStatus.copies().stream())
+                  .anyMatch(node ->
+                      node.report().getMemberId() == copy.getMemberId()
+                          && node.connected()
+                          && node.silenceMillis() < 2500);
+          LOGGER.info("Replacing {} if it is heard: {}", copy.id, isHeard);
+          return isHeard && !formerMachines.containsValue(site)
+              ? membership.replaceNode(site.id(), copy.id, null)
+              : membership.readMembership();
+        });
+  }
+
   private CompletableFuture<?> replaceNode(Site site, Copy copy) {
     LOGGER.info("Replacing {}", copy.id);
     faults.startRepair(site, copy);
@@ -85,7 +118,10 @@ final class RandomAdministrator {
         .whenComplete((_, _) -> faults.endRepair(site));
   }
 
-  /** The former machine counts as the site's lost disk until {@link #completeMembership}. */
+  /**
+   * A former machine that may return counts as the site's lost disk until {@link
+   * #completeMembership}. After a destroyed one, the site loses disks again once it is replaced.
+   */
   private CompletableFuture<?> replaceMachine(Site site, Copy former) {
     LOGGER.info("Replacing the machine {}", former.machine.getHost());
     Copy successor = cluster.replaceMachine(site, former);
@@ -93,7 +129,28 @@ final class RandomAdministrator {
     faults.startRepair(site, successor);
     cluster.startIfStopped(successor.machine);
     silenceMachine(former);
-    return declareLost(site, former);
+    if (random.nextInt(3) == 0) {
+      return declareLost(site, former);
+    }
+    cluster.decommission(former.machine);
+    return replaceDestroyedMachine(former);
+  }
+
+  private CompletableFuture<?> replaceDestroyedMachine(Copy former) {
+    Site site = requireNonNull(formerMachines.get(former));
+    unreplacedMachines.remove(former);
+    return declareLost(site, former)
+        .whenComplete((_, failure) -> {
+          if (!formerMachines.containsKey(former)) {
+            return;
+          }
+          if (failure == null) {
+            LOGGER.info("Replaced the machine {}", former.machine.getHost());
+            faults.endRepair(site);
+          } else {
+            unreplacedMachines.add(former);
+          }
+        });
   }
 
   private void silenceMachine(Copy copy) {
@@ -155,6 +212,7 @@ final class RandomAdministrator {
               former -> simulation.waitFor(declareLost(site, former), SimulatedCluster.TIMEOUT));
     }
     formerMachines.clear();
+    unreplacedMachines.clear();
     cluster.sites.forEach(faults::endRepair);
     retired = false;
     retirements.clear();

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requested the node that takes the place of {@code nodeId}; null for any spare
  * @param commandMillis how long the command has run; {@link Long#MAX_VALUE} after a handover
+ * @param copyHasRun whether {@link #movesRunningCopy} held at an earlier step of the command
  * @param events the membership log, which tells a repeated command from a wrong {@code nodeId}
  */
 public record NodeReplacement(
@@ -41,6 +42,7 @@ public record NodeReplacement(
     String nodeId,
     @Nullable NodeEndpoint requested,
     long commandMillis,
+    boolean copyHasRun,
     List<MembershipEvent> events) {
   /** What the command does next. */
   public sealed interface Step {}
@@ -68,6 +70,15 @@ public record NodeReplacement(
             Stream.concat(site.getEpoch().getMembersList().stream(), streamAwaitedMembers(site))
                 .anyMatch(
                     member -> member.getNode().getId().equals(nodeId) && !site.isRunning(member)));
+  }
+
+  /** Returns whether the command asks for a handover, and thus states no loss. */
+  public boolean movesRunningCopy() {
+    return (requested == null || !requested.getId().equals(nodeId))
+        && findNamedMember(streamAwaitedMembers(site)).isEmpty()
+        && findNamedMember(SiteEpochs.listCopies(site.getEpoch()).stream())
+            .filter(site::isRunning)
+            .isPresent();
   }
 
   /** Returns the next step, or throws if the command is refused. */
@@ -213,6 +224,13 @@ public record NodeReplacement(
   private Step planEnd(SiteMember lost) {
     if (findEnd(lost).isPresent() || site.isLeaderNew()) {
       return new Wait();
+    }
+    if (copyHasRun) {
+      // Clients repeat a request after REPLICA_UNAVAILABLE, and a repeat states the loss.
+      throw Validation.createError(
+          ("node %s ran when the command began, and the site now waits for it; start it or, if its"
+                  + " machine is lost, repeat the command")
+              .formatted(nodeId));
     }
     if (site.isRunning(lost)) {
       throw createRunningRefusal(lost);
