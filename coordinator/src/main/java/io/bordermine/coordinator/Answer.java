@@ -69,7 +69,7 @@ public record Answer(
   }
 
   public CountInterval getBasketCountBounds(QueryEngine.Scope scope) {
-    return scope.baskets().limitsDates() && !isExact()
+    return scope.baskets().limitsBaskets() && !isExact()
         ? datedCountBounds
         : CountInterval.ofCount(basketCount);
   }

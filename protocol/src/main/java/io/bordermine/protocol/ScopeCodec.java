@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.bordermine.core.WeakCache;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
@@ -14,7 +15,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,8 +49,7 @@ public final class ScopeCodec {
       return ByteString.EMPTY;
     }
     return VectorCodec.writeBytes(output -> {
-      output.writeSInt64NoTag(scope.fromDate().toEpochDay());
-      output.writeSInt64NoTag(scope.toDate().toEpochDay());
+      PredicateCodec.writePredicate(scope.predicate(), output);
       writeStrings(scope.requiredItems(), output);
       if (scope.mapping() != null) {
         output.writeBytesNoTag(COMPRESSED_MAPPINGS.getValue(scope.mapping()));
@@ -72,8 +71,7 @@ public final class ScopeCodec {
     return VectorCodec.readBytes(
         bytes,
         input -> {
-          LocalDate fromDate = LocalDate.ofEpochDay(input.readSInt64());
-          LocalDate toDate = LocalDate.ofEpochDay(input.readSInt64());
+          BasketPredicate predicate = PredicateCodec.readPredicate(input);
           List<String> requiredItems = readStrings(input);
           ByteString mapping = input.isAtEnd() ? ByteString.EMPTY : input.readBytes();
           List<ItemGroup> groups = new ArrayList<>();
@@ -82,11 +80,7 @@ public final class ScopeCodec {
                 new ItemGroup(Set.copyOf(readStrings(input)), input.readStringRequireUtf8()));
           }
           return new PlanScope(
-              fromDate,
-              toDate,
-              mapping.isEmpty() ? null : getMapping(mapping),
-              requiredItems,
-              groups);
+              predicate, mapping.isEmpty() ? null : getMapping(mapping), requiredItems, groups);
         });
   }
 

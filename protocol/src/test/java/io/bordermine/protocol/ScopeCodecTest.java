@@ -1,11 +1,15 @@
 package io.bordermine.protocol;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +36,43 @@ class ScopeCodecTest {
             PlanScope.ALL.withRequiredGroups(groups))) {
       assertEquals(scope, ScopeCodec.decode(ScopeCodec.encode(scope)));
     }
+  }
+
+  @Test
+  void keepsPredicates() {
+    BasketPredicate week =
+        BasketPredicate.ofDates(LocalDate.of(2027, 1, 4), LocalDate.of(2027, 1, 10));
+    Set<DayOfWeek> weekend = Set.of(DayOfWeek.SATURDAY, DayOfWeek.SUNDAY);
+    for (BasketPredicate predicate :
+        List.of(week, week.withWeekdays(weekend), BasketPredicate.ALL.withWeekdays(weekend))) {
+      PlanScope scope = new PlanScope(predicate, null).withRequiredItems(List.of("tea"));
+      assertEquals(scope, ScopeCodec.decode(ScopeCodec.encode(scope)));
+    }
+  }
+
+  @Test
+  void dateRangeHasTheEncodingOfStoredPlans() {
+    var scope =
+        new PlanScope(
+            BasketPredicate.ofDates(LocalDate.ofEpochDay(1), LocalDate.ofEpochDay(2)), null);
+    assertEquals(ByteString.copyFrom(new byte[] {2, 4, 0}), ScopeCodec.encode(scope));
+  }
+
+  @Test
+  void rejectsUnknownCondition() {
+    ByteString message =
+        VectorCodec.writeBytes(output -> {
+          output.writeUInt32(3, 1);
+          output.writeUInt32(99, 1);
+        });
+    ByteString scope =
+        VectorCodec.writeBytes(output -> {
+          output.writeSInt64NoTag(Long.MIN_VALUE);
+          output.writeBytesNoTag(message);
+          output.writeUInt32NoTag(0);
+        });
+    var error = assertThrows(IllegalArgumentException.class, () -> ScopeCodec.decode(scope));
+    assertTrue(String.valueOf(error.getCause()).contains("does not know"));
   }
 
   @Test

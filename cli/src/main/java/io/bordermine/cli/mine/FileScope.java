@@ -35,7 +35,7 @@ final class FileScope {
 
   void readBaskets(List<BasketReader> readers, Consumer<BasketBatch> consumer) {
     for (BasketReader reader : readers) {
-      if (sites == null && !baskets.limitsDates()) {
+      if (sites == null && !baskets.limitsBaskets()) {
         reader.readBaskets(consumer);
       } else {
         reader.readChunks(chunk -> {
@@ -65,8 +65,8 @@ final class FileScope {
 
   private boolean includesDate(@Nullable LocalDate date) {
     Validation.checkArgument(
-        date != null || !baskets.limitsDates(),
+        date != null || !baskets.predicate().limitsDates(),
         "--from-date and --to-date need an input with a date column");
-    return date == null || !(date.isBefore(baskets.fromDate()) || date.isAfter(baskets.toDate()));
+    return date == null || baskets.predicate().includesDate(date);
   }
 }

@@ -2,6 +2,7 @@ package io.bordermine.cli.options;
 
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
@@ -60,7 +61,7 @@ public final class ScopeOptions {
     LocalDate first = Validation.parseDate("fromDate", fromDate);
     LocalDate last = Validation.parseDate("toDate", toDate);
     Validation.checkDateRange(first, last);
-    return catalog.createScope(first, last, level);
+    return catalog.createScope(BasketPredicate.ofDates(first, last), level);
   }
 
   public static Map<String, Object> createFields(

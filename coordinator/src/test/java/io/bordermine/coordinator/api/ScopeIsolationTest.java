@@ -9,10 +9,12 @@ import io.bordermine.coordinator.api.disclosure.ScopeIsolation;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,7 +63,7 @@ class ScopeIsolationTest {
   @Test
   void earlierCountsAreAcceptedOnlyIfTheirScopeWasPermitted() {
     var random = new SplittableRandom(1);
-    int acceptedCount = 0;
+    int[] acceptedCounts = new int[2];
     for (int history = 0; history < 20_000; history++) {
       Map<Integer, Long> days = new TreeMap<>();
       IntStream.range(0, 5).forEach(_ -> days.put(random.nextInt(6), random.nextLong(1, 10)));
@@ -74,25 +77,27 @@ class ScopeIsolationTest {
       var later = new SitePosition(2, 0, basketCount + insertedCount, expiredCount);
       var window =
           new SiteWindow(later.getBasketCount(), new SiteWindow.DateCounts(later, days), true);
-      var scope =
-          new QueryEngine.Scope(
-              Set.of(),
-              new PlanScope(
-                  LocalDate.MIN, LocalDate.ofEpochDay(random.nextInt(6)), null, List.of()));
-      if (!new ScopeIsolation(scope, Map.of("a", window), MIN_COUNT)
-          .mayIsolateEarlierBaskets("a", earlier)) {
-        new ScopeIsolation(scope, earlierWindows, MIN_COUNT).checkScope();
-        acceptedCount++;
+      for (BasketPredicate predicate :
+          List.of(
+              BasketPredicate.ofDates(null, LocalDate.ofEpochDay(random.nextInt(6))),
+              selectWeekdays(history % 63 + 1))) {
+        var scope = new QueryEngine.Scope(Set.of(), new PlanScope(predicate, null));
+        if (!new ScopeIsolation(scope, Map.of("a", window), MIN_COUNT)
+            .mayIsolateEarlierBaskets("a", earlier)) {
+          new ScopeIsolation(scope, earlierWindows, MIN_COUNT).checkScope();
+          acceptedCounts[predicate.isDateRange() ? 0 : 1]++;
+        }
       }
     }
-    assertTrue(acceptedCount > 5000, acceptedCount + " accepted");
+    assertTrue(
+        acceptedCounts[0] > 5000 && acceptedCounts[1] > 1000, Arrays.toString(acceptedCounts));
   }
 
   @Test
   void chainWithoutSmallDaysPermitsEveryScope() {
     long[] sizes = new long[SITE_COUNT * DAY_COUNT];
     Arrays.fill(sizes, MIN_COUNT);
-    assertEquals(7 * 10, listPermittedScopes(sizes).size());
+    assertEquals(7 * (10 + 15), listPermittedScopes(sizes).size());
   }
 
   /** Returns each scope as a vector with a 1 for each of its nonempty cells. */
@@ -107,29 +112,44 @@ class ScopeIsolationTest {
     }
     List<long[]> permitted = new ArrayList<>();
     for (int sites = 1; sites < 1 << SITE_COUNT; sites++) {
-      for (int first = 0; first < DAY_COUNT; first++) {
-        for (int last = first; last < DAY_COUNT; last++) {
-          long[] vector = new long[sizes.length];
-          Set<String> names = new HashSet<>();
-          for (int cell = 0; cell < sizes.length; cell++) {
-            if ((sites >> (cell / DAY_COUNT) & 1) == 1) {
-              names.add("s" + cell / DAY_COUNT);
-              vector[cell] =
-                  first <= cell % DAY_COUNT && cell % DAY_COUNT <= last
-                      ? Long.signum(sizes[cell])
-                      : 0;
-            }
+      for (BasketPredicate predicate : listPredicates()) {
+        long[] vector = new long[sizes.length];
+        Set<String> names = new HashSet<>();
+        for (int cell = 0; cell < sizes.length; cell++) {
+          if ((sites >> (cell / DAY_COUNT) & 1) == 1) {
+            names.add("s" + cell / DAY_COUNT);
+            vector[cell] = predicate.includesDay(cell % DAY_COUNT) ? Long.signum(sizes[cell]) : 0;
           }
-          var dates =
-              new PlanScope(
-                  LocalDate.ofEpochDay(first), LocalDate.ofEpochDay(last), null, List.of());
-          if (isPermitted(new QueryEngine.Scope(names, dates), countsByDay)) {
-            permitted.add(vector);
-          }
+        }
+        if (isPermitted(
+            new QueryEngine.Scope(names, new PlanScope(predicate, null)), countsByDay)) {
+          permitted.add(vector);
         }
       }
     }
     return permitted;
+  }
+
+  /** Returns each range of the days, and each set of their weekdays. */
+  private static List<BasketPredicate> listPredicates() {
+    List<BasketPredicate> predicates = new ArrayList<>();
+    for (int first = 0; first < DAY_COUNT; first++) {
+      for (int last = first; last < DAY_COUNT; last++) {
+        predicates.add(
+            BasketPredicate.ofDates(LocalDate.ofEpochDay(first), LocalDate.ofEpochDay(last)));
+      }
+    }
+    for (long days = 1; days < 1 << DAY_COUNT; days++) {
+      predicates.add(selectWeekdays(days));
+    }
+    return predicates;
+  }
+
+  private static BasketPredicate selectWeekdays(long epochDayMask) {
+    return BasketPredicate.ALL.withWeekdays(
+        BitSet.valueOf(new long[] {epochDayMask}).stream()
+            .mapToObj(day -> LocalDate.ofEpochDay(day).getDayOfWeek())
+            .collect(Collectors.toSet()));
   }
 
   private static boolean isPermitted(

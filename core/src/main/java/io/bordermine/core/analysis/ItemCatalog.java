@@ -3,9 +3,9 @@ package io.bordermine.core.analysis;
 import io.bordermine.core.Surrogates;
 import io.bordermine.core.Validation;
 import io.bordermine.core.WeakCache;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -172,14 +172,9 @@ public final class ItemCatalog {
     return levelsByName.computeIfAbsent(name, this::createLevel);
   }
 
-  /** Null stands for no limit, and for the items themselves. */
-  public PlanScope createScope(
-      @Nullable LocalDate fromDate, @Nullable LocalDate toDate, @Nullable String level) {
-    return new PlanScope(
-        Objects.requireNonNullElse(fromDate, LocalDate.MIN),
-        Objects.requireNonNullElse(toDate, LocalDate.MAX),
-        level == null ? null : getLevel(level).mapping(),
-        List.of());
+  /** A null {@code level} keeps the items themselves. */
+  public PlanScope createScope(BasketPredicate predicate, @Nullable String level) {
+    return new PlanScope(predicate, level == null ? null : getLevel(level).mapping());
   }
 
   /** Returns the catalog of the values of {@code level}, or this one for null. */

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * An immutable prefix tree of the <em>tracked</em> itemsets, whose exact counts all sites report.
@@ -196,10 +195,9 @@ public final class Plan {
       PlanScope scope = delta.scope();
       long mapping = scope.mapping() == null ? 0 : scope.mapping().getDigest();
       ItemMapping.addStrings(
-          digest,
-          Stream.of(delta.tierId(), delta.minQuota(), scope.fromDate(), scope.toDate(), mapping)
-              .map(String::valueOf)
-              .toList());
+          digest, List.of(String.valueOf(delta.tierId()), String.valueOf(delta.minQuota())));
+      scope.predicate().addToDigest(digest);
+      ItemMapping.addStrings(digest, List.of(String.valueOf(mapping)));
       ItemMapping.addStrings(digest, scope.requiredItems());
       for (ItemGroup group : scope.requiredGroups()) {
         ItemMapping.addStrings(

@@ -9,20 +9,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which of its baskets a site counts, and with which items.
  *
- * @param fromDate the first date of a batch in scope; {@link LocalDate#MIN} for no limit
- * @param toDate the last date of a batch in scope; {@link LocalDate#MAX} for no limit
  * @param mapping replaces each item; null to keep the items
  * @param requiredItems a basket that lacks one of them after the mapping counts as an empty basket
  * @param requiredGroups so does a basket without an item of each group. An itemset that does not
  *     {@link #meetsGroups meet} them is thus counted in only some of its baskets.
  */
 public record PlanScope(
-    LocalDate fromDate,
-    LocalDate toDate,
+    BasketPredicate predicate,
     @Nullable ItemMapping mapping,
     List<String> requiredItems,
     List<ItemGroup> requiredGroups) {
-  public static final PlanScope ALL = new PlanScope(LocalDate.MIN, LocalDate.MAX, null, List.of());
+  public static final PlanScope ALL = new PlanScope(BasketPredicate.ALL, null);
 
   public PlanScope {
     requiredItems = requiredItems.stream().distinct().sorted().toList();
@@ -34,7 +31,11 @@ public record PlanScope(
       LocalDate toDate,
       @Nullable ItemMapping mapping,
       List<String> requiredItems) {
-    this(fromDate, toDate, mapping, requiredItems, List.of());
+    this(BasketPredicate.ofDates(fromDate, toDate), mapping, requiredItems, List.of());
+  }
+
+  public PlanScope(BasketPredicate predicate, @Nullable ItemMapping mapping) {
+    this(predicate, mapping, List.of(), List.of());
   }
 
   /** Returns whether required items or groups empty some baskets. */
@@ -62,15 +63,15 @@ public record PlanScope(
   }
 
   /** Returns whether the number of baskets in scope can differ from that of the window. */
-  public boolean limitsDates() {
-    return !fromDate.equals(LocalDate.MIN) || !toDate.equals(LocalDate.MAX);
+  public boolean limitsBaskets() {
+    return !predicate.selectsAll();
   }
 
   public PlanScope withRequiredItems(List<String> items) {
-    return new PlanScope(fromDate, toDate, mapping, items, requiredGroups);
+    return new PlanScope(predicate, mapping, items, requiredGroups);
   }
 
   public PlanScope withRequiredGroups(List<ItemGroup> groups) {
-    return new PlanScope(fromDate, toDate, mapping, requiredItems, groups);
+    return new PlanScope(predicate, mapping, requiredItems, groups);
   }
 }

@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ScanContext;
@@ -243,14 +244,13 @@ final class Window {
   }
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {
-    long firstDay = scope.fromDate().toEpochDay();
-    long lastDay = Math.min(scope.toDate().toEpochDay(), RecordHeader.UNDATED - 1);
+    BasketPredicate predicate = scope.predicate();
     LongStream keys = batches.streamKeys();
-    if (scope.limitsDates()) {
+    if (predicate.limitsDates()) {
       keys =
           keys.filter(key -> {
             int day = getInsert(key).epochDay();
-            return firstDay <= day && day <= lastDay;
+            return day != RecordHeader.UNDATED && predicate.includesDay(day);
           });
     }
     return keys.toArray();

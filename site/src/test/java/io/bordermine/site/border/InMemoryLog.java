@@ -121,8 +121,8 @@ final class InMemoryLog implements CommittedLog {
         scope.mapping() == null ? null : scope.mapping().getValuesByItem();
     return listLiveBatches(position).stream()
         .filter(batch ->
-            getEpochDay(batch) >= scope.fromDate().toEpochDay()
-                && getEpochDay(batch) <= scope.toDate().toEpochDay())
+            getEpochDay(batch) >= scope.predicate().fromDate().toEpochDay()
+                && getEpochDay(batch) <= scope.predicate().toDate().toEpochDay())
         .flatMap(batch -> getBaskets(batch).stream())
         .map(basket ->
             mapping == null

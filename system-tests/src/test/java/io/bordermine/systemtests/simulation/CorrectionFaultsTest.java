@@ -193,7 +193,8 @@ class CorrectionFaultsTest {
     private PlanScope drawScope() {
       PlanScope dates = faults.chooseElement(SCOPES);
       return variant == Variant.RESTRICTIONS && random.nextInt(3) == 0
-          ? new PlanScope(dates.fromDate(), dates.toDate(), LEVEL, List.of())
+          ? new PlanScope(
+              dates.predicate().fromDate(), dates.predicate().toDate(), LEVEL, List.of())
           : dates;
     }
 

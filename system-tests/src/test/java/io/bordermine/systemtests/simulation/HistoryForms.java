@@ -106,8 +106,10 @@ final class HistoryForms {
     PlanScope baskets = scope.baskets();
     return new Scope(
         scope.sites().isEmpty() ? null : scope.sites(),
-        baskets.fromDate().equals(LocalDate.MIN) ? null : baskets.fromDate(),
-        baskets.toDate().equals(LocalDate.MAX) ? null : baskets.toDate(),
+        baskets.predicate().fromDate().equals(LocalDate.MIN)
+            ? null
+            : baskets.predicate().fromDate(),
+        baskets.predicate().toDate().equals(LocalDate.MAX) ? null : baskets.predicate().toDate(),
         baskets.mapping() == null ? null : LEVEL);
   }
 

@@ -369,7 +369,7 @@ class QueryTerminationTest {
       PlanScope scope = query.scope().baskets();
       return baskets.stream()
           .filter(basket -> sites.isEmpty() || sites.contains(basket.site()))
-          .filter(basket -> !basket.date().isBefore(scope.fromDate()))
+          .filter(basket -> !basket.date().isBefore(scope.predicate().fromDate()))
           .map(basket ->
               basket.items().stream()
                   .map(item ->

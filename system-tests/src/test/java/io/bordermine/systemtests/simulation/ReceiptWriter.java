@@ -89,8 +89,8 @@ class ReceiptWriter {
   IntStream streamBaskets(long sequence, PlanScope scope) {
     return windowsBySequence.floorEntry(sequence).getValue().entrySet().stream()
         .filter(entry ->
-            !entry.getKey().date().isBefore(scope.fromDate())
-                && !entry.getKey().date().isAfter(scope.toDate()))
+            !entry.getKey().date().isBefore(scope.predicate().fromDate())
+                && !entry.getKey().date().isAfter(scope.predicate().toDate()))
         .mapToInt(entry -> entry.getValue().itemMask());
   }
 

@@ -18,11 +18,11 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -53,10 +53,9 @@ public final class DisclosurePolicy {
       Collections.newSetFromMap(
           Caffeine.newBuilder().maximumSize(50_000).<CheckedPosition, Boolean>build().asMap());
 
-  private record CheckedPosition(
-      String site, SitePosition position, LocalDate fromDate, LocalDate toDate) {
+  private record CheckedPosition(String site, SitePosition position, BasketPredicate predicate) {
     CheckedPosition(String site, SitePosition position, QueryEngine.Scope scope) {
-      this(site, position, scope.baskets().fromDate(), scope.baskets().toDate());
+      this(site, position, scope.baskets().predicate());
     }
   }
 
@@ -133,7 +132,7 @@ public final class DisclosurePolicy {
    */
   public UnaryOperator<QueryEngine.ItemsetCounts> checkSubsets(
       Context context, Result result, QueryEngine.Scope scope, Duration timeout) {
-    if (result.rows().exact() || !scope.baskets().limitsDates()) {
+    if (result.rows().exact() || !scope.baskets().limitsBaskets()) {
       return UnaryOperator.identity();
     }
     Runnable onIdle = ClientConnection.of(context)::checkConnected;
@@ -287,7 +286,7 @@ public final class DisclosurePolicy {
      */
     public void retainCut(ResultStore.Lease result, Answer answer) {
       if (disclosure.equals(strictestDisclosure)
-          || (scope.sites().isEmpty() && !scope.baskets().limitsDates())) {
+          || (scope.sites().isEmpty() && !scope.baskets().limitsBaskets())) {
         return;
       }
       Map<String, SitePosition> positions = new TreeMap<>(answer.cut().positions());
@@ -348,7 +347,7 @@ public final class DisclosurePolicy {
       if (threshold instanceof Threshold.MinCount(long minCount)) {
         disclosure.checkMinCount(minCount);
       }
-      boolean isChain = scope.sites().isEmpty() && !scope.baskets().limitsDates();
+      boolean isChain = scope.sites().isEmpty() && !scope.baskets().limitsBaskets();
       if (isChain) {
         basketCount = getChainSize();
         long minCount = threshold == null ? basketCount : threshold.getMinCount(basketCount);
@@ -363,7 +362,7 @@ public final class DisclosurePolicy {
       if (basketCount < disclosure.minDisclosedCount() && !(isChain && basketCount == 0)) {
         throw createSmallScopeError();
       }
-      if (scope.baskets().limitsDates()
+      if (scope.baskets().limitsBaskets()
           && !scope.sites().isEmpty()
           && !isolation.selectPooledSites().isEmpty()) {
         // Only such a scope depends on the dates at the other sites.
@@ -371,7 +370,7 @@ public final class DisclosurePolicy {
       }
       isolation.checkScope();
       checkedIsolation = isolation;
-      if (scope.baskets().limitsDates()) {
+      if (scope.baskets().limitsBaskets()) {
         isolation
             .getUndividedPositions()
             .forEach((site, position) ->
@@ -389,7 +388,7 @@ public final class DisclosurePolicy {
               .formatted(
                   basketCount == 0 ? "no baskets" : "too few baskets",
                   disclosure.minDisclosedCount());
-      return outdatedSites.isEmpty() || !scope.baskets().limitsDates()
+      return outdatedSites.isEmpty() || !scope.baskets().limitsBaskets()
           ? new BordermineException(ErrorCode.PERMISSION_DENIED, message)
           : new BordermineException(
               ErrorCode.PERMISSION_DENIED,
@@ -419,7 +418,7 @@ public final class DisclosurePolicy {
                   ? engine.describeWindows(askedScope, lastWindows, timeout)
                   : engine.describeWindows(askedScope, windowCut, lastWindows, timeout),
               onIdle);
-      if (windowCut == null && askedScope.baskets().limitsDates()) {
+      if (windowCut == null && askedScope.baskets().limitsBaskets()) {
         lastWindows = windows;
       }
       return new ScopeIsolation(scope, windows, disclosure.minDisclosedCount());

@@ -9,7 +9,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
-import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.plan.PlanScope;
 import io.javalin.http.Context;
 import java.util.Map;
 import java.util.Set;
@@ -80,7 +80,7 @@ public final class SavedScopes {
     var scope =
         new QueryEngine.Scope(
             request.sites() == null && request.siteGroup() == null ? Set.of() : positions.keySet(),
-            ItemCatalog.EMPTY.createScope(request.fromDate(), request.toDate(), null),
+            new PlanScope(request.toPredicate(), null),
             true);
     return policy.permitsAnalysts(context, scope, new Cut(positions), null);
   }

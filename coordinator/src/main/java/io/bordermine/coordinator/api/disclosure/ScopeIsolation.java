@@ -9,7 +9,10 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.BasketPredicate;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -29,16 +33,55 @@ public final class ScopeIsolation {
   private final Map<String, SiteWindow> windows;
   private final long minCount;
   private final List<SiteUnit> units;
-  private final long firstDay;
-  private final long endDay;
+  private final BasketPredicate predicate;
+
+  /** Those of the date range, and those that the weekdays put between two days with baskets. */
+  private final List<Boundary> boundaries = new ArrayList<>();
+
+  /**
+   * The first epoch day of a run of selected days, or the first one after it.
+   *
+   * @param field the field of the scope that causes it
+   */
+  private record Boundary(String field, long day) {}
 
   public ScopeIsolation(QueryEngine.Scope scope, Map<String, SiteWindow> windows, long minCount) {
     this.scope = scope;
     this.windows = windows;
     this.minCount = minCount;
     units = SiteUnit.createUnits(windows, minCount);
-    firstDay = scope.baskets().fromDate().toEpochDay();
-    endDay = scope.baskets().toDate().toEpochDay() + 1;
+    predicate = scope.baskets().predicate();
+    // A new field of the predicate does not compile here until it has a check.
+    switch (predicate) {
+      case BasketPredicate(LocalDate fromDate, LocalDate toDate, Set<DayOfWeek> _) -> {
+        if (!fromDate.equals(LocalDate.MIN)) {
+          boundaries.add(new Boundary("fromDate", fromDate.toEpochDay()));
+        }
+        if (!toDate.equals(LocalDate.MAX)) {
+          boundaries.add(new Boundary("toDate", toDate.toEpochDay() + 1));
+        }
+        if (predicate.limitsWeekdays()) {
+          addBoundaries("weekdays", predicate::includesDay);
+        }
+      }
+    }
+  }
+
+  /** Adds a boundary wherever two consecutive days with baskets have different {@code keys}. */
+  private void addBoundaries(String field, LongFunction<Object> keys) {
+    NavigableSet<Long> days = listDays();
+    for (long day : days) {
+      Long previous = days.lower(day);
+      if (previous != null && !keys.apply(previous).equals(keys.apply(day))) {
+        boundaries.add(new Boundary(field, day));
+      }
+    }
+  }
+
+  private NavigableSet<Long> listDays() {
+    NavigableSet<Long> days = new TreeSet<>();
+    units.forEach(unit -> days.addAll(unit.countsByDay.keySet()));
+    return days;
   }
 
   private boolean includesSite(String site) {
@@ -51,10 +94,10 @@ public final class ScopeIsolation {
 
   /** Returns the baskets in scope that are known. */
   public long countBaskets() {
-    return scope.baskets().limitsDates()
+    return scope.baskets().limitsBaskets()
         ? units.stream()
             .filter(this::includesUnit)
-            .mapToLong(unit -> unit.countBaskets(firstDay, endDay))
+            .mapToLong(unit -> sumSelectedDays(unit.countsByDay))
             .sum()
         : windows.keySet().stream()
             .filter(this::includesSite)
@@ -75,7 +118,7 @@ public final class ScopeIsolation {
     return listOutdatedSites().stream()
         .filter(site -> {
           SiteWindow.DateCounts dates = requireNonNull(windows.get(site)).dates();
-          return scope.baskets().limitsDates()
+          return scope.baskets().limitsBaskets()
               && counted.getPosition(site).sequence()
                   > (dates == null ? 0 : dates.position().sequence());
         })
@@ -102,7 +145,7 @@ public final class ScopeIsolation {
     SiteWindow window = windows.get(site);
     if (window == null
         || counted.getBasketCount() == 0
-        || (scope.sites().isEmpty() && !scope.baskets().limitsDates())) {
+        || (scope.sites().isEmpty() && !scope.baskets().limitsBaskets())) {
       return false;
     }
     if (counted.getBasketCount() < Math.min(minCount, window.basketCount())) {
@@ -125,17 +168,25 @@ public final class ScopeIsolation {
     return dates != null
         && counts.basketCount() > 0
         && bounds.computeWidth() > 0
-        && counts.basketCount() != sumDays(dates, firstDay, endDay)
+        && counts.basketCount() != sumSelectedDays(dates.countsByDay())
         && mayDivideEarlierPeriod(
             dates, bounds.computeWidth(), bounds.lowerBound() < counts.basketCount());
   }
 
   private boolean mayDivideEarlierPeriod(
       SiteWindow.DateCounts dates, long insertedCount, boolean hasExpiries) {
-    return (!scope.baskets().fromDate().equals(LocalDate.MIN)
-            && !wasPeriodStart(dates, firstDay, insertedCount, hasExpiries))
-        || (!scope.baskets().toDate().equals(LocalDate.MAX)
-            && !wasPeriodStart(dates, endDay, insertedCount, hasExpiries));
+    // The weekdays of expired days are unknown.
+    return (hasExpiries && predicate.limitsWeekdays())
+        || !boundaries.stream()
+            .allMatch(
+                boundary -> wasPeriodStart(dates, boundary.day(), insertedCount, hasExpiries));
+  }
+
+  private long sumSelectedDays(Map<? extends Number, Long> countsByDay) {
+    return countsByDay.entrySet().stream()
+        .filter(day -> predicate.includesDay(day.getKey().longValue()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   /**
@@ -170,8 +221,9 @@ public final class ScopeIsolation {
   Set<String> selectPooledSites() {
     return units.stream()
         .filter(this::includesUnit)
-        .filter(
-            unit -> unit.sites.size() > 1 || unit.isDividedAt(firstDay) || unit.isDividedAt(endDay))
+        .filter(unit ->
+            unit.sites.size() > 1
+                || boundaries.stream().map(Boundary::day).anyMatch(unit::isDividedAt))
         .flatMap(unit -> unit.sites.stream())
         .collect(Collectors.toSet());
   }
@@ -187,41 +239,53 @@ public final class ScopeIsolation {
             unit.sites);
       }
     }
-    checkBoundary("fromDate", firstDay, 0);
-    checkBoundary("toDate", endDay, -1);
+    List<Boundary> dividing =
+        boundaries.stream().filter(boundary -> !listDividedSites(boundary).isEmpty()).toList();
+    if (!dividing.isEmpty()) {
+      NavigableSet<Long> days = listDays();
+      NavigableSet<Long> permitted = selectPermittedBoundaries(days);
+      dividing.forEach(boundary -> checkBoundary(boundary, days, permitted));
+    }
   }
 
-  /** The date in the field {@code name} is {@code boundary + dayOffset}. */
-  private void checkBoundary(String name, long boundary, int dayOffset) {
-    List<String> dividedSites =
-        listDividedUnits(boundary).stream()
-            .filter(this::includesUnit)
-            .flatMap(unit -> unit.sites.stream())
-            .sorted()
-            .toList();
-    if (dividedSites.isEmpty()) {
+  private List<String> listDividedSites(Boundary boundary) {
+    return listDividedUnits(boundary.day()).stream()
+        .filter(this::includesUnit)
+        .flatMap(unit -> unit.sites.stream())
+        .sorted()
+        .toList();
+  }
+
+  private void checkBoundary(
+      Boundary boundary, NavigableSet<Long> days, NavigableSet<Long> permitted) {
+    long day = requireNonNull(days.ceiling(boundary.day()));
+    if (permitted.contains(day)) {
       return;
     }
-    NavigableSet<Long> days = new TreeSet<>();
-    units.forEach(unit -> days.addAll(unit.countsByDay.keySet()));
-    NavigableSet<Long> permitted = selectPermittedBoundaries(days);
-    long day = requireNonNull(days.ceiling(boundary));
-    if (!permitted.contains(day)) {
-      long earlier = requireNonNull(permitted.lower(day));
-      long later = requireNonNull(days.lower(requireNonNull(permitted.higher(day)))) + 1;
-      throw new BordermineException(
-          ErrorCode.PERMISSION_DENIED,
-          ("%s %s would let an analyst token isolate fewer than %d baskets of site %s; the nearest"
-                  + " permitted dates are %s and %s")
-              .formatted(
-                  name,
-                  LocalDate.ofEpochDay(boundary + dayOffset),
-                  minCount,
-                  dividedSites.getFirst(),
-                  LocalDate.ofEpochDay(earlier + dayOffset),
-                  LocalDate.ofEpochDay(later + dayOffset)),
-          dividedSites);
-    }
+    List<String> sites = listDividedSites(boundary);
+    String isolation =
+        "would let an analyst token isolate fewer than %d baskets of site %s"
+            .formatted(minCount, sites.getFirst());
+    long earlier = requireNonNull(permitted.lower(day));
+    long later = requireNonNull(days.lower(requireNonNull(permitted.higher(day)))) + 1;
+    int dayOffset = boundary.field().equals("toDate") ? -1 : 0;
+    throw new BordermineException(
+        ErrorCode.PERMISSION_DENIED,
+        boundary.field().endsWith("Date")
+            ? "%s %s %s; the nearest permitted dates are %s and %s"
+                .formatted(
+                    boundary.field(),
+                    LocalDate.ofEpochDay(boundary.day() + dayOffset),
+                    isolation,
+                    LocalDate.ofEpochDay(earlier + dayOffset),
+                    LocalDate.ofEpochDay(later + dayOffset))
+            : "%s %s; select dates before %s or from %s on, or other sites"
+                .formatted(
+                    boundary.field(),
+                    isolation,
+                    LocalDate.ofEpochDay(earlier),
+                    LocalDate.ofEpochDay(later)),
+        sites);
   }
 
   private List<SiteUnit> listDividedUnits(long boundary) {

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api.documents;
 
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.core.Validation;
+import io.bordermine.core.plan.BasketPredicate;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ public record ScopeRequest(
         "sites must name at least one site; omit it for all sites");
     Validation.checkDateRange(scope.fromDate, scope.toDate);
     return scope;
+  }
+
+  public BasketPredicate toPredicate() {
+    return BasketPredicate.ofDates(fromDate, toDate);
   }
 
   /** Returns the fields that are present. */

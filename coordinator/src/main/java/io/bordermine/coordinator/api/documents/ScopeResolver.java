@@ -46,8 +46,7 @@ public record ScopeResolver(
           "the scope has no site, because no site of siteGroup '%s' is in sites"
               .formatted(request.siteGroup()));
     }
-    PlanScope baskets =
-        catalog.items().createScope(request.fromDate(), request.toDate(), request.level());
+    PlanScope baskets = catalog.items().createScope(request.toPredicate(), request.level());
     return new ResolvedScope(
         request,
         new QueryEngine.Scope(

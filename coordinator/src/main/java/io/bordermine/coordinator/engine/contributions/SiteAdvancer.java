@@ -417,7 +417,7 @@ public final class SiteAdvancer {
         Site site, Advance advance, SiteState from, VerifiedPosition verified, Reply reply) {
       SitePosition position = verified.getPosition();
       long basketCount =
-          counts.getSpace().scope().limitsDates()
+          counts.getSpace().scope().limitsBaskets()
               ? reply.getRanges(0).getBasketCount()
               : position.getBasketCount();
       SiteState target = new SiteState(advance.version(), position, basketCount);

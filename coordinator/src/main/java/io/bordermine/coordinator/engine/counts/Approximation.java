@@ -155,7 +155,7 @@ public final class Approximation {
     TierLayout layout = snapshot.getLayout();
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     long maxCount =
-        layout.space().scope().limitsDates() ? basketCount + widening.inserted() : basketCount;
+        layout.space().scope().limitsBaskets() ? basketCount + widening.inserted() : basketCount;
 
     Approximation result =
         new Approximation(

@@ -38,8 +38,8 @@ public record CutChanges(long inserted, long expired, long basketChange) {
         inserted + other.inserted, expired + other.expired, basketChange + other.basketChange);
   }
 
-  /** Returns the baskets in scope at the later cut. Only a site knows the dates of its changes. */
+  /** Returns the baskets in scope at the later cut. Only a site knows which changes it selects. */
   public long adjustBasketCount(long counted, PlanScope scope) {
-    return scope.limitsDates() ? counted : counted + basketChange;
+    return scope.limitsBaskets() ? counted : counted + basketChange;
   }
 }

@@ -26,8 +26,7 @@ public record SearchSpace(Set<String> sites, PlanScope scope, int maxLength) {
         && (scope.requiredItems().isEmpty()
             || scope.requiredItems().equals(other.scope.requiredItems()))
         && other.scope.requiredGroups().containsAll(scope.requiredGroups())
-        && scope.fromDate().equals(other.scope.fromDate())
-        && scope.toDate().equals(other.scope.toDate())
+        && scope.predicate().equals(other.scope.predicate())
         && Objects.equals(scope.mapping(), other.scope.mapping())
         && sites.equals(other.sites);
   }

@@ -222,7 +222,7 @@ public final class StepPlanner {
     int minQuota = selectMinQuota(quotaSupport);
     double budget = highestSupport * Arrays.stream(goal.windowSizes()).sum();
     // If it fits, the larger sites give up quota so that every site has one.
-    if (minQuota == 0 && !layout.space().scope().limitsDates() && sumQuotas(0, 1) <= budget) {
+    if (minQuota == 0 && !layout.space().scope().limitsBaskets() && sumQuotas(0, 1) <= budget) {
       minQuota = 1;
       while (sumQuotas(quotaSupport, 1) > budget) {
         quotaSupport *= QUOTA_SEARCH_RATIO;
@@ -247,7 +247,7 @@ public final class StepPlanner {
   /** With a quota of 0, a small site would name every pair of one long basket. */
   private int selectMinQuota(double quotaSupport) {
 
-    boolean sizesKnown = !layout.space().scope().limitsDates();
+    boolean sizesKnown = !layout.space().scope().limitsBaskets();
     long[] quotas =
         Arrays.stream(goal.windowSizes())
             .map(size -> sizesKnown ? Plan.computeQuota(quotaSupport, 0, size) : 0)

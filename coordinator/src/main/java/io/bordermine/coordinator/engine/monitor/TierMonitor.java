@@ -199,7 +199,7 @@ final class TierMonitor {
       return;
     }
     if (!last.unprovable().isEmpty()
-        || counts.getSpace().scope().limitsDates()
+        || counts.getSpace().scope().limitsBaskets()
         || last.planVersion() != counts.getPlan().getVersion().id()
         || changedSites.stream().anyMatch(this::needsRefresh)) {
       refreshTier();

@@ -186,9 +186,9 @@ public final class BuildHistory {
         .findFirst();
   }
 
-  /** The baskets of a date range are known only to a tier that is current. */
+  /** The baskets of a predicate are known only to a tier that is current. */
   private static boolean isMinCountKnown(Demand demand) {
-    return demand.basketCount().isPresent() || !demand.space().scope().limitsDates();
+    return demand.basketCount().isPresent() || !demand.space().scope().limitsBaskets();
   }
 
   static long getMinCount(Demand demand, SizeFailure failure) {

@@ -323,7 +323,7 @@ public final class TierPolicy {
 
   private double selectSupport(Demand demand, Optional<TierView> parent, boolean inStages) {
     Threshold threshold = demand.threshold();
-    if (parent.isEmpty() && demand.space().scope().limitsDates()) {
+    if (parent.isEmpty() && demand.space().scope().limitsBaskets()) {
       // Otherwise, a first tier only learns how many baskets are in scope.
       return threshold instanceof Threshold.MinSupport(BigDecimal fraction)
               && threshold.getMinCount(cluster.windowSizes().applyAsLong(demand.space()))

@@ -64,7 +64,7 @@ record AnswerBasis(
     }
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     CountInterval bounds =
-        layout.space().scope().limitsDates()
+        layout.space().scope().limitsBaskets()
             ? new CountInterval(
                 Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted())
             : CountInterval.ofCount(basketCount);
@@ -148,7 +148,7 @@ record AnswerBasis(
   /** Returns the lowest count at this cut that is certainly frequent after {@code changes}. */
   long computeProvenCount(CutChanges changes) {
     long maxBasketChange =
-        snapshot.getLayout().space().scope().limitsDates()
+        snapshot.getLayout().space().scope().limitsBaskets()
             ? changes.inserted()
             : changes.basketChange();
     return Math.max(

@@ -12,6 +12,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Validation;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
 import java.util.Comparator;
@@ -77,7 +78,7 @@ public abstract class Execution {
 
   /** Takes the next step if one is possible. Called only while {@link #isCutCertain}. */
   public final void advance() {
-    if (limitsDates() && refuseUndatedSite()) {
+    if (getPredicate().limitsDates() && refuseUndatedSite()) {
       return;
     }
     takeStep();
@@ -93,7 +94,7 @@ public abstract class Execution {
 
   abstract void takeStep();
 
-  abstract boolean limitsDates();
+  abstract BasketPredicate getPredicate();
 
   /** An answer without the baskets of such a site would look complete. */
   private boolean refuseUndatedSite() {

@@ -16,6 +16,7 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.ItemNames;
@@ -92,8 +93,8 @@ public final class LookupExecution extends Execution {
   }
 
   @Override
-  final boolean limitsDates() {
-    return scope.limitsDates();
+  final BasketPredicate getPredicate() {
+    return scope.predicate();
   }
 
   @Override
@@ -283,7 +284,7 @@ public final class LookupExecution extends Execution {
                 Math.min(position.getBasketCount(), interval.upper() + widening.inserted()))
             .toArray(),
         basketCount,
-        scope.limitsDates()
+        scope.limitsBaskets()
             ? new CountInterval(
                 Math.max(0, counted.basketCount() - widening.expired()),
                 Math.min(position.getBasketCount(), counted.basketCount() + widening.inserted()))

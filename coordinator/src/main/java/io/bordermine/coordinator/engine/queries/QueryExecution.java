@@ -18,6 +18,7 @@ import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import java.time.Duration;
 import java.util.Comparator;
@@ -110,7 +111,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                 && query.allowLag() != QueryEngine.AllowLag.UNREACHABLE
             ? createDemand(query).limitWiderTiers(context.tuning().largePlanSize())
             : createDemand(query);
-    this.requiresCurrentSources = demand.space().scope().limitsDates();
+    this.requiresCurrentSources = demand.space().scope().limitsBaskets();
     this.onAnswer = onAnswer;
     this.nextApproximationNanos = startNanos + FIRST_ANSWER_DELAY.toNanos();
   }
@@ -123,8 +124,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   @Override
-  final boolean limitsDates() {
-    return query.scope().baskets().limitsDates();
+  final BasketPredicate getPredicate() {
+    return query.scope().baskets().predicate();
   }
 
   @Override
@@ -247,7 +248,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   private List<Site> listUncountedSites(Tier tier) {
     return sites.stream()
-        .filter(site -> demand.space().scope().limitsDates() && lacksEarlierWrites(tier, site))
+        .filter(site -> demand.space().scope().limitsBaskets() && lacksEarlierWrites(tier, site))
         .toList();
   }
 

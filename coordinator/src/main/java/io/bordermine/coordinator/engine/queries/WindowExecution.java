@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.DateCountTask;
 import io.bordermine.protocol.wire.Request;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class WindowExecution extends Execution {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  private final BasketPredicate predicate;
   private final boolean needsDates;
 
   /** Null for the current windows. */
@@ -52,7 +54,8 @@ public final class WindowExecution extends Execution {
       Map<String, SiteWindow> known,
       Consumer<Map<String, SiteWindow>> onResult) {
     super(sources, request, resolveSites(sources, request, scope));
-    this.needsDates = scope.baskets().limitsDates();
+    this.predicate = scope.baskets().predicate();
+    this.needsDates = !predicate.selectsAll();
     this.onResult = onResult;
     known.forEach((site, window) ->
         Optional.ofNullable(window.dates()).ifPresent(dates -> datesBySite.put(site, dates)));
@@ -70,8 +73,8 @@ public final class WindowExecution extends Execution {
   }
 
   @Override
-  final boolean limitsDates() {
-    return needsDates;
+  final BasketPredicate getPredicate() {
+    return predicate;
   }
 
   @Override

@@ -97,10 +97,10 @@ public final class AbsentItemBounds {
   public CutChanges limitChanges(
       CutChanges changes, Site site, SitePosition position, PlanScope scope) {
     Bounds bounds = scope.filtersBaskets() ? boundsBySite.get(site) : null;
-    // In a date range, the insertions also bound the number of baskets.
+    // With a predicate, the insertions also bound the number of baskets.
     if (bounds == null
         || scope.mapping() != null
-        || scope.limitsDates()
+        || scope.limitsBaskets()
         || position.sequence() < bounds.position().sequence()) {
       return changes;
     }

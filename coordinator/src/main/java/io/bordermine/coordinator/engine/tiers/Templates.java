@@ -46,14 +46,16 @@ public final class Templates {
         .map(tier -> tier.getCounts().takeAnySnapshot());
   }
 
-  /** A tier of other sites or dates is no better than one of the whole chain. */
+  /** A tier that lacks some of the baskets is no better than one of the whole chain. */
   private Stream<Tier> streamTemplates(SearchSpace space) {
     return tiers.stream()
         .filter(tier -> {
           SearchSpace own = tier.getCounts().getSpace();
           return tier.isServing()
               && !own.equals(space)
-              && ((own.sites().isEmpty() && !own.scope().limitsDates()) || own.includes(space))
+              && ((own.sites().isEmpty()
+                      && own.scope().predicate().contains(space.scope().predicate()))
+                  || own.includes(space))
               && TemplatePrediction.canPredict(own, space);
         });
   }

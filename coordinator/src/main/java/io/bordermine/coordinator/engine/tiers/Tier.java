@@ -343,7 +343,7 @@ public final class Tier implements PersistentTier {
         countedAhead,
         newest.size(),
         newest.ordinal(),
-        counts.getSpace().scope().limitsDates() ? totals.countedBaskets() : totals.windowSize(),
+        counts.getSpace().scope().limitsBaskets() ? totals.countedBaskets() : totals.windowSize(),
         totals.backlog(),
         totals.incompleteCount() == 0,
         totals.absentSequenceSum(),

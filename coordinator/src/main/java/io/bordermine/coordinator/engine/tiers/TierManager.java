@@ -213,15 +213,15 @@ public final class TierManager {
     return TierPolicy.findCurveSource(views, space).map(view -> tiers.get(view.id()));
   }
 
-  /** Returns the baskets in {@code space}. For a date range, only a tier in service knows them. */
+  /** Returns the baskets in {@code space}. With a predicate, only a tier in service knows them. */
   public Optional<Long> findBasketCount(SearchSpace space) {
-    if (!space.scope().limitsDates()) {
+    if (!space.scope().limitsBaskets()) {
       return Optional.of(SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())));
     }
     return findBasketCountView(space).map(TierView::basketCount);
   }
 
-  /** Returns the tier from which {@link #findBasketCount} reads the baskets of a date range. */
+  /** Returns the tier from which {@link #findBasketCount} reads the baskets of a predicate. */
   public Optional<Tier> findBasketCountSource(SearchSpace space) {
     return findBasketCountView(space).map(view -> tiers.get(view.id()));
   }
@@ -229,7 +229,7 @@ public final class TierManager {
   private Optional<TierView> findBasketCountView(SearchSpace space) {
     return views.stream()
         .filter(view ->
-            space.scope().limitsDates()
+            space.scope().limitsBaskets()
                 && view.state() == TierState.SERVING
                 && view.space().includes(space))
         .min(
