@@ -7,6 +7,7 @@ const dialog = getDialog("sign-in");
 /** @type {PromiseWithResolvers<void> | undefined} */
 let pendingPrompt;
 let hasPrivateData = false;
+let isLeavingPage = false;
 const signOutReason = new URLSearchParams(location.search).get("signOut");
 
 /** Returns whether `token` can be the value of a header. @param {string} token */
@@ -49,6 +50,9 @@ function showPrompt() {
  * @param {string} fragment the state of the new page @param {string} reason
  */
 function openNewPage(fragment, reason) {
+  // Requests without the token are refused until the page unloads, and must not replace its successor.
+  if (isLeavingPage) return;
+  isLeavingPage = true;
   sessionStorage.clear();
   document.body.hidden = true;
   location.replace(`${getLeader().url}/?signOut=${reason}${fragment && "#"}${fragment}`);

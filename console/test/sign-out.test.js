@@ -80,3 +80,18 @@ test("leaves no question in the address or the tab's storage after signing out",
   assert.equal(new URL(page.url()).search, "");
   assert.doesNotMatch(await page.evaluate(() => JSON.stringify(sessionStorage)), /banan/);
 });
+
+test("leaves no question in the address if a request is refused during the sign-out", async () => {
+  await openExactAnswer("threshold=10%&search=banan");
+
+  // The refusal arrives in the task of the click, so it always precedes the new page.
+  await page.evaluate(async (path) => {
+    const { promptForToken } = await import(path);
+    document.getElementById("sign-out")?.click();
+    promptForToken();
+  }, "/console/sign-in.js");
+
+  await waitForText("#sign-in", "This cluster requires a token");
+  assert.doesNotMatch(page.url(), /banan/);
+  assert.equal(await page.locator("#sign-in-error").textContent(), "");
+});

@@ -358,6 +358,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Gone | `LoadingModelTest`, on the logs of earlier releases |
 | W143 | [One stray product removed a level's value from its category](results/w143-mixed-values.md) | Fixed | `ItemCatalogTest.valueHasTheCategoryOfMostOfItsItems` |
 | W144, W145, S29, O129 | [The console replaced, clipped or kept what it showed](console/w144-replaced-pages.md) | Fixed | `consistency.test.js`, `layout.test.js`, `sign-out.test.js` |
+| S155 | [A refused request undid the sign-out's removal of the question](console/s155-sign-out-race.md) | Fixed | `sign-out.test.js` |
 | T1 | [Seeds that failed](tests/t1-failing-seeds.md) | Fixed | `ReplyLogSimulationTest` |
 | T2 | [Tests that were changed after a failure](tests/t2-weakened-tests.md) | Fixed | `ReplyLogSizeTest.restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies` |
 | T3-T6 | [Gaps in the checker, the upgrade test and CI](tests/t3-t6-test-gaps.md) | Fixed | `HistoryCheckerTest` |
