@@ -520,6 +520,7 @@ paths:
         - {$ref: "#/components/parameters/allSites"}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
+        - {$ref: "#/components/parameters/datedBy"}
         - {$ref: "#/components/parameters/changeDayRule"}
       requestBody:
         description: One basket a line, optionally compressed with gzip
@@ -586,6 +587,7 @@ paths:
         - {$ref: "#/components/parameters/allSites"}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
+        - {$ref: "#/components/parameters/datedBy"}
         - {$ref: "#/components/parameters/changeDayRule"}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/LoadInput"}}}
@@ -751,6 +753,7 @@ components:
     allSites: {name: allSites, in: query, schema: {type: boolean, default: false}}
     timeZone: {name: timeZone, in: query, schema: {type: string}}
     dayStart: {name: dayStart, in: query, example: "04:00", schema: {type: string}}
+    datedBy: {name: datedBy, in: query, schema: {type: string, enum: [date, time]}}
     changeDayRule: {name: changeDayRule, in: query, schema: {type: boolean, default: false}}
     dryRun: {name: dryRun, in: query, schema: {type: boolean, default: false}}
     site: {name: site, in: path, required: true, schema: {type: string}}

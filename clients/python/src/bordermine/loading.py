@@ -102,6 +102,10 @@ class LoadingClient:
             "additional": additional,
             "changeDayRule": change_day_rule,
         }
+        if options.get("time_column") is not None:
+            parameters["datedBy"] = "time"
+        elif options.get("date_column") is not None:
+            parameters["datedBy"] = "date"
         return self._load_table(table, options.get("site"), bounds, parameters, batch_id)
 
     @convert_errors()

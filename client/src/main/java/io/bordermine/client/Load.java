@@ -47,7 +47,10 @@ public final class Load {
     return withOption("idFields", String.join(",", fields));
   }
 
-  /** Names the input, which implies {@link #withAdditional}. */
+  /**
+   * Names the input, which implies {@link #withAdditional} except beside adopted batches without
+   * ids.
+   */
   public Load withSource(String source) {
     return withOption("source", source);
   }
@@ -63,7 +66,17 @@ public final class Load {
     return rule.timeZone() == null ? load : load.withOption("timeZone", rule.timeZone());
   }
 
-  /** Lets the rule of {@link #withDayRule} replace the site's. */
+  /** States that the dates are those of a date column, as written. */
+  public Load withDateColumn() {
+    return withOption("datedBy", "date");
+  }
+
+  /** States that the rule of {@link #withDayRule} has computed the dates from a time column. */
+  public Load withTimeColumn() {
+    return withOption("datedBy", "time");
+  }
+
+  /** Accepts another day rule or kind of column than that of the site's earlier loads. */
   public Load withDayRuleChange() {
     return withOption("changeDayRule", true);
   }

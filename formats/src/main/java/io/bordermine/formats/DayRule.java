@@ -13,10 +13,6 @@ import org.jspecify.annotations.Nullable;
 public record DayRule(@Nullable ZoneId zone, LocalTime dayStart) {
   public static final DayRule NONE = new DayRule(null, LocalTime.MIDNIGHT);
 
-  /** Ends each error that offers both {@code --time-column} and {@code --date-column}. */
-  public static final String COLUMN_CHANGE_WARNING =
-      ". Keep the option of earlier loads of this export: the other would count night sales twice";
-
   public boolean startsAtMidnight() {
     return dayStart.equals(LocalTime.MIDNIGHT);
   }

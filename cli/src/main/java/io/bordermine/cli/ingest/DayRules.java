@@ -59,8 +59,8 @@ final class DayRules {
   }
 
   /**
-   * Returns {@code load} with the rule of {@code site}, if the input has times or an option states
-   * one.
+   * Returns {@code load} with the kind of column that an option names, and with the rule of {@code
+   * site} if the input has times or an option states one.
    */
   Load addRule(Load load, String site, SiteRequests requests) {
     DayRule assumed = assumedRules.get(site);
@@ -70,7 +70,7 @@ final class DayRules {
             || options.getTimeZone() != null
             || options.getDayStart() != null;
     if (!stated) {
-      return load;
+      return options.hasDateColumn() ? load.withDateColumn() : load;
     }
     DayRule rule = siteRules.get(site);
     rule = rule != null ? rule : requests.sendRequest(createRequest(site));
@@ -80,7 +80,7 @@ final class DayRules {
           "it was unreachable while the input was read, and its day rule (%s, %s) is not the assumed one; repeat the command"
               .formatted(rule.timeZone(), rule.dayStart()));
     }
-    return load.withDayRule(rule);
+    return (options.hasTimeColumn() ? load.withTimeColumn() : load).withDayRule(rule);
   }
 
   private static io.bordermine.formats.DayRule createReaderRule(DayRule rule) {

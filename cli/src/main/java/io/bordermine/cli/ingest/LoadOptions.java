@@ -37,7 +37,7 @@ final class LoadOptions {
 
   @Option(
       names = "--additional",
-      description = "The receipts repeat none of the baskets without ids that their dates have.")
+      description = "The input repeats none of the baskets without ids that its dates have.")
   private boolean additional;
 
   @Option(
@@ -48,7 +48,8 @@ final class LoadOptions {
 
   @Option(
       names = "--change-day-rule",
-      description = "Replace the sites' stored --time-zone and --day-start.")
+      description =
+          "Accept another --time-zone, --day-start or column option than earlier loads had.")
   private boolean changeDayRule;
 
   void validateOptions() {

@@ -215,6 +215,10 @@ public final class InputOptions {
     return dayStart;
   }
 
+  public boolean hasDateColumn() {
+    return dateColumn != null && !dateColumn.equals(InputSettings.NO_COLUMN);
+  }
+
   public boolean hasTimeColumn() {
     return timeColumn != null && !timeColumn.equals(InputSettings.NO_COLUMN);
   }

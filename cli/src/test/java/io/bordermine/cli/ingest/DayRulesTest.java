@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time zone and the day start that a site stores with its first load. */
@@ -33,6 +34,39 @@ final class DayRulesTest extends CommandFixture {
     runCommand("ingest x.csv");
     assertUnchanged("1 already present", "ingest x.csv");
     assertRefused("--change-day-rule", INGEST + " --time-zone=UTC");
+  }
+
+  /** W148. */
+  @ParameterizedTest
+  @CsvSource({
+    "--date-column=timestamp, --time-column=timestamp --day-start=04:00",
+    "--time-column=timestamp --day-start=04:00, --date-column=timestamp",
+    "--date-column=timestamp, --time-column=timestamp --time-zone=America/Chicago",
+    "--time-column=timestamp --time-zone=America/Chicago, --date-column=timestamp"
+  })
+  void exportIsRefusedWithTheOtherColumnOption(String firstOptions, String secondOptions)
+      throws IOException {
+    String offset = (firstOptions + secondOptions).contains("zone") ? "Z" : "";
+    writeFile("x.csv", TIME_HEADER + "a,2024-03-02T02:00:00" + offset + ",1,tea\n");
+    runCommand("ingest x.csv " + firstOptions);
+    assertRefused("--change-day-rule", "ingest x.csv " + secondOptions);
+    assertUnchanged("1 already present", "ingest x.csv " + firstOptions);
+    assertBaskets("tea");
+  }
+
+  /** W148. */
+  @Test
+  void namedDateColumnIsAcceptedBesideAnUnusedTimeColumn() throws IOException {
+    String ingest =
+        "ingest x.csv --date-column=Date --basket-column=Bill --item-column=SKU --site=a";
+    writeFile("x.csv", "Date,Time,Bill,SKU\n2024-03-01,02:00,1,tea\n");
+    runCommand(ingest);
+    writeFile("x.csv", "Date,Time,Bill,SKU\n2024-03-02,02:00,1,jam\n");
+    runCommand(ingest);
+    assertRefused(
+        "--change-day-rule",
+        ingest.replace("--date-column=Date", "--time-column=Date,Time --day-start=04:00"));
+    assertBaskets("tea\njam");
   }
 
   @Test

@@ -332,9 +332,8 @@ public final class DateParser {
   private static InputException createDetectedTimeError(String text, String reason) {
     return new InputException(
         ("the date '%s' has a time, and %s; name its column with --time-column if that is the time of the sale,"
-                    + " or with --date-column if it is already the business date")
-                .formatted(text, reason)
-            + DayRule.COLUMN_CHANGE_WARNING);
+                + " or with --date-column if it is already the business date")
+            .formatted(text, reason));
   }
 
   /** An abbreviation such as IST or CST names several zones, so it must be one of {@code zone}. */

@@ -5,7 +5,6 @@ import io.bordermine.core.TextNormalization;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
-import io.bordermine.formats.DayRule;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.parsing.DateParser;
@@ -183,9 +182,8 @@ final class KeyReader {
         && !parser.getDayRule(nextSite).startsAtMidnight()) {
       throw new InputException(
           ("the site's day start could change the dates; pass --time-column '%s,%s' if these are the time of"
-                      + " the sale, or --date-column '%1$s' if that is already the business date")
-                  .formatted(layout.header().get(layout.dateColumn()), unassignedTimeColumn)
-              + DayRule.COLUMN_CHANGE_WARNING);
+                  + " the sale, or --date-column '%1$s' if that is already the business date")
+              .formatted(layout.header().get(layout.dateColumn()), unassignedTimeColumn));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.bordermine.core.Validation;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.DayRule;
 import io.bordermine.site.partitions.InsertOptions;
@@ -49,6 +50,7 @@ final class WriteParameters {
           "allSites",
           "timeZone",
           "dayStart",
+          "datedBy",
           "changeDayRule");
   private static final List<String> LOAD_REQUEST_NAMES =
       Stream.concat(Stream.of("date", "stage", "parts", "dryRun"), LOAD_NAMES.stream()).toList();
@@ -167,13 +169,15 @@ final class WriteParameters {
     Validation.checkArgument(
         source.isEmpty() || !(overwrites || operation == Load.Operation.CREATE),
         "source excludes the operations create and overwrite");
+    DayRule dayRule = parseDayRule(parameters);
     return new Load(
         operation,
         operation.isKeyedByReceipt() ? idFields.orElse(IdFields.SCALAR) : idFields,
         source,
         claim,
-        parameters.parseFlag("additional") || !source.isEmpty(),
-        parseDayRule(parameters),
+        parameters.parseFlag("additional"),
+        parseDating(parameters, dayRule),
+        dayRule,
         parameters.parseFlag("changeDayRule"),
         parseRange(parameters, overwrites),
         parameters.parseFlag("allSites"));
@@ -195,6 +199,22 @@ final class WriteParameters {
         1,
         MAX_OVERWRITTEN_DATES);
     return range;
+  }
+
+  private static Dating parseDating(QueryParameters parameters, @Nullable DayRule dayRule) {
+    if (parameters.findValue("datedBy") == null) {
+      return Dating.DATING_UNSTATED;
+    }
+    return switch (parameters.parseConstant("datedBy", DatedBy.values())) {
+      case DATE -> Dating.DATING_DATE;
+      case TIME ->
+          dayRule != null && dayRule.canMoveDates() ? Dating.DATING_TIME : Dating.DATING_UNSTATED;
+    };
+  }
+
+  private enum DatedBy {
+    DATE,
+    TIME
   }
 
   private static @Nullable DayRule parseDayRule(QueryParameters parameters) {

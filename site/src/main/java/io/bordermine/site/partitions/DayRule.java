@@ -33,6 +33,11 @@ public record DayRule(@Nullable ZoneId timeZone, LocalTime dayStart) {
         .build();
   }
 
+  /** Returns whether a time can get another date than the one that it shows. */
+  public boolean canMoveDates() {
+    return timeZone != null || !dayStart.equals(LocalTime.MIDNIGHT);
+  }
+
   /** A zone may have several names. */
   boolean isEquivalentTo(DayRule other) {
     return dayStart.equals(other.dayStart)

@@ -55,7 +55,7 @@ public record InsertOptions(
         };
     return new InsertOptions(
         staged ? Mode.STAGE : mode,
-        load.additional(),
+        load.isAdditional(),
         true,
         partCount,
         load.idFields(),

@@ -1,6 +1,7 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.RecordFields;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param idFields stated exactly if the baskets have ids
  * @param source empty if the input has no name
  * @param claim empty unless the input is spread over all sites
+ * @param statesAdditional whether the writer has stated {@code additional} itself
+ * @param dating unstated unless the other kind of column could give other dates
  * @param dayRule the rule that has dated the baskets, if any has
  * @param range the dates of an overwrite; null for any other operation
  * @param allSites whether an overwrite goes to every site
@@ -21,7 +24,8 @@ public record Load(
     IdFields idFields,
     String source,
     String claim,
-    boolean additional,
+    boolean statesAdditional,
+    Dating dating,
     @Nullable DayRule dayRule,
     boolean changesDayRule,
     @Nullable DayRange range,
@@ -43,7 +47,20 @@ public record Load(
 
   /** Returns a load without any option. */
   public static Load of(Operation operation, IdFields idFields, @Nullable DayRange range) {
-    return new Load(operation, idFields, "", "", false, null, false, range, false);
+    return new Load(
+        operation, idFields, "", "", false, Dating.DATING_UNSTATED, null, false, range, false);
+  }
+
+  boolean isAdditional() {
+    return statesAdditional || !source.isEmpty();
+  }
+
+  /**
+   * An earlier release chose the keys of its batches, so a source that is new beside them does not
+   * imply new baskets.
+   */
+  boolean isAdditionalTo(Partition partition) {
+    return partition.earlierBatchWithoutIds == null ? isAdditional() : statesAdditional;
   }
 
   PartitionKind getKind() {
@@ -62,7 +79,8 @@ public record Load(
         .addAllIdFields(idFields.fields())
         .setSource(source)
         .setClaim(claim)
-        .setAdditional(additional)
+        .setAdditional(isAdditional())
+        .setDating(dating)
         .setOverwrite(operation == Operation.OVERWRITE);
   }
 
@@ -77,7 +95,8 @@ public record Load(
                 .addAllIdFields(fields.getIdFieldsList())
                 .setSource(fields.getSource())
                 .setClaim(fields.getClaim())
-                .setAdditional(additional)
+                .setAdditional(isAdditional())
+                .setDating(dating)
                 .setOverwrite(fields.getOverwrite())
                 .build());
   }

@@ -7,6 +7,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.StoredDayRule;
 import java.util.HashMap;
@@ -14,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a load from its parameters and the sums of its baskets, as the site is now. */
@@ -92,6 +95,29 @@ final class LoadRules {
                     + " if the batches from %2$s on have the right site and date, run adopt --from-date %2$s; otherwise expire them")
                 .formatted(other.unconfirmedBatch, DayRange.formatDay(firstDay)));
       }
+      checkDating(other, days);
+    }
+  }
+
+  /** A date column and a time column put a night sale on adjacent dates. */
+  private void checkDating(Partition other, Set<Integer> days) {
+    if (load.dating() == Dating.DATING_UNSTATED || load.changesDayRule()) {
+      return;
+    }
+    boolean byTime = load.dating() == Dating.DATING_TIME;
+    DayRange range = load.range();
+    IntPredicate isWritten = range == null ? days::contains : range::containsDay;
+    int day = other.epochDay;
+    if (other.datings.contains(byTime ? Dating.DATING_DATE : Dating.DATING_TIME)
+        && (isWritten.test(day - 1) || isWritten.test(day + 1))
+        && (range == null || !range.containsDay(day))) {
+      throw log.createConflict(
+          day,
+          ("was loaded with %s, and %s may put the same sales on an adjacent date; keep that option,"
+                  + " replace all dates of the export with --replace-dates, or pass --change-day-rule if the input repeats no stored sale")
+              .formatted(
+                  byTime ? "--date-column" : "--time-column",
+                  byTime ? "--time-column" : "--date-column"));
     }
   }
 
@@ -174,7 +200,7 @@ final class LoadRules {
       throw createIdFieldsError(
           log, partition, load.idFields(), "map them with --basket-column FIELD=COLUMN");
     }
-    if (partition.batchWithoutIds != null && !load.additional()) {
+    if (partition.batchWithoutIds != null && !load.isAdditionalTo(partition)) {
       if (!partition.hasReceipts && input.basketCount() > 0) {
         throw createMissingIdsError(log, partition, partition.batchWithoutIds);
       }
@@ -206,7 +232,7 @@ final class LoadRules {
     }
     if (partition.kind != PartitionKind.PARTITION_KIND_NONE
         && partition.kind != load.getKind()
-        && !load.additional()) {
+        && !load.isAdditional()) {
       throw createBasketsError(
           partition,
           "has %d baskets as %s, which the input may repeat"
@@ -273,6 +299,7 @@ final class LoadRules {
     }
     if (stored.isEmpty()) {
       inputs.keySet().forEach(this::checkSourceIsNoBatchId);
+      inputs.forEach(this::checkEarlierBaskets);
       return load.claim().isEmpty()
               && inputs.values().stream().allMatch(input -> input.basketCount() == 0)
           ? LoadAction.SKIP
@@ -307,6 +334,17 @@ final class LoadRules {
             "has batch %s, which may be this input; expire it first, or pass another --source"
                 .formatted(batchId));
       }
+    }
+  }
+
+  private void checkEarlierBaskets(int epochDay, Content input) {
+    Partition partition = log.getPartition(epochDay);
+    if ((input.basketCount() > 0 || !load.claim().isEmpty()) && !load.isAdditionalTo(partition)) {
+      throw log.createConflict(
+          epochDay,
+          ("has batch %s of an earlier release, which may be this input under another name; pass the --source"
+                  + " of its first load, or --additional (additional=true) if the date has none of its baskets")
+              .formatted(partition.earlierBatchWithoutIds));
     }
   }
 

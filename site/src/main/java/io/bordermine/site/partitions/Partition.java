@@ -6,6 +6,7 @@ import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.RecordFields;
@@ -15,6 +16,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -47,6 +50,12 @@ final class Partition {
 
   /** The latest batch without ids that new receipts may repeat. */
   @Nullable String batchWithoutIds;
+
+  /** The latest batch without ids that an earlier release has stored. */
+  @Nullable String earlierBatchWithoutIds;
+
+  /** The kinds of column by which loads have dated the baskets. */
+  final Set<Dating> datings = EnumSet.noneOf(Dating.class);
 
   /** The latest batch whose date awaits an adoption. */
   @Nullable String unconfirmedBatch;
@@ -253,6 +262,12 @@ final class Partition {
     } else if ((hasBaskets || !fields.getClaim().isEmpty())
         && !(fields.getAdditional() && kind == PartitionKind.PARTITION_KIND_RECEIPTS)) {
       batchWithoutIds = insert.batchId();
+      if (fields.getOrigin() == Origin.ORIGIN_EARLIER_RELEASE) {
+        earlierBatchWithoutIds = insert.batchId();
+      }
+    }
+    if (hasBaskets) {
+      datings.add(fields.getDating());
     }
     if (hasBaskets && isUnconfirmed(insert)) {
       unconfirmedBatch = insert.batchId();

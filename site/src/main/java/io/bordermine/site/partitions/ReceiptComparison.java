@@ -64,7 +64,9 @@ final class ReceiptComparison {
     compareVoids();
     String batchWithoutIds =
         partition.batchWithoutIds != null ? partition.batchWithoutIds : table.mixedBatch;
-    if (hasNewKey && batchWithoutIds != null && !options.additional()) {
+    Load load = options.load();
+    boolean additional = load == null ? options.additional() : load.isAdditionalTo(partition);
+    if (hasNewKey && batchWithoutIds != null && !additional) {
       throw LoadRules.createMissingIdsError(log, partition, batchWithoutIds);
     }
     if (!changed.isEmpty() && !replaces) {

@@ -313,6 +313,36 @@ class LoadContractTest {
     site.assertRefused("has batch sunday", "operation=create&date=2026-03-01", "tea");
   }
 
+  /** W147. */
+  @Test
+  void newSourceNeedsAdditionalBesideAdoptedBasketsWithoutIds() {
+    site.addEarlierBatch("ingest.monday.00000000-0123456789abcdef", "2026-03-02", "tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.UNSTATED));
+    String append = "operation=append&source=other" + MONDAY;
+    site.assertRefused("--additional", append, "tea");
+    site.assertRefused("--additional", INSERT + "&source=receipts", "1=tea");
+    assertEquals("skipped 1", site.writeBatch("operation=append&source=monday" + MONDAY, "tea"));
+    assertEquals("inserted 1", site.writeBatch(append + "&additional=true", "jam"));
+    assertEquals("skipped 1", site.writeBatch(append, "jam"));
+  }
+
+  /** W148. */
+  @Test
+  void otherDatingOfAnAdjacentDateNeedsAChangeOrAnOverwrite() {
+    String byTime = "&datedBy=time&dayStart=04:00";
+    site.writeBatch("operation=insert&datedBy=date" + TUESDAY, "1=tea");
+    site.replacePrimaryDisk();
+    site.assertRefused("--date-column", INSERT + byTime, "1=tea");
+    site.assertRefused("--date-column", OVERWRITE_MONDAY + MONDAY + byTime, "tea");
+    site.writeBatch(
+        "operation=overwrite&fromDate=2026-03-02&toDate=2026-03-03" + MONDAY + byTime, "tea");
+    String tuesday = "operation=insert&datedBy=date" + TUESDAY;
+    site.assertRefused("--time-column", tuesday, "1=tea");
+    assertEquals("inserted 1", site.writeBatch(tuesday + "&changeDayRule=true", "2=jam"));
+    assertEquals(
+        "inserted 1", site.writeBatch("operation=insert&datedBy=date&date=2026-03-04", "1=egg"));
+  }
+
   @Test
   void earlierSpreadCannotBeAdopted() {
     site.addEarlierBatch("spread.trial.00000000-0123456789abcdef", "2026-03-02", "tea");

@@ -13,6 +13,7 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
@@ -106,7 +107,16 @@ class RetentionTest {
     Load create = Load.of(Load.Operation.CREATE, IdFields.UNSTATED, null);
     Load append =
         new Load(
-            Load.Operation.APPEND, IdFields.UNSTATED, "file", "", true, null, false, null, false);
+            Load.Operation.APPEND,
+            IdFields.UNSTATED,
+            "file",
+            "",
+            true,
+            Dating.DATING_UNSTATED,
+            null,
+            false,
+            null,
+            false);
     Load upsert = Load.of(Load.Operation.UPSERT, IdFields.SCALAR, null);
     site.waitFor(sendLoad(create, -2, "[\"milk\"]"));
     site.waitFor(sendLoad(append, -1, "[\"tea\"]"));

@@ -3,6 +3,7 @@ package io.bordermine.systemtests.loading;
 import io.bordermine.systemtests.loading.model.Basket;
 import io.bordermine.systemtests.loading.model.Command;
 import io.bordermine.systemtests.loading.model.Command.Adoption;
+import io.bordermine.systemtests.loading.model.Command.DateOption;
 import io.bordermine.systemtests.loading.model.Command.Dating;
 import io.bordermine.systemtests.loading.model.Command.Expiry;
 import io.bordermine.systemtests.loading.model.Command.Load;
@@ -149,7 +150,17 @@ final class CommandGenerator {
     }
     boolean usesTimes = !isUndated && !baskets.isEmpty() && occurs(25);
     DayRule rule = usesTimes && occurs(60) ? (occurs(80) ? usualRule : selectOne(DAY_RULES)) : null;
-    var dating = new Dating(usesTimes, rule, rule != null && occurs(15));
+    boolean hasOneDate =
+        baskets.stream().allMatch(basket -> basket.hasDate(range.to()))
+            && (operation != Operation.OVERWRITE
+                || new DateRange(range.to(), range.to()).equals(namedRange));
+    DateOption option =
+        usesTimes
+            ? DateOption.TIME_COLUMN
+            : (isUndated || baskets.isEmpty() || (hasOneDate && occurs(60)))
+                ? DateOption.DATE
+                : DateOption.DATE_COLUMN;
+    var dating = new Dating(option, rule, option != DateOption.DATE && occurs(15));
     LoadKey key = generateKey(operation, Basket.groupByPartition(baskets).size() == 1);
     return new Load(operation, loadedSites, baskets, fields, key, namedRange, dating, false);
   }
@@ -234,7 +245,7 @@ final class CommandGenerator {
       case APPEND ->
           isOnePartition && occurs(40)
               ? new LoadKey(null, "batch-" + random.nextInt(3), occurs(30))
-              : new LoadKey(selectSource(), null, false);
+              : new LoadKey(selectSource(), null, occurs(30));
     };
   }
 

@@ -13,6 +13,7 @@ import io.bordermine.systemtests.loading.drivers.PythonWorkers;
 import io.bordermine.systemtests.loading.drivers.RequestDriver;
 import io.bordermine.systemtests.loading.model.Basket;
 import io.bordermine.systemtests.loading.model.Command.Adoption;
+import io.bordermine.systemtests.loading.model.Command.DateOption;
 import io.bordermine.systemtests.loading.model.Command.Dating;
 import io.bordermine.systemtests.loading.model.Command.Load;
 import io.bordermine.systemtests.loading.model.Command.LoadKey;
@@ -78,11 +79,16 @@ final class RepeatedExportTest {
   @Test
   void correctionWithReorderedIdColumnsReplacesItsOwnReceipt() throws Exception {
     List<Basket> receipts = createReceipts(DATE, TILL_AND_RECEIPT);
-    runLoad(Operation.INSERT, receipts, TILL_AND_RECEIPT, null, Dating.BY_DATE, PLAIN);
+    runLoad(Operation.INSERT, receipts, TILL_AND_RECEIPT, null, Dating.BY_DATE_COLUMN, PLAIN);
     var correction = new Basket(site, DATE, receipts.get(1).id(), List.of("tea"));
     var reversed = new Layout(0, false, true, false, false, false, Map.of());
     runLoad(
-        Operation.UPSERT, List.of(correction), TILL_AND_RECEIPT, null, Dating.BY_DATE, reversed);
+        Operation.UPSERT,
+        List.of(correction),
+        TILL_AND_RECEIPT,
+        null,
+        Dating.BY_DATE_COLUMN,
+        reversed);
   }
 
   /** L65 */
@@ -90,16 +96,21 @@ final class RepeatedExportTest {
   void lateReceiptInAnOverwriteKeepsThePreviousDate() throws Exception {
     List<Basket> previous = createReceipts(DATE.minusDays(1), TILL_AND_RECEIPT);
     runLoad(
-        Operation.INSERT, previous.subList(0, 3), TILL_AND_RECEIPT, null, Dating.BY_DATE, PLAIN);
+        Operation.INSERT,
+        previous.subList(0, 3),
+        TILL_AND_RECEIPT,
+        null,
+        Dating.BY_DATE_COLUMN,
+        PLAIN);
     var sale = new Basket(site, DATE, List.of("3", "1"), List.of("tea"));
     List<Basket> export = List.of(sale, previous.getLast());
-    runLoad(Operation.OVERWRITE, export, TILL_AND_RECEIPT, null, Dating.BY_DATE, PLAIN);
+    runLoad(Operation.OVERWRITE, export, TILL_AND_RECEIPT, null, Dating.BY_DATE_COLUMN, PLAIN);
     runLoad(
         Operation.OVERWRITE,
         export,
         TILL_AND_RECEIPT,
         new DateRange(DATE, DATE),
-        Dating.BY_DATE,
+        Dating.BY_DATE_COLUMN,
         PLAIN);
   }
 
@@ -107,7 +118,13 @@ final class RepeatedExportTest {
   @Test
   void exportWithAFurtherIdColumnCountsOnce() throws Exception {
     for (List<String> fields : List.of(List.of("receipt"), TILL_AND_RECEIPT)) {
-      runLoad(Operation.INSERT, createReceipts(DATE, fields), fields, null, Dating.BY_DATE, PLAIN);
+      runLoad(
+          Operation.INSERT,
+          createReceipts(DATE, fields),
+          fields,
+          null,
+          Dating.BY_DATE_COLUMN,
+          PLAIN);
     }
   }
 
@@ -117,7 +134,13 @@ final class RepeatedExportTest {
     List<String> fields = List.of("receipt");
     for (Layout layout :
         List.of(PLAIN, new Layout(0, false, false, true, false, false, Map.of()))) {
-      runLoad(Operation.INSERT, createReceipts(DATE, fields), fields, null, Dating.BY_DATE, layout);
+      runLoad(
+          Operation.INSERT,
+          createReceipts(DATE, fields),
+          fields,
+          null,
+          Dating.BY_DATE_COLUMN,
+          layout);
     }
   }
 
@@ -134,7 +157,7 @@ final class RepeatedExportTest {
           receipts,
           TILL_AND_RECEIPT,
           null,
-          new Dating(true, rule, false),
+          new Dating(DateOption.TIME_COLUMN, rule, false),
           withOffsets);
     }
   }
@@ -157,7 +180,7 @@ final class RepeatedExportTest {
         createReceipts(DATE, TILL_AND_RECEIPT),
         TILL_AND_RECEIPT,
         null,
-        Dating.BY_DATE,
+        Dating.BY_DATE_COLUMN,
         PLAIN);
   }
 

@@ -8,6 +8,7 @@ import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
@@ -76,7 +77,8 @@ final class LoadWriter extends ReceiptWriter {
   }
 
   private static Load createLoad(Load.Operation operation, IdFields idFields, String source) {
-    return new Load(operation, idFields, source, "", true, null, false, null, false);
+    return new Load(
+        operation, idFields, source, "", true, Dating.DATING_UNSTATED, null, false, null, false);
   }
 
   private List<LocalDate> drawDates(int minDay, int maxDay) {

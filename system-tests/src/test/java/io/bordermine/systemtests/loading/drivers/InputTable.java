@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.loading.drivers;
 
 import io.bordermine.systemtests.loading.model.Basket;
+import io.bordermine.systemtests.loading.model.Command;
 import io.bordermine.systemtests.loading.model.Command.Load;
 import io.bordermine.systemtests.loading.model.DayRule;
 import io.bordermine.systemtests.loading.model.Operation;
@@ -145,12 +146,10 @@ final class InputTable {
             .toList();
     if (load.dating().usesTimes()) {
       addColumn("time_column", "sold", hasOffsets ? "instant" : "timestamp");
-    } else if (dates.size() == 1
-        && load.operation() != Operation.OVERWRITE
-        && layout.prefersOptions()) {
-      options.put("date", dates.getFirst().toString());
-    } else if (!dates.isEmpty()) {
+    } else if (load.dating().option() == Command.DateOption.DATE_COLUMN) {
       addColumn("date_column", "day", padsDates ? "timestamp" : "date");
+    } else if (!dates.isEmpty()) {
+      options.put("date", dates.getFirst().toString());
     }
   }
 

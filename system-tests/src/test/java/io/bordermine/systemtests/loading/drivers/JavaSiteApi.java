@@ -140,6 +140,7 @@ public final class JavaSiteApi implements SiteApi {
             case "additional" -> load.withAdditional();
             case "allSites" -> load.withAllSites();
             case "changeDayRule" -> load.withDayRuleChange();
+            case "datedBy" -> value.equals("time") ? load.withTimeColumn() : load.withDateColumn();
             case "dayStart" ->
                 load.withDayRule(
                     new DayRule((ZoneId) parameters.get("timeZone"), (LocalTime) value));

@@ -31,7 +31,7 @@ public record PythonDriver(PythonWorkers workers) implements Driver {
       case Load load when load.idFields().isEmpty() ->
           Basket.groupByPartition(load.baskets()).size() == 1
               && !load.isSpread()
-              && !load.dating().usesTimes()
+              && load.dating().option() == Command.DateOption.DATE
               && (load.range() == null
                   ? load.operation() != Operation.OVERWRITE
                       || load.baskets().getFirst().date() == null

@@ -232,6 +232,9 @@ public record RequestDriver(String name, Function<Path, SiteApi> connector) impl
         String.join(",", layout.reversesColumns() ? load.idFields().reversed() : load.idFields()));
     parameters.put("source", load.key().source());
     parameters.put("additional", load.key().statesAdditional());
+    if (load.dating().option() != Command.DateOption.DATE) {
+      parameters.put("datedBy", load.dating().usesTimes() ? "time" : "date");
+    }
     parameters.put("changeDayRule", load.dating().changesRule());
     parameters.put(
         "allSites",

@@ -83,13 +83,25 @@ public sealed interface Command {
     }
   }
 
-  /** Whether times give the baskets their dates, by {@code statedRule} or else by their site's. */
-  record Dating(boolean usesTimes, @Nullable DayRule statedRule, boolean changesRule) {
-    public static final Dating BY_DATE = new Dating(false, null, false);
+  /** The option that gives the baskets their dates. */
+  enum DateOption {
+    DATE,
+    DATE_COLUMN,
+    TIME_COLUMN
+  }
+
+  /** Times are converted by {@code statedRule}, or else by the rule of their site. */
+  record Dating(DateOption option, @Nullable DayRule statedRule, boolean changesRule) {
+    public static final Dating BY_DATE = new Dating(DateOption.DATE, null, false);
+    public static final Dating BY_DATE_COLUMN = new Dating(DateOption.DATE_COLUMN, null, false);
+
+    public boolean usesTimes() {
+      return option == DateOption.TIME_COLUMN;
+    }
 
     /** Returns null if the baskets have dates. */
     public @Nullable DayRule resolveRule(@Nullable DayRule storedRule) {
-      return statedRule != null || !usesTimes
+      return statedRule != null || !usesTimes()
           ? statedRule
           : Objects.requireNonNullElse(storedRule, DayRule.DEFAULT);
     }

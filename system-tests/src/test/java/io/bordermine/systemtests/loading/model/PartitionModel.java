@@ -27,6 +27,14 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
         .orElse(null);
   }
 
+  /** A source does not imply new baskets beside those without ids of an earlier release. */
+  boolean isAdditional(Command.LoadKey key) {
+    return streamCurrentWrites()
+            .anyMatch(write -> write.isFromEarlierRelease && write.hasBasketsWithoutIds())
+        ? key.statesAdditional()
+        : key.isAdditional();
+  }
+
   boolean isOverwritten() {
     return writes.stream().anyMatch(write -> write.isOverwrite);
   }
@@ -61,7 +69,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
         counts.inserted() > counts.replaced() || write.tombstones.containsValue(false);
     // A new receipt may be one of the baskets whose ids the site does not know.
     if (addsReceipts
-        && !write.key.isAdditional()
+        && !isAdditional(write.key)
         && streamCurrentWrites()
             .anyMatch(other ->
                 other.hasBasketsWithoutIds()

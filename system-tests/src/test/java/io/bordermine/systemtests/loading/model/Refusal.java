@@ -11,6 +11,8 @@ public enum Refusal {
   MIXED_IDS("different numbers of values"),
   OTHER_CLAIM("spread"),
   OTHER_DAY_RULE("change.day.rule"),
+  OTHER_DATING("change.day.rule"),
+  EARLIER_BASKETS("additional"),
   SOURCE_IN_USE("source"),
   BATCH_ID_IN_USE("batch"),
   OVERWRITTEN_DATE("additional"),

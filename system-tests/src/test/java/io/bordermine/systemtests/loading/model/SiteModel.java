@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.loading.model;
 
 import io.bordermine.systemtests.loading.model.Command.Adoption;
+import io.bordermine.systemtests.loading.model.Command.DateOption;
 import io.bordermine.systemtests.loading.model.Command.Expiry;
 import io.bordermine.systemtests.loading.model.Command.Load;
 import io.bordermine.systemtests.loading.model.Command.LoadKey;
@@ -62,6 +63,7 @@ public final class SiteModel {
     var write = new Write(date, load.key(), null);
     write.idFields = load.idFields();
     write.lastBlockedDate = date.plusDays(1);
+    write.isFromEarlierRelease = true;
     load.baskets().forEach(write::addBasket);
     writes.add(write);
   }
@@ -101,6 +103,7 @@ public final class SiteModel {
       }
     }
     dates.forEach(this::checkDate);
+    checkDating(load, dates);
     DayRule storedRule = getDayRule();
     DayRule statedRule = load.dating().resolveRule(storedRule);
     if (!dates.isEmpty()
@@ -166,6 +169,9 @@ public final class SiteModel {
             if (kind != null && kind != Kind.BATCHES && !load.key().isAdditional()) {
               refusals.add(Refusal.OTHER_KIND);
             }
+            if (load.key().source() != null && !partition.isAdditional(load.key())) {
+              refusals.add(Refusal.EARLIER_BASKETS);
+            }
             yield partition.appendBaskets(write, sales);
           }
           case OVERWRITE -> {
@@ -184,7 +190,31 @@ public final class SiteModel {
     write.idFields = load.idFields();
     write.claim = getClaim(load);
     write.dayRule = getDayRule();
+    write.dateOption = getDateOption(load);
     return write;
+  }
+
+  /** Under the default rule, both kinds of column give the same dates. */
+  private DateOption getDateOption(Load load) {
+    return DayRule.DEFAULT.equals(load.dating().resolveRule(getDayRule()))
+        ? DateOption.DATE
+        : load.dating().option();
+  }
+
+  private void checkDating(Load load, List<@Nullable LocalDate> dates) {
+    DateOption option = getDateOption(load);
+    if (option == DateOption.DATE || load.dating().changesRule()) {
+      return;
+    }
+    for (Write write : selectWrites(write -> !write.isOverwritten && !write.versions.isEmpty())) {
+      if (write.date != null
+          && write.dateOption != DateOption.DATE
+          && write.dateOption != option
+          && (dates.contains(write.date.minusDays(1)) || dates.contains(write.date.plusDays(1)))
+          && !(load.operation() == Operation.OVERWRITE && dates.contains(write.date))) {
+        refusals.add(Refusal.OTHER_DATING);
+      }
+    }
   }
 
   private static @Nullable Object getClaim(Load load) {

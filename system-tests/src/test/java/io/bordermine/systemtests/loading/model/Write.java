@@ -33,6 +33,7 @@ final class Write {
   List<String> idFields = List.of();
   @Nullable Object claim;
   @Nullable DayRule dayRule;
+  Command.DateOption dateOption = Command.DateOption.DATE;
 
   /** The last date for which this write blocks files, while its own date is unconfirmed. */
   @Nullable LocalDate lastBlockedDate;
@@ -40,6 +41,7 @@ final class Write {
   /** Whether it states {@code additional} beside another kind. */
   boolean isAddition;
 
+  boolean isFromEarlierRelease;
   boolean isOverwrite;
   boolean isOverwritten;
   boolean isExpired;
