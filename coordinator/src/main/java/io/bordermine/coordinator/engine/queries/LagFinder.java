@@ -24,6 +24,7 @@ final class LagFinder {
   private int awaitedIndex;
 
   private long nextFullSearchNanos;
+  private List<String> acceptedSites = List.of();
 
   LagFinder(Execution query, QueryEngine.AllowLag allowLag) {
     this.query = query;
@@ -42,7 +43,13 @@ final class LagFinder {
     if (mayHoldSlowSites && lag.isEmpty()) {
       nextFullSearchNanos = now + FULL_SEARCH_INTERVAL.toNanos();
     }
+    lag.ifPresent(accepted -> acceptedSites = accepted.sites());
     return lag;
+  }
+
+  /** Returns whether the last acceptable lag included {@code site}. */
+  boolean hasAcceptedLagAt(Site site) {
+    return acceptedSites.contains(site.getName());
   }
 
   private Optional<Lag> searchSites(Tier tier, boolean mayHoldSlowSites) {

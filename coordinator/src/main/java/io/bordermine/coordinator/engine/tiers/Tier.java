@@ -53,30 +53,10 @@ public final class Tier implements PersistentTier {
   /** After background growth, the sites stay idle for this multiple of its duration. */
   private static final int BACKOFF_RATIO = 3;
 
-  private static final Duration STATISTICS_INTERVAL = Duration.ofSeconds(1);
-
-  private static final int MAX_REPEATED_LEVELS = 2;
-
-  /**
-   * A step of this size costs a site little more than one read of its window. Each further one
-   * doubles.
-   */
-  private static final int FIRST_MARGIN_POLLS = 1000;
-
-  /** A site counts this many in about a second, for which a query's own step may have to wait. */
-  private static final int MAX_MARGIN_POLLS = 8000;
-
   /** A tier with this multiple of the large plan size is refreshed after the others. */
   private static final int DEEP_SIZE_RATIO = 20;
 
-  private static final Duration MIN_REPEAT_PAUSE = Duration.ofSeconds(1);
   private static final Duration RECENT_USE = Duration.ofSeconds(10);
-
-  /** Within this time, the tiers of the queries that have ended become idle. */
-  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(6);
-
-  /** After a step has been denied its memory, background growth plans none for this long. */
-  private static final Duration MEMORY_RETRY_DELAY = Duration.ofSeconds(30);
 
   private final EngineContext context;
   private final long id;
@@ -85,10 +65,14 @@ public final class Tier implements PersistentTier {
   final SiteAdvancer advancer;
   final Growth growth;
   final ExpiryForecasts forecasts;
+  final TierUsage usage;
+  final MemoryWait memory;
+  private final StatisticsSampler sampler;
   private final int firstOrdinal;
   private final int firstPlanSize;
   private final Map<Site, SiteTotals> totalsBySite = new HashMap<>();
   private SiteTotals totals = SiteTotals.ZERO;
+  private StepSequence steps = new StepSequence();
   private TierState state;
   private double support;
   private double freshSizeRatio;
@@ -97,21 +81,9 @@ public final class Tier implements PersistentTier {
   private @Nullable Throwable internalFailure;
   private @Nullable Attempt lastAttempt;
   private OptionalLong growthStartNanos = OptionalLong.empty();
-  private OptionalLong memoryWaitStartNanos = OptionalLong.empty();
-  private boolean outOfMemory;
-  private boolean stalled;
   private boolean marginPending;
-  private boolean repeated;
   private @Nullable Threshold awaitedThreshold;
-  private @Nullable Threshold deniedThreshold;
-  private int maxMarginPolls = FIRST_MARGIN_POLLS;
-  private int lastLevel;
-  private int repeatedLevelCount;
-  private long statisticsRevision = -1;
-  private long nextStatisticsNanos;
   private long backoffEndNanos;
-  private long memoryRetryNanos;
-  private long lastUseNanos;
 
   /** Why a tier grows. */
   enum Purpose {
@@ -142,10 +114,10 @@ public final class Tier implements PersistentTier {
     firstOrdinal = counts.getPlan().getVersion().ordinal();
     firstPlanSize = counts.getPlan().getVersion().size();
 
-    lastUseNanos = context.nanoTime();
-    nextStatisticsNanos = lastUseNanos;
-    backoffEndNanos = lastUseNanos;
-    memoryRetryNanos = lastUseNanos;
+    usage = new TierUsage(context);
+    memory = new MemoryWait(context);
+    sampler = new StatisticsSampler(context, counts);
+    backoffEndNanos = context.nanoTime();
   }
 
   @Override
@@ -207,48 +179,22 @@ public final class Tier implements PersistentTier {
                 && lastAttempt.threshold().equals(awaitedThreshold)));
   }
 
-  /** Returns whether the step of this build has been denied its memory while no query waited. */
-  boolean isStalled() {
-    return stalled;
-  }
-
-  boolean isOutOfMemory() {
-    return outOfMemory;
-  }
-
   /** Takes in whether a step has just been denied its memory. */
   void recordMemoryDenial(boolean isDenied) {
-    boolean isWaiting = isDenied && isStepAwaited();
-    stalled = isDenied && !isWaiting && !isServing();
-    if (isDenied && !isWaiting && isServing()) {
-      cancelStep();
+    if (isDenied && isStepAwaited()) {
+      memory.recordAwaitedDenial(requireNonNull(awaitedThreshold));
+      return;
     }
-    if (isWaiting) {
-      deniedThreshold = awaitedThreshold;
-    } else if (context.nanoTime() >= memoryRetryNanos) {
-      deniedThreshold = null;
+    if (isDenied && isServing()) {
+      // The next query plans its own step, from the counts at that time.
+      growth.cancelReservation();
+      steps = new StepSequence();
+      lastAttempt = null;
+      growthStartNanos = OptionalLong.empty();
+      memory.delayRetry();
+      context.onProgress().run();
     }
-    memoryWaitStartNanos =
-        isWaiting
-            ? OptionalLong.of(memoryWaitStartNanos.orElse(context.nanoTime()))
-            : OptionalLong.empty();
-    outOfMemory = isWaiting && context.hasElapsed(memoryWaitStartNanos.getAsLong(), MEMORY_TIMEOUT);
-  }
-
-  /** Lets the next query plan its own step, from the counts at that time. */
-  private void cancelStep() {
-    growth.cancelReservation();
-    resetStepSizes();
-    lastAttempt = null;
-    growthStartNanos = OptionalLong.empty();
-    memoryRetryNanos = context.nanoTime() + MEMORY_RETRY_DELAY.toNanos();
-    context.onProgress().run();
-  }
-
-  private void resetStepSizes() {
-    lastLevel = 0;
-    repeatedLevelCount = 0;
-    maxMarginPolls = FIRST_MARGIN_POLLS;
+    memory.endWait(isDenied && !isServing());
   }
 
   public Optional<TierStatistics> getStatistics() {
@@ -271,23 +217,7 @@ public final class Tier implements PersistentTier {
   }
 
   public void markUsed() {
-    if (isServing() && !wasUsedWithin(MIN_REPEAT_PAUSE)) {
-      repeated = wasUsedWithin(context.tuning().activePeriod());
-    }
-    lastUseNanos = context.nanoTime();
-  }
-
-  /** Returns whether separate queries keep using it. A watch uses it without a pause. */
-  boolean isRepeatedlyUsed() {
-    return repeated && wasUsedWithin(context.tuning().activePeriod().dividedBy(2));
-  }
-
-  long getLastUseNanos() {
-    return lastUseNanos;
-  }
-
-  boolean wasUsedWithin(Duration duration) {
-    return !context.hasElapsed(lastUseNanos, duration);
+    usage.recordUse(isServing());
   }
 
   /** Returns why the tier cannot go on. */
@@ -338,7 +268,7 @@ public final class Tier implements PersistentTier {
         id,
         counts.getSpace(),
         state,
-        outOfMemory ? TierView.Activity.OUT_OF_MEMORY : activity,
+        memory.hasTimedOut() ? TierView.Activity.OUT_OF_MEMORY : activity,
         support,
         countedAhead,
         newest.size(),
@@ -348,11 +278,11 @@ public final class Tier implements PersistentTier {
         totals.incompleteCount() == 0,
         totals.absentSequenceSum(),
         totals.omittedCount() > 0,
-        Duration.ofNanos(context.nanoTime() - lastUseNanos),
+        Duration.ofNanos(context.nanoTime() - usage.getLastUseNanos()),
         freshSizeRatio,
         statistics,
         limitFailure,
-        deniedThreshold);
+        memory.getDeniedThreshold());
   }
 
   /**
@@ -381,7 +311,7 @@ public final class Tier implements PersistentTier {
     }
     Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
     if (!growth.isIdle()
-        || (background && context.nanoTime() < memoryRetryNanos)
+        || (background && !memory.mayRetry())
         || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
       return;
     }
@@ -400,7 +330,7 @@ public final class Tier implements PersistentTier {
             withMargin ? Floor.below(support) : support,
             computeAbsentChanges(inputs.getPublishedCut()),
             windowSizes,
-            isServing() && !marginPending ? maxMarginPolls : Integer.MAX_VALUE,
+            isServing() && !marginPending ? steps.getMaxMarginPolls() : Integer.MAX_VALUE,
             growth.getMaxExpansions(),
             inputs.getSiteCapacity(this),
             isServing() ? Map.of() : inputs.getItemRanks(this),
@@ -429,7 +359,7 @@ public final class Tier implements PersistentTier {
   void advanceSites(boolean refreshes) {
     boolean holdsCut =
         isServing()
-            ? repeatedLevelCount >= MAX_REPEATED_LEVELS && awaitedThreshold != null
+            ? steps.isDiverging() && awaitedThreshold != null
             : counts.getSettled().ordinal() > firstOrdinal;
     Priority refreshPriority = selectRefreshPriority();
     // A site's refreshes wait for its step.
@@ -444,7 +374,7 @@ public final class Tier implements PersistentTier {
   private Priority selectRefreshPriority() {
     boolean isDeep =
         counts.getSettled().size() / DEEP_SIZE_RATIO > context.tuning().largePlanSize();
-    if (isDeep && !wasUsedWithin(RECENT_USE)) {
+    if (isDeep && !usage.wasUsedWithin(RECENT_USE)) {
       return Priority.BACKGROUND;
     }
     return isDeep || !counts.getSpace().equals(SearchSpace.DEFAULT) ? Priority.COLD : Priority.WARM;
@@ -473,37 +403,17 @@ public final class Tier implements PersistentTier {
   }
 
   void updateStatisticsIfDue(Cut published) {
-    if (isServing()
-        && statisticsRevision != counts.getRevision()
-        && context.nanoTime() >= nextStatisticsNanos) {
-      statisticsRevision = counts.getRevision();
-      nextStatisticsNanos = Long.MAX_VALUE;
-      long startNanos = context.nanoTime();
-      CutChanges widening = computeAbsentChanges(published);
-      double currentSupport = support;
-      ItemTrend trend = getTrend();
-      context.continueWith(
-          counts.inspect((sums, snapshot) ->
-              TierStatistics.compute(
-                  sums,
-                  snapshot,
-                  currentSupport,
-                  widening,
-                  trend.addSample(sums, snapshot, context.nanoTime()))),
+    if (isServing() && sampler.isDue()) {
+      sampler.takeSample(
+          support,
+          computeAbsentChanges(published),
+          getTrend(),
           computed -> {
             statistics = computed;
             if (freshSizeRatio == 0) {
               freshSizeRatio = computed.computeSizeRatio(support);
             }
-            // A large tier's statistics take tens of milliseconds.
-            nextStatisticsNanos =
-                startNanos
-                    + Math.clamp(
-                        30 * (context.nanoTime() - startNanos),
-                        STATISTICS_INTERVAL.toNanos(),
-                        2 * STATISTICS_INTERVAL.toNanos());
-          },
-          _ -> {});
+          });
     }
   }
 
@@ -520,18 +430,15 @@ public final class Tier implements PersistentTier {
     public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
       statistics = current;
       if (!(decision instanceof StepPlanner.Step)) {
-        resetStepSizes();
+        steps = new StepSequence();
       }
       switch (decision) {
         case StepPlanner.Step step -> {
           if (requireNonNull(lastAttempt).purpose() != Purpose.NEW_ITEMS) {
             growthStartNanos = OptionalLong.of(growthStartNanos.orElse(context.nanoTime()));
-            maxMarginPolls = Math.min(2 * maxMarginPolls, MAX_MARGIN_POLLS);
+            steps.doubleMarginPolls();
           }
-          if (step.level() > 0) {
-            repeatedLevelCount += step.level() <= lastLevel ? 1 : 0;
-            lastLevel = step.level();
-          }
+          steps.recordLevel(step.level());
         }
         case StepPlanner.Complete complete -> completeGrowth(complete, current);
         case StepPlanner.TooLarge tooLarge -> {
@@ -586,7 +493,7 @@ public final class Tier implements PersistentTier {
       state = state.moveTo(TierState.SERVING);
     } else if (lastAttempt.purpose() == Purpose.MARGIN) {
       backoffEndNanos =
-          context.nanoTime() + STATISTICS_INTERVAL.toNanos() + BACKOFF_RATIO * durationNanos;
+          context.nanoTime() + StatisticsSampler.INTERVAL.toNanos() + BACKOFF_RATIO * durationNanos;
     }
     growthStartNanos = OptionalLong.empty();
   }

@@ -304,6 +304,12 @@ public final class TierManager {
     refreshRequests.add(tier);
   }
 
+  /** Does the same, and records that a query uses {@code tier}. */
+  public void requestRefreshForQuery(Tier tier) {
+    requestRefresh(tier);
+    tier.markUsed();
+  }
+
   /** Completes when a change of leader would keep the vectors of {@code sites}. */
   public CompletableFuture<Void> flushVectors(List<String> sites) {
     return vectors.flushSites(sites);
@@ -371,7 +377,7 @@ public final class TierManager {
 
   /** Grants a step its memory if it fits. Only for a query are idle tiers discarded. */
   private void reserveMemory(Tier tier) {
-    if (tier.isOutOfMemory() && !tier.isServing()) {
+    if (tier.memory.hasTimedOut() && !tier.isServing()) {
       discardTier(tier, "the tiers in use leave no memory for it");
       return;
     }
@@ -381,7 +387,7 @@ public final class TierManager {
             .flatMap(Optional::stream)
             .filter(selected -> selected.isEmpty() || tier.isStepAwaited())
             .findFirst();
-    if (victims.isEmpty() && tier.isStalled() && tier.isStepAwaited()) {
+    if (victims.isEmpty() && tier.memory.isStalled() && tier.isStepAwaited()) {
       // A build holds its cut, so only a new one can tell whether the current baskets fit.
       discardTier(tier, "its build has stalled without memory");
       return;
@@ -412,8 +418,9 @@ public final class TierManager {
     observer.observeSites();
     repeatedTiers =
         tiers.values().stream()
-            .filter(tier -> tier.getRole() == TierRole.SCOPED && tier.isRepeatedlyUsed())
-            .sorted(Comparator.comparingLong(Tier::getLastUseNanos).reversed())
+            .filter(tier -> tier.getRole() == TierRole.SCOPED && tier.usage.isRepeated())
+            .sorted(
+                Comparator.comparingLong((Tier tier) -> tier.usage.getLastUseNanos()).reversed())
             .limit(context.tuning().maxTierCount())
             .toList();
     updateAbsentItemBounds();
