@@ -47,10 +47,11 @@ import org.junit.jupiter.api.io.TempDir;
 final class RepeatedExportTest {
   private static final Layout PLAIN = new Layout(0, false, false, false, false, false, Map.of());
   private static final String EARLIER_SITE = "site-018";
+  private static final String FIRST_RELEASE_SITE = "site-000";
   private static final LocalDate DATE = DATES.get(1);
 
   private final Queue<String> unusedSites =
-      new ArrayDeque<>(IntStream.range(100, 112).mapToObj(number -> "site-" + number).toList());
+      new ArrayDeque<>(IntStream.range(100, 116).mapToObj(number -> "site-" + number).toList());
   private LoadingCluster cluster;
   private CommandLineDriver driver;
   private Scenario scenario;
@@ -60,7 +61,8 @@ final class RepeatedExportTest {
   void startCluster(@TempDir Path directory) throws Exception {
     driver = new CommandLineDriver(new Launcher(), new PythonWorkers(0));
     cluster = new LoadingCluster(directory);
-    cluster.startSites(Stream.concat(unusedSites.stream(), Stream.of(EARLIER_SITE)).toList());
+    cluster.startSites(
+        Stream.concat(unusedSites.stream(), Stream.of(EARLIER_SITE, FIRST_RELEASE_SITE)).toList());
   }
 
   @BeforeEach
@@ -182,6 +184,29 @@ final class RepeatedExportTest {
         null,
         Dating.BY_DATE_COLUMN,
         PLAIN);
+  }
+
+  /** W147 */
+  @Test
+  void adoptedFileCountsOnceUnderANewSource() throws Exception {
+    site = FIRST_RELEASE_SITE;
+    scenario = new Scenario(cluster, List.of(site, unusedSites.remove()), _ -> {});
+    scenario.runCall(
+        new Call(new Adoption(List.of(site), DATES.getFirst(), List.of()), driver, PLAIN));
+    for (Load stored : ReleaseSites.listBatches(site)) {
+      var key = new LoadKey("renamed", null, false);
+      var load =
+          new Load(
+              Operation.APPEND,
+              List.of(site),
+              stored.baskets(),
+              List.of(),
+              key,
+              null,
+              Dating.BY_DATE,
+              false);
+      scenario.runCall(new Call(load, driver, PLAIN));
+    }
   }
 
   private List<Basket> createReceipts(LocalDate date, List<String> fields) {
