@@ -176,6 +176,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W135 | [The advice of three refusals counted receipts twice](readers/w135-advice-counted-twice.md) | Gone | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | L66 | [Sales with negative quantities were skipped](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable`, `test_negative_sales_empty_no_date` |
 | W147, W148 | [An adopted file counted again under a new source, and an export with the other column option](loading/w147-w148-unstated-keys.md) | Fixed | `LoadContractTest.newSourceNeedsAdditionalBesideAdoptedBasketsWithoutIds`, `DayRulesTest.exportIsRefusedWithTheOtherColumnOption` |
+| O134, W190, O190 | [Three records that store no basket changed what a partition accepts](loading/o134-w190-effects-without-baskets.md) | Fixed | `LoadContractTest.overwriteLeavesDatesWithoutBasketsOpenToEveryKind`, `uncommittedPartChangesNoDayRule`, `adoptionKeepsPaddedIdsOfTillsApart` |
 | W139-W141 | [A status in the first row, attached quantities and placeholder ids](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable` |
 | W142, W146 | [Zoneless INT96 timestamps, and a short Parquet read](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.int96TimestampWithoutZoneIsLocal`, `BasketReaderTest.rejectsParquetFileWithFewerRowsThanItsFooterStates`, `test_zoneless_int96_timestamp_is_local` |
 | O127, O130 | [Wrong advice, long Zstandard windows and oversized HTTP headers](readers/l66-w139-w142-export-layouts.md) | Fixed | `InputOptionsTest.readsOrRefusesTable`, `BasketReaderTest.readsZstandardFrameWithTheLargestWindow`, `HttpServerTest.oversizedOrMalformedRequestGetsJsonError`, `test_concurrent_sites_reuse_their_connections` |

@@ -198,7 +198,13 @@ final class LoadRules {
   private LoadAction decideReceipts(Partition partition, Content input) {
     if (partition.idFields.isStated() && !partition.idFields.matchesFields(load.idFields())) {
       throw createIdFieldsError(
-          log, partition, load.idFields(), "map them with --basket-column FIELD=COLUMN");
+          log,
+          partition,
+          load.idFields(),
+          "map them with --basket-column FIELD=COLUMN"
+              + (partition.adoptedIdFields.isStated()
+                  ? ", or repeat adopt with --id-fields in the stored ids' order, with NAME:time for a Parquet time"
+                  : ""));
     }
     if (partition.batchWithoutIds != null && !load.isAdditionalTo(partition)) {
       if (!partition.hasReceipts && input.basketCount() > 0) {

@@ -40,7 +40,7 @@ final class Partition {
   /** Whether any batch has ids, even if it is overwritten. */
   boolean hasReceipts;
 
-  /** Whether a load or an adoption has written to the partition. */
+  /** Whether a load has written to the partition. */
   boolean hasLoad;
 
   boolean overwritten;
@@ -77,6 +77,10 @@ final class Partition {
   private @Nullable KeyState overwrite;
 
   private boolean hasActiveBatch;
+
+  /** Whether any committed batch has baskets, even if it is overwritten. */
+  private boolean hasStoredBaskets;
+
   private long adoptionSequence;
   private long boundarySequence;
 
@@ -177,7 +181,7 @@ final class Partition {
         && content.equals(overwrite.content)
         && basketCount == content.basketCount()
         && load.claim().equals(overwrite.claim)
-        && load.idFields().equals(idFields);
+        && (!hasStoredBaskets || load.idFields().equals(idFields));
   }
 
   boolean isUnconfirmed(RecordHeader insert) {
@@ -217,14 +221,16 @@ final class Partition {
     batchCount++;
     basketCount += remainingCount;
     plain &= isPlain(insert);
-    dayRule = selectLater(dayRule, fields.hasDayRule() ? fields.getDayRule() : null);
     if (waiting) {
       if (fields.getOrigin() == Origin.ORIGIN_LOAD) {
         waitingParts.add(insert.getSequence());
       }
       return;
     }
-    hasLoad |= !needsAdoption(insert) && fields.getOrigin() != Origin.ORIGIN_TILL;
+    dayRule = selectLater(dayRule, fields.hasDayRule() ? fields.getDayRule() : null);
+    hasStoredBaskets |= insert.summary().getStoredCount() > 0;
+    hasLoad |=
+        fields.getOrigin() == Origin.ORIGIN_LOAD || fields.getOrigin() == Origin.ORIGIN_CLAIM;
     hasReceipts |= hasIds(insert);
     String source = EarlierBatchIds.getSource(insert);
     if (!source.isEmpty()) {
@@ -244,15 +250,19 @@ final class Partition {
 
   private void addActiveBatch(RecordHeader insert) {
     RecordFields fields = insert.fields();
-    PartitionKind batchKind = getKind(insert);
-    kind = kind == PartitionKind.PARTITION_KIND_NONE ? batchKind : kind;
-    overwritten |= fields.getOverwrite();
     claimed |= !fields.getClaim().isEmpty();
     overwrite = !fields.getOverwrite() ? null : hasActiveBatch ? overwrite : new KeyState();
     hasActiveBatch = true;
     if (overwrite != null) {
       overwrite.addBatch(insert);
     }
+    if (fields.getOverwrite() && !hasStoredBaskets && !claimed) {
+      // The range of an overwrite may reach into the future. No later write can repeat this date.
+      return;
+    }
+    PartitionKind batchKind = getKind(insert);
+    kind = kind == PartitionKind.PARTITION_KIND_NONE ? batchKind : kind;
+    overwritten |= fields.getOverwrite();
     if (batchKind == PartitionKind.PARTITION_KIND_SNAPSHOT) {
       snapshot.addBatch(insert);
     }

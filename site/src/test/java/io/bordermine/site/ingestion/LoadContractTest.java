@@ -208,6 +208,25 @@ class LoadContractTest {
   }
 
   @Test
+  void overwriteLeavesDatesWithoutBasketsOpenToEveryKind() {
+    String overwrite = "operation=overwrite&idFields=a,b&fromDate=2026-03-02&toDate=2026-03-05";
+    site.writeBatch(overwrite + MONDAY, "1,1=tea");
+    assertEquals("skipped 1", site.writeBatch(overwrite + MONDAY, "1,1=tea"));
+    assertEquals("inserted 1", site.writeBatch("date=2026-03-03", "tea"));
+    assertEquals("inserted 1", site.writeBatch("operation=create&date=2026-03-04", "tea"));
+    assertEquals("inserted 1", site.writeBatch("date=2026-03-05", "1=tea"));
+    assertEquals("inserted 1, removed 4", site.writeBatch(overwrite + MONDAY, "1,1=tea"));
+  }
+
+  @Test
+  void uncommittedPartChangesNoDayRule() {
+    site.writeBatch(INSERT + "&dayStart=04:00", "1=tea");
+    site.writeBatch(
+        "a.1?operation=create&stage=true&dayStart=00:00&changeDayRule=true" + TUESDAY, "tea");
+    assertEquals("skipped 1", site.writeBatch(INSERT + "&dayStart=04:00", "1=tea"));
+  }
+
+  @Test
   void expiryOfABatchEndsItsEffectOnTills() {
     site.writeBatch("day?" + OVERWRITE_MONDAY + MONDAY + "&idFields=id", "1=tea");
     site.writeBatch(TILL, "2=jam");
@@ -341,6 +360,23 @@ class LoadContractTest {
     assertEquals("inserted 1", site.writeBatch(tuesday + "&changeDayRule=true", "2=jam"));
     assertEquals(
         "inserted 1", site.writeBatch("operation=insert&datedBy=date&date=2026-03-04", "1=egg"));
+  }
+
+  @Test
+  void adoptionKeepsPaddedIdsOfTillsApart() {
+    site.addEarlierBatch("monday", "2026-03-02", "01=tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.UNSTATED));
+    assertEquals("inserted 1", site.writeBatch(TILL, "1=jam"));
+  }
+
+  @Test
+  void refusalOfOtherIdFieldsNamesTheAdoption() {
+    site.addEarlierBatch("monday", "2026-03-02", "3,2026-03-02T10:00=tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.parse("till,sold")));
+    String insert = INSERT + "&idFields=till,sold:time";
+    site.assertRefused("repeat adopt with --id-fields", insert, "3,2026-03-02T10:00=tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.parse("till,sold:time")));
+    assertEquals("skipped 1", site.writeBatch(insert, "3,2026-03-02T10:00=tea"));
   }
 
   @Test

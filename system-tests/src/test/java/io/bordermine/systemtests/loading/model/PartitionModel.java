@@ -15,7 +15,15 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   static final List<String> UNNAMED_FIELD = List.of("id");
 
   Stream<Write> streamCurrentWrites() {
-    return writes.stream().filter(write -> !write.isOverwritten);
+    return writes.stream().filter(write -> !write.isOverwritten && !isEmptyOverwrite(write));
+  }
+
+  /** An overwrite of a date that had no baskets and got none restricts no later write. */
+  boolean isEmptyOverwrite(Write write) {
+    return write.isOverwrite
+        && write.claim == null
+        && writes.subList(0, writes.indexOf(write) + 1).stream()
+            .allMatch(other -> other.versions.isEmpty());
   }
 
   /** Returns the kind that the first write has fixed. */
@@ -36,7 +44,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   }
 
   boolean isOverwritten() {
-    return writes.stream().anyMatch(write -> write.isOverwrite);
+    return writes.stream().anyMatch(write -> write.isOverwrite && !isEmptyOverwrite(write));
   }
 
   Stream<Write> streamIdWrites() {

@@ -274,7 +274,8 @@ public final class SiteModel {
         && stored.stream()
             .allMatch(write ->
                 write.isOverwrite
-                    && write.idFields.equals(load.idFields())
+                    && (write.idFields.equals(load.idFields())
+                        || getPartition(write.date).isEmptyOverwrite(write))
                     && Objects.equals(write.claim, getClaim(load)))
         && PartitionModel.hasContent(stored, baskets);
   }
