@@ -57,6 +57,7 @@ paths:
             text/csv: {}
             text/plain: {}
             application/vnd.apache.parquet: {}
+            application/vnd.apache.arrow.stream: {}
         default: {$ref: "#/components/responses/Error"}
     post:
       tags: [coordinator]
@@ -113,6 +114,7 @@ paths:
             text/csv: {}
             text/plain: {}
             application/vnd.apache.parquet: {}
+            application/vnd.apache.arrow.stream: {}
         default: {$ref: "#/components/responses/Error"}
     post:
       tags: [coordinator]
@@ -155,6 +157,7 @@ paths:
             text/csv: {}
             text/plain: {}
             application/vnd.apache.parquet: {}
+            application/vnd.apache.arrow.stream: {}
         default: {$ref: "#/components/responses/Error"}
     post:
       tags: [coordinator]
@@ -760,7 +763,7 @@ components:
     current: {name: current, in: query, schema: {type: boolean, default: false}}
     name: {name: name, in: path, required: true, schema: {type: string, maxLength: 100}}
     resultId: {name: resultId, in: path, required: true, schema: {type: string}}
-    format: {name: format, in: query, schema: {enum: [ndjson, csv, excel, parquet, table], default: ndjson}}
+    format: {name: format, in: query, schema: {enum: [ndjson, csv, excel, parquet, arrow, table], default: ndjson}}
     offset: {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     names: {name: names, in: query, schema: {type: boolean, default: false}}

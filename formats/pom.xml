@@ -32,7 +32,6 @@
     <dependency>
       <groupId>org.apache.arrow</groupId>
       <artifactId>arrow-format</artifactId>
-      <version>18.3.0</version>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

@@ -8,6 +8,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 
 - [Acknowledgements during a cold query](decisions/acknowledgement-latency.md)
 - [Alpha and the cap headroom](decisions/alpha-and-headroom.md)
+- [Arrow streams without Arrow's vector library](decisions/arrow-streams.md)
 - [Border maintenance at a site](decisions/border-maintenance.md)
 - [Cold queries](decisions/cold-queries.md)
 - [Views that follow one state](decisions/console-state.md)

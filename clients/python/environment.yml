@@ -11,8 +11,10 @@ dependencies:
   - pandas
   - pandas-stubs
   - pip
+  - polars
   - pyarrow
   - pytest
   - python-build
+  - python-duckdb
   - ruff=0.16
   - scipy

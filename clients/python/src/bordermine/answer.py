@@ -1,16 +1,16 @@
 """One answer of a query, and its itemsets and rules as data frames."""
 
 import gc
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import asdict, dataclass, field
 from itertools import pairwise
-from typing import Any, Unpack, cast
+from typing import Any, Literal, Unpack, cast, overload
 
 import pandas as pd
 import pyarrow
-import pyarrow.parquet
+import pyarrow.ipc
 
-from bordermine.errors import convert_errors, convert_reply_errors
+from bordermine.errors import convert_errors, convert_reply_errors, create_input_error
 from bordermine.records import (
     Filters,
     Interval,
@@ -29,10 +29,18 @@ from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
 _READ_TIMEOUT_SECONDS = 300.0
+_ROW_TYPES = ("itemsets", "rules", "substitutes")
 _SAVED_ID_PREFIX = "saved."
 _FILTER_NAMES = frozenset(Filters.__annotations__)
 # The names that mlxtend uses.
 _COLUMN_NAMES = {"items": "itemsets", "antecedent": "antecedents", "consequent": "consequents"}
+
+
+class ResultFrame(pd.DataFrame):
+    """The static type of a downloaded frame. At run time it is a plain ``DataFrame``."""
+
+    #: Returns the rows as they were downloaded, like ``Answer.to_arrow``.
+    to_arrow: Callable[[], pyarrow.Table]
 
 
 @dataclass(frozen=True)
@@ -82,7 +90,7 @@ class Answer:
     #: The values of a level that a filtered category contains in part, and their categories.
     mixed_values: dict[str, str] = field(default_factory=dict)
 
-    def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> pd.DataFrame:
+    def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> ResultFrame:
         """Download the itemsets, by default by descending count.
 
         An exact answer has the columns ``support``, ``itemsets`` and ``count``, as
@@ -96,7 +104,7 @@ class Answer:
             frame.insert(0, "support", frame.pop("support"))
         return frame
 
-    def fetch_rules(self, **options: Unpack[RuleOptions]) -> pd.DataFrame:
+    def fetch_rules(self, **options: Unpack[RuleOptions]) -> ResultFrame:
         """Download the association rules, filtered and sorted by the server.
 
         An approximate answer has two columns for each number, such as ``lift_lower_bound`` and
@@ -104,13 +112,38 @@ class Answer:
         """
         return self._fetch_frame("rules", options)
 
-    def fetch_substitutes(self, **options: Unpack[SubstituteOptions]) -> pd.DataFrame:
+    def fetch_substitutes(self, **options: Unpack[SubstituteOptions]) -> ResultFrame:
         """Download the result of ``find_substitutes``, the likeliest substitutes first.
 
         The columns are ``itemsets``, ``item_count``, ``count``, ``expected_count``, ``lift`` and
         ``p_value``. If a count is masked or lacks a site, each number has two bounds instead.
         """
         return self._fetch_frame("substitutes", options)
+
+    @overload
+    def to_arrow(
+        self, row_type: Literal["itemsets"] = "itemsets", **options: Unpack[ResultOptions]
+    ) -> pyarrow.Table: ...
+
+    @overload
+    def to_arrow(
+        self, row_type: Literal["rules"], **options: Unpack[RuleOptions]
+    ) -> pyarrow.Table: ...
+
+    @overload
+    def to_arrow(
+        self, row_type: Literal["substitutes"], **options: Unpack[SubstituteOptions]
+    ) -> pyarrow.Table: ...
+
+    @convert_errors()
+    def to_arrow(self, row_type: str = "itemsets", **options: Any) -> pyarrow.Table:
+        """Download rows as a table with the columns of the API's ``format=arrow``.
+
+        It creates no Python object for a row, and polars, DuckDB and Parquet take it as it is.
+        """
+        if row_type not in _ROW_TYPES:
+            raise create_input_error(f"row_type is {row_type!r}, but must be one of {_ROW_TYPES}")
+        return self._fetch_table(row_type, options)
 
     def _resolve_spellings(self, fields: dict[str, Any]) -> dict[str, Any]:
         if "level" in self.scope:
@@ -130,8 +163,7 @@ class Answer:
         )
         return bool(body)
 
-    @convert_errors()
-    def _fetch_frame(self, row_type: str, options: Mapping[str, Any]) -> pd.DataFrame:
+    def _fetch_table(self, row_type: str, options: Mapping[str, Any]) -> pyarrow.Table:
         defaults = dict(self.view)
         if defaults.pop("type", "itemsets") != row_type:
             defaults = {name: defaults[name] for name in _FILTER_NAMES.intersection(defaults)}
@@ -141,12 +173,16 @@ class Answer:
         body = self._coordinators.fetch_bytes(
             "POST",
             f"/v1/results/{self.result_id}" + ("" if row_type == "itemsets" else f"/{row_type}"),
-            json=view | fields | {"format": "parquet"},
+            json=view | fields | {"format": "arrow"},
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
         # A thread of Arrow that releases ``body`` while Python exits would abort the process.
-        file = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(body), pre_buffer=False)
-        table = file.read(use_threads=False)
+        read_options = pyarrow.ipc.IpcReadOptions(use_threads=False)
+        return pyarrow.ipc.open_stream(body, options=read_options).read_all()
+
+    @convert_errors()
+    def _fetch_frame(self, row_type: str, options: Mapping[str, Any]) -> ResultFrame:
+        table = self._fetch_table(row_type, options)
         frame = pd.DataFrame(
             {_convert_name(name): _convert_column(table[name]) for name in table.column_names}
         )
@@ -161,7 +197,9 @@ class Answer:
             frame.attrs["basket_count_bounds"] = asdict(self.basket_count_bounds)
         if self.base:
             frame.attrs["base"] = asdict(self.base)
-        return frame
+        # A subclass would fail pandas' comparisons of frame types, and change what pickles need.
+        object.__setattr__(frame, "to_arrow", lambda: table)
+        return cast(ResultFrame, frame)
 
 
 @convert_reply_errors()

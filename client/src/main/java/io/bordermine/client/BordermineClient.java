@@ -324,6 +324,13 @@ public final class BordermineClient implements AutoCloseable {
         ApiRequest.createPost("/v1/results/" + encodeComponent(resultId), parameters), reader);
   }
 
+  /** Like {@link #downloadResult}, for the rules of the result. */
+  public <T> T downloadRules(String resultId, Map<String, ?> parameters, ResponseReader<T> reader) {
+    return callCoordinator(
+        ApiRequest.createPost("/v1/results/" + encodeComponent(resultId) + "/rules", parameters),
+        reader);
+  }
+
   /** Saves a result, and returns its description. The {@code resultId} there does not expire. */
   public JsonNode saveResult(String name, String resultId, boolean replace) {
     return saveResult(name, resultId, replace, Map.of());

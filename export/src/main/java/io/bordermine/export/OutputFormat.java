@@ -1,8 +1,11 @@
 package io.bordermine.export;
 
+import io.bordermine.export.arrow.ArrowMessages;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,8 @@ public enum OutputFormat {
    * CSV with plain names, and a byte order mark, without which Excel assumes a legacy code page.
    */
   EXCEL("text/csv; charset=utf-8"),
-  PARQUET("application/vnd.apache.parquet");
+  PARQUET("application/vnd.apache.parquet"),
+  ARROW("application/vnd.apache.arrow.stream");
 
   private final String contentType;
 
@@ -35,6 +39,14 @@ public enum OutputFormat {
   /** Also writes {@code metadata}, a JSON object on one line, unless it is null. */
   public void write(ResultColumns columns, @Nullable String metadata, OutputStream output)
       throws IOException {
+    writeBlocks(List.of(columns).iterator(), metadata, output);
+  }
+
+  /** Takes one block of rows, or several if the format {@link #isAppendable is appendable}. */
+  public void writeBlocks(
+      Iterator<ResultColumns> blocks, @Nullable String metadata, OutputStream output)
+      throws IOException {
+    ResultColumns first = blocks.next();
     if (this == EXCEL) {
       output.write("\ufeff".getBytes(StandardCharsets.UTF_8));
     }
@@ -42,13 +54,25 @@ public enum OutputFormat {
       output.write(formatMetadataLine(metadata).getBytes(StandardCharsets.UTF_8));
     }
     switch (this) {
-      case TABLE -> TextTable.writeRows(columns, output);
-      case NDJSON -> RowEncoder.forNdjson(columns).writeRows(output);
-      case CSV, EXCEL -> RowEncoder.forCsv(columns, this).writeRows(output);
-      case PARQUET ->
-          ParquetRows.writeRows(
-              columns, metadata == null ? Map.of() : Map.of("bordermine", metadata), output);
+      case TABLE -> TextTable.writeRows(first, output);
+      case NDJSON -> appendRows(first, output);
+      case CSV, EXCEL -> RowEncoder.forCsv(first, this).writeRows(output);
+      case PARQUET -> ParquetRows.writeRows(first, toKeyValues(metadata), output);
+      case ARROW -> {
+        ArrowRows.writeSchema(first, toKeyValues(metadata), output);
+        appendRows(first, output);
+      }
     }
+    while (blocks.hasNext()) {
+      appendRows(blocks.next(), output);
+    }
+    if (this == ARROW) {
+      ArrowMessages.writeEndOfStream(output);
+    }
+  }
+
+  static Map<String, String> toKeyValues(@Nullable String metadata) {
+    return metadata == null ? Map.of() : Map.of("bordermine", metadata);
   }
 
   private String formatMetadataLine(String metadata) {
@@ -56,19 +80,19 @@ public enum OutputFormat {
       case TABLE -> "# " + TextTable.escapeUnprintable(metadata) + "\n";
       case NDJSON -> "{\"metadata\":" + metadata + "}\n";
       case CSV, EXCEL -> "\"# " + RowEncoder.escapeForCsv(metadata) + "\"\n";
-      case PARQUET -> "";
+      case PARQUET, ARROW -> "";
     };
   }
 
-  /** Returns whether {@link #appendRows} can continue the output. */
+  /** Returns whether the output can start before all rows are known. */
   public boolean isAppendable() {
-    return this == NDJSON || this == CSV || this == EXCEL;
+    return this != TABLE && this != PARQUET;
   }
 
-  /** Writes further rows after {@link #write}. */
-  public void appendRows(ResultColumns columns, OutputStream output) throws IOException {
+  private void appendRows(ResultColumns columns, OutputStream output) throws IOException {
     switch (this) {
-      case NDJSON -> write(columns, output);
+      case NDJSON -> RowEncoder.forNdjson(columns).writeRows(output);
+      case ARROW -> ArrowRows.writeRows(columns, output);
       case CSV, EXCEL -> RowEncoder.forCsv(columns, this).writeRows(false, output);
       case TABLE, PARQUET -> throw new IllegalStateException(this + " is not appendable");
     }

@@ -27,7 +27,7 @@ public final class OutputOptions {
       names = "--format",
       paramLabel = "FORMAT",
       description =
-          "table, ndjson, csv, excel (CSV for Excel) or parquet. Default: the extension of --output, or table.")
+          "table, ndjson, csv, excel (CSV for Excel), parquet or arrow. Default: the extension of --output, or table.")
   private @Nullable OutputFormat format;
 
   @Option(
@@ -68,9 +68,12 @@ public final class OutputOptions {
       case "csv" -> OutputFormat.CSV;
       case "ndjson", "jsonl" -> OutputFormat.NDJSON;
       case "parquet" -> OutputFormat.PARQUET;
+      case "arrow", "arrows" -> OutputFormat.ARROW;
       case "json", "ods", "xls", "xlsx", "gz", "zst", "bz2", "xz", "zip" ->
           throw Validation.createError(
-              "--output " + file + " names an unsupported format; use .csv, .ndjson or .parquet");
+              "--output "
+                  + file
+                  + " names an unsupported format; use .csv, .ndjson, .parquet or .arrows");
       default -> OutputFormat.TABLE;
     };
   }

@@ -106,10 +106,7 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
         session.writeNdjson(rows, zstd, output);
       } else {
         Iterator<ResultColumns> blocks = request.toColumns(page, result.basketCount()).iterator();
-        request.format().write(blocks.next(), metadata, output);
-        while (blocks.hasNext()) {
-          request.format().appendRows(blocks.next(), output);
-        }
+        request.format().writeBlocks(blocks, metadata, output);
       }
     }
   }

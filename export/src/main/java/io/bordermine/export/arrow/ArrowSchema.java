@@ -1,0 +1,98 @@
+package io.bordermine.export.arrow;
+
+import com.google.flatbuffers.FlatBufferBuilder;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.flatbuf.DictionaryEncoding;
+import org.apache.arrow.flatbuf.DictionaryKind;
+import org.apache.arrow.flatbuf.Endianness;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.FloatingPoint;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.Precision;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
+
+/** The columns of a stream, none of which has nulls. */
+public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata) {
+  /** A stream has at most one dictionary. */
+  static final long DICTIONARY_ID = 0;
+
+  public enum ColumnType {
+    BOOLEAN,
+    INT32,
+    INT64,
+    DOUBLE,
+    STRING,
+    STRING_LIST,
+    /** Indexes of 32 bits into the stream's dictionary of strings. */
+    DICTIONARY_STRING
+  }
+
+  public record NamedType(String name, ColumnType type) {}
+
+  public byte[] encodeMessage() {
+    var builder = new FlatBufferBuilder();
+    int[] fields = columns.stream().mapToInt(column -> addField(builder, column)).toArray();
+    int[] entries =
+        metadata.entrySet().stream()
+            .mapToInt(entry ->
+                KeyValue.createKeyValue(
+                    builder,
+                    builder.createString(entry.getKey()),
+                    builder.createString(entry.getValue())))
+            .toArray();
+    int schema =
+        Schema.createSchema(
+            builder,
+            Endianness.Little,
+            Schema.createFieldsVector(builder, fields),
+            entries.length == 0 ? 0 : Schema.createCustomMetadataVector(builder, entries),
+            0);
+    return ArrowMessages.encodeMessage(builder, MessageHeader.Schema, schema, List.of());
+  }
+
+  private static int addField(FlatBufferBuilder builder, NamedType column) {
+    record TypeTable(byte kind, int offset) {}
+    TypeTable type =
+        switch (column.type()) {
+          case BOOLEAN -> new TypeTable(Type.Bool, addEmptyTable(builder));
+          case INT32 -> new TypeTable(Type.Int, Int.createInt(builder, Integer.SIZE, true));
+          case INT64 -> new TypeTable(Type.Int, Int.createInt(builder, Long.SIZE, true));
+          case DOUBLE ->
+              new TypeTable(
+                  Type.FloatingPoint, FloatingPoint.createFloatingPoint(builder, Precision.DOUBLE));
+          case STRING, DICTIONARY_STRING -> new TypeTable(Type.Utf8, addEmptyTable(builder));
+          case STRING_LIST -> new TypeTable(Type.List, addEmptyTable(builder));
+        };
+    int dictionary =
+        column.type() == ColumnType.DICTIONARY_STRING
+            ? DictionaryEncoding.createDictionaryEncoding(
+                builder,
+                DICTIONARY_ID,
+                Int.createInt(builder, Integer.SIZE, true),
+                false,
+                DictionaryKind.DenseArray)
+            : 0;
+    int[] children =
+        column.type() == ColumnType.STRING_LIST
+            ? new int[] {addField(builder, new NamedType("element", ColumnType.STRING))}
+            : new int[0];
+    return Field.createField(
+        builder,
+        builder.createString(column.name()),
+        false,
+        type.kind(),
+        type.offset(),
+        dictionary,
+        Field.createChildrenVector(builder, children),
+        0);
+  }
+
+  private static int addEmptyTable(FlatBufferBuilder builder) {
+    builder.startTable(0);
+    return builder.endTable();
+  }
+}

@@ -1,0 +1,128 @@
+package io.bordermine.export.arrow;
+
+import static io.bordermine.export.arrow.ArrowMessages.encodeBytes;
+
+import com.github.luben.zstd.Zstd;
+import com.google.flatbuffers.FlatBufferBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.arrow.flatbuf.BodyCompression;
+import org.apache.arrow.flatbuf.BodyCompressionMethod;
+import org.apache.arrow.flatbuf.Buffer;
+import org.apache.arrow.flatbuf.CompressionType;
+import org.apache.arrow.flatbuf.DictionaryBatch;
+import org.apache.arrow.flatbuf.FieldNode;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
+
+/** Compresses the columns of one batch, which are added in the order of the schema. */
+public final class RecordBatchBuilder {
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private record Extent(int offset, int length) {}
+
+  private final int rowCount;
+  private final List<Integer> nodeLengths = new ArrayList<>();
+  private final List<Extent> buffers = new ArrayList<>();
+  private final List<byte[]> body = new ArrayList<>();
+  private int bodyLength;
+
+  public RecordBatchBuilder(int rowCount) {
+    this.rowCount = rowCount;
+  }
+
+  public void addBooleans(BitSet values) {
+    addNode(rowCount);
+    addBuffer(Arrays.copyOf(values.toByteArray(), Math.ceilDiv(rowCount, Byte.SIZE)));
+  }
+
+  public void addInts(int[] values) {
+    addNode(rowCount);
+    addIntBuffer(values);
+  }
+
+  public void addLongs(long[] values) {
+    addNode(rowCount);
+    addBuffer(encodeBytes(Long.BYTES * values.length, bytes -> bytes.asLongBuffer().put(values)));
+  }
+
+  public void addDoubles(double[] values) {
+    addNode(rowCount);
+    addBuffer(
+        encodeBytes(Double.BYTES * values.length, bytes -> bytes.asDoubleBuffer().put(values)));
+  }
+
+  /** Takes UTF-8. */
+  public void addStrings(byte[][] values) {
+    addNode(values.length);
+    int[] offsets = new int[values.length + 1];
+    for (int index = 0; index < values.length; index++) {
+      offsets[index + 1] = Math.addExact(offsets[index], values[index].length);
+    }
+    addIntBuffer(offsets);
+    addBuffer(
+        encodeBytes(offsets[values.length], bytes -> Arrays.stream(values).forEach(bytes::put)));
+  }
+
+  /** Row {@code r} has the elements from {@code offsets[r]} to before {@code offsets[r + 1]}. */
+  public void addStringLists(int[] offsets, byte[][] elements) {
+    addNode(rowCount);
+    addIntBuffer(offsets);
+    addStrings(elements);
+  }
+
+  public byte[] encodeMessage() {
+    var builder = new FlatBufferBuilder();
+    return ArrowMessages.encodeMessage(builder, MessageHeader.RecordBatch, addTable(builder), body);
+  }
+
+  /** Returns the message that makes the only column the dictionary of the stream. */
+  public byte[] encodeDictionaryMessage() {
+    var builder = new FlatBufferBuilder();
+    int dictionary =
+        DictionaryBatch.createDictionaryBatch(
+            builder, ArrowSchema.DICTIONARY_ID, addTable(builder), false);
+    return ArrowMessages.encodeMessage(builder, MessageHeader.DictionaryBatch, dictionary, body);
+  }
+
+  /** Also adds the validity buffer, which is empty without nulls. */
+  private void addNode(int length) {
+    nodeLengths.add(length);
+    buffers.add(new Extent(bodyLength, 0));
+  }
+
+  private void addIntBuffer(int[] values) {
+    addBuffer(encodeBytes(Integer.BYTES * values.length, bytes -> bytes.asIntBuffer().put(values)));
+  }
+
+  /** A compressed buffer starts with its uncompressed length. */
+  private void addBuffer(byte[] bytes) {
+    byte[] frame = Zstd.compress(bytes, COMPRESSION_LEVEL);
+    byte[] part =
+        encodeBytes(Long.BYTES + frame.length, buffer -> buffer.putLong(bytes.length).put(frame));
+    buffers.add(new Extent(bodyLength, part.length));
+    body.add(part);
+    bodyLength += ArrowMessages.alignLength(part.length);
+  }
+
+  /** FlatBuffers are built from back to front. */
+  private int addTable(FlatBufferBuilder builder) {
+    RecordBatch.startNodesVector(builder, nodeLengths.size());
+    for (int length : nodeLengths.reversed()) {
+      FieldNode.createFieldNode(builder, length, 0);
+    }
+    int nodeVector = builder.endVector();
+    RecordBatch.startBuffersVector(builder, buffers.size());
+    for (Extent buffer : buffers.reversed()) {
+      Buffer.createBuffer(builder, buffer.offset(), buffer.length());
+    }
+    int bufferVector = builder.endVector();
+    int compression =
+        BodyCompression.createBodyCompression(
+            builder, CompressionType.ZSTD, BodyCompressionMethod.BUFFER);
+    return RecordBatch.createRecordBatch(
+        builder, rowCount, nodeVector, bufferVector, compression, 0);
+  }
+}
