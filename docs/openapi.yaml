@@ -521,6 +521,7 @@ paths:
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/allSites"}
+        - {$ref: "#/components/parameters/named"}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
         - {$ref: "#/components/parameters/datedBy"}
@@ -588,6 +589,7 @@ paths:
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/allSites"}
+        - {$ref: "#/components/parameters/named"}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
         - {$ref: "#/components/parameters/datedBy"}
@@ -754,6 +756,7 @@ components:
     firstDate: {name: fromDate, in: query, schema: {type: string, format: date}}
     lastDate: {name: toDate, in: query, schema: {type: string, format: date}}
     allSites: {name: allSites, in: query, schema: {type: boolean, default: false}}
+    named: {name: named, in: query, schema: {type: boolean, default: false}}
     timeZone: {name: timeZone, in: query, schema: {type: string}}
     dayStart: {name: dayStart, in: query, example: "04:00", schema: {type: string}}
     datedBy: {name: datedBy, in: query, schema: {type: string, enum: [date, time]}}
@@ -1210,6 +1213,7 @@ components:
         outdatedCount: {type: integer, description: Absent if 0}
         voidedCount: {type: integer, description: Absent if 0}
         unmatchedCount: {type: integer, description: Absent if 0}
+        retained: {type: string, enum: [purged, kept], description: Only for the expiry of a retained batch}
         contentHash: {type: string, description: Only with dryRun}
     Receipt:
       type: object
@@ -1280,8 +1284,10 @@ components:
               unconfirmed: {type: boolean}
     PartitionExpiry:
       type: object
-      required: [sequence, basketCount, batchCount]
+      required: [sequence, basketCount, batchCount, purgedBasketCount, purgedBatchCount]
       properties:
+        purgedBasketCount: {type: integer, format: int64}
+        purgedBatchCount: {type: integer}
         sequence: {type: integer, format: int64}
         basketCount: {type: integer, format: int64}
         batchCount: {type: integer}

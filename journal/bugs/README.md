@@ -9,6 +9,8 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L1 | [`--replace-dates` with several files kept only the last](loading/l1-replace-dates-files.md) | Fixed | `OverwriteTest.replaceDatesKeepsAllFilesInOneSequence` |
 | L2 | [`expire --source` removed two nights](loading/l2-expire-source.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
 | L62 | [`expire --source` removed two undated nights of one day](loading/l62-two-nights-of-one-day.md) | Gone | `ExpireCommandTest.sourceExpiresOnlyWhatWasLoadedUnderItsName` |
+| L68 | [The expiry of a retained batch removed shared receipts](loading/l68-l69-expiry-of-shared-receipts.md) | Fixed | `RetentionTest.retainedBatchWithSharedReceiptsIsRefusedInsideTheWindow` |
+| L69 | [`expire --source` removed the receipts of a wholly skipped load](loading/l68-l69-expiry-of-shared-receipts.md) | Fixed | `ExpireCommandTest.whollySkippedLoadKeepsItsReceipts` |
 | L3 | [Removed baskets were "already present"](loading/l3-replaced-baskets.md) | Gone | `OverwriteTest.removedBasketsAreNeverReportedAsPresent` |
 | L4 | [Separate tables shared receipt ids](loading/l4-separate-tables.md) | Fixed | `SnapshotLoadingTest.separateTablesKeepReceiptsWithOneId` |
 | L5 | [Listings and refusals rested on uncommitted operations](sites/l5-uncommitted-listings.md) | Fixed | `SiteRoutesTest.listingsShowNoUncommittedOperation` |

@@ -88,7 +88,7 @@ and 92 and 111 ms on an empty one.
 ## Limits
 
 - A false site, date, source or adoption counts twice. The site has equal bytes for a true statement about other baskets.
-- A load that is wholly skipped leaves no record, so it does not keep `expire --source` from removing the receipts that another source has stored.
+- The loads without a source or a batch id of the user's count as one input, so the expiry of one of their batches ignores a later one that was wholly skipped ([L69](../bugs/loading/l68-l69-expiry-of-shared-receipts.md)).
 - An overwrite with ids counts as a repeat only with the same spelling of the ids. Otherwise it replaces the dates with equal baskets.
 
 ## Tests

@@ -143,6 +143,14 @@ def test_large_input_is_one_commit(client: Client, key: dict[str, Any]) -> None:
     assert fetch_counts(client) == {"x" * 1000: 5000, "tea": 1}
 
 
+def test_wholly_skipped_named_batch_keeps_its_receipts(client: Client) -> None:
+    for batch_id in ("first", "second"):
+        insert_rows(client, f"{MONDAY} 1 tea 1", batch_id=batch_id)
+    with pytest.raises(InvalidInputError, match="also brought"):
+        client.expire_batch("site-000", f"first.{MONDAY}")
+    assert fetch_counts(client) == {"tea": 1}
+
+
 def test_named_batches_can_be_expired(client: Client) -> None:
     insert_rows(client, f"{MONDAY} 1 tea 1", f"{TUESDAY} 1 jam 1", batch_id="week")
     assert client.expire_batch("site-000", f"week.{MONDAY}").basket_count == 1

@@ -255,6 +255,7 @@ class LoadingClient:
         ):
             raise create_input_error("source excludes batch_id and replace_dates")
         partitions = _assign_dates(table, bounds)
+        parameters = {**parameters, "named": batch_id is not None}
         if parameters["operation"] == "overwrite":
             covers_cluster = self._knows_all_sites and self._sites.keys() <= {
                 *partitions,

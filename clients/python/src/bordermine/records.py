@@ -170,6 +170,7 @@ class WriteReply:
     ``basket_count`` includes the replaced receipts, but not the skipped ones.
     ``outdated_count`` and ``voided_count`` are the parts of ``skipped_count`` that an earlier
     correction has changed or voided. ``unmatched_count`` counts the voids that match no receipt.
+    ``retained`` is ``purged`` or ``kept`` for the expiry of a retained batch.
     """
 
     site: str
@@ -183,6 +184,7 @@ class WriteReply:
     outdated_count: int = 0
     voided_count: int = 0
     unmatched_count: int = 0
+    retained: str | None = None
 
 
 @dataclass(frozen=True)

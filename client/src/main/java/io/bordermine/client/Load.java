@@ -96,6 +96,13 @@ public final class Load {
     return withOption("allSites", true);
   }
 
+  /**
+   * States that the user has chosen the batch ids, so that a wholly skipped batch is stored too.
+   */
+  public Load withNamedBatches() {
+    return withOption("named", true);
+  }
+
   /** Returns a mutable copy of the query parameters. */
   Map<String, Object> createParameters() {
     Map<String, Object> parameters = new TreeMap<>(options);

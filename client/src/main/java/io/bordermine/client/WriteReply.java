@@ -1,5 +1,7 @@
 package io.bordermine.client;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The acknowledgement of an insert or an expiry.
  *
@@ -11,6 +13,8 @@ package io.bordermine.client;
  * @param outdatedCount the skipped receipts that an earlier correction has replaced or removed
  * @param voidedCount the skipped receipts that have a tombstone
  * @param unmatchedCount the voids of the request that have matched no receipt
+ * @param retained for the expiry of a batch that the automatic window had retained: {@code purged},
+ *     or {@code kept} because of shared receipts
  */
 public record WriteReply(
     long sequence,
@@ -21,8 +25,9 @@ public record WriteReply(
     long removedCount,
     long outdatedCount,
     long voidedCount,
-    long unmatchedCount) {
+    long unmatchedCount,
+    @Nullable String retained) {
   public WriteReply(long sequence, long basketCount, boolean duplicate) {
-    this(sequence, basketCount, duplicate, 0, 0, 0, 0, 0, 0);
+    this(sequence, basketCount, duplicate, 0, 0, 0, 0, 0, 0, null);
   }
 }

@@ -20,4 +20,11 @@ public record WindowSettings(int windowDays, ZoneId timeZone) {
   public LocalDate toDate(long timeMillis) {
     return LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), timeZone);
   }
+
+  /** Returns the window's first epoch day at a wall-clock reading. */
+  public int computeFirstDay(long timeMillis) {
+    return windowDays == 0
+        ? Integer.MIN_VALUE
+        : Math.toIntExact(toDate(timeMillis).toEpochDay() - windowDays);
+  }
 }

@@ -59,7 +59,8 @@ public final class ExpireCommand implements Runnable {
         "pass --date, --from-date and --to-date, --all-dates or --source; or only --site and batch ids");
     Collection<Expiry> expiries =
         SiteTasks.runCommand(connection, site, Expiry::new, ExpireCommand::formatCounts);
-    if (!sources.isEmpty() && expiries.stream().allMatch(expiry -> expiry.batchCount == 0)) {
+    if (!sources.isEmpty()
+        && expiries.stream().allMatch(expiry -> expiry.batchCount + expiry.purgedBatchCount == 0)) {
       System.err.printf(
           "warning: no unexpired batch has the source %s; what was loaded without --source, or before release 0.5.0, expires by date%n",
           String.join(" or ", sources));
@@ -67,10 +68,17 @@ public final class ExpireCommand implements Runnable {
   }
 
   private static String formatCounts(Collection<Expiry> expiries) {
-    return "%d baskets in %d batches expired"
+    long purgedBatchCount = expiries.stream().mapToLong(expiry -> expiry.purgedBatchCount).sum();
+    return "%d baskets in %d batches expired%s"
         .formatted(
             expiries.stream().mapToLong(expiry -> expiry.basketCount).sum(),
-            expiries.stream().mapToLong(expiry -> expiry.batchCount).sum());
+            expiries.stream().mapToLong(expiry -> expiry.batchCount).sum(),
+            purgedBatchCount == 0
+                ? ""
+                : ", %d baskets in %d retained batches purged"
+                    .formatted(
+                        expiries.stream().mapToLong(expiry -> expiry.purgedBasketCount).sum(),
+                        purgedBatchCount));
   }
 
   private Map<String, ?> createPartitionParameters(boolean dryRun) {
@@ -105,6 +113,8 @@ public final class ExpireCommand implements Runnable {
     private final String target;
     private long basketCount;
     private long batchCount;
+    private long purgedBasketCount;
+    private long purgedBatchCount;
 
     Expiry(String target) {
       this.target = target;
@@ -125,6 +135,8 @@ public final class ExpireCommand implements Runnable {
         ExpiryReply reply = expirePartitions(requests, false);
         basketCount = reply.basketCount();
         batchCount = reply.batchCount();
+        purgedBasketCount = reply.purgedBasketCount();
+        purgedBatchCount = reply.purgedBatchCount();
       }
       Map<String, ?> parameters = createBatchParameters();
       for (String batchId : batchIds) {
@@ -133,6 +145,13 @@ public final class ExpireCommand implements Runnable {
         if (!reply.duplicate()) {
           basketCount += reply.basketCount();
           batchCount++;
+        } else if ("purged".equals(reply.retained())) {
+          purgedBasketCount += reply.basketCount();
+          purgedBatchCount++;
+        } else if (reply.retained() != null) {
+          System.err.printf(
+              "warning: batch %s is outside the window, but stays retained because other batches may need its receipts; name those too, or pass --force%n",
+              batchId);
         }
       }
     }

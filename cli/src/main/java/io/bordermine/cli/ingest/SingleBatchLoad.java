@@ -37,7 +37,7 @@ final class SingleBatchLoad extends SiteLoad {
 
   @Override
   public void checkWrites(SiteRequests requests) {
-    Load load = loadFactory.apply(requests);
+    Load load = loadFactory.apply(requests).withNamedBatches();
     Validation.checkArgument(
         load.getOperation() != Load.Operation.UPSERT || spool.exchanges().isEmpty(),
         "a receipt has an item whose lines sum below zero, so it must replace none; omit --batch-id");

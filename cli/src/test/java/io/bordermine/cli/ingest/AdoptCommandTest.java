@@ -44,7 +44,7 @@ final class AdoptCommandTest extends CommandFixture {
     runCommand("adopt --id-fields=receipt,till --from-date=" + date);
     writeFile("x.csv", "receipt,till,item\n3,1,tea\n");
     String ingest = "ingest x.csv --basket-column=receipt,till --item-column=item --site=a --date=";
-    assertUnchanged("1 already present", ingest + date);
+    assertOutput("0 baskets inserted, 1 already present", ingest + date);
     assertOutput("a: 1 dates", "adopt --id-fields=till,receipt --from-date=" + date);
     assertUnchanged("a: 0 dates", "adopt --id-fields=till,receipt --from-date=" + date);
     writeFile("x.csv", "receipt,till,item\n1,3,tea\n3,1,jam\n");

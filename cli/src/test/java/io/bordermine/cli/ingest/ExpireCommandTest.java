@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExpireCommandTest extends CommandFixture {
@@ -66,14 +67,22 @@ final class ExpireCommandTest extends CommandFixture {
     assertBaskets("");
   }
 
-  /** A limit: the second load has stored nothing. */
-  @Test
-  void whollySkippedLoadIsRepeatedAfterTheExpiryOfTheFirst() throws IOException {
+  /** L69. */
+  @ParameterizedTest
+  @CsvSource({
+    "--source=first, --source=second, --source=first",
+    "--source=first, '', --source=first",
+    "--site=a --batch-id=first, --site=a --batch-id=second, --site=a first",
+    "--site=a --batch-id=first, '', --site=a first"
+  })
+  void whollySkippedLoadKeepsItsReceipts(String first, String second, String expiry)
+      throws IOException {
     writeFile("x.csv", HEADER + formatReceipts(0, 5));
-    runCommand("ingest x.csv --source=first");
-    assertUnchanged("5 already present", "ingest x.csv --source=second");
-    runCommand("expire --source=first");
-    assertOutput("5 baskets inserted", "ingest x.csv --source=second");
+    runCommand("ingest x.csv " + first);
+    String repeated = ("ingest x.csv " + second).strip();
+    assertOutput("5 already present", repeated);
+    assertUnchanged("5 already present", repeated);
+    assertFails("also brought", "expire " + expiry);
     assertBaskets(formatBaskets(0, 5));
   }
 

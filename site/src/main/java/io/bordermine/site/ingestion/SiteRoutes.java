@@ -19,6 +19,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -231,6 +232,9 @@ public final class SiteRoutes {
     putIfPositive(reply, "outdatedCount", receipts.corrections().outdatedCount());
     putIfPositive(reply, "voidedCount", result.voidedCount());
     putIfPositive(reply, "unmatchedCount", result.unmatchedCount());
+    if (result.retained() != null) {
+      reply.put("retained", result.retained().name().toLowerCase(Locale.ROOT));
+    }
     return reply;
   }
 

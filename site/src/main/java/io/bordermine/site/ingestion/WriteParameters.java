@@ -48,6 +48,7 @@ final class WriteParameters {
           "fromDate",
           "toDate",
           "allSites",
+          "named",
           "timeZone",
           "dayStart",
           "datedBy",
@@ -138,10 +139,11 @@ final class WriteParameters {
     return new Insert(
         "none".equals(date) ? null : parameters.parseDate("date"),
         InsertOptions.of(
-            load,
-            staged,
-            parsePartCount(parameters, hasParts && !staged),
-            parameters.parseFlag("dryRun")));
+                load,
+                staged,
+                parsePartCount(parameters, hasParts && !staged),
+                parameters.parseFlag("dryRun"))
+            .withNamed(parameters.parseFlag("named")));
   }
 
   private static int parsePartCount(QueryParameters parameters, boolean commits) {

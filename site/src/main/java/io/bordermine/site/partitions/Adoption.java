@@ -77,6 +77,7 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
                 .formatted(insert.batchId()));
       }
       if (correctsIdFields(partition)
+          && insert.summary().getStoredCount() + Partition.countTombstones(insert.fields()) > 0
           && Partition.hasIds(insert)
           && insert.fields().getIdFieldsCount() > 0) {
         throw log.createConflict(

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     .1}, {@code .2} and so on
  * @param load null for a till's write
  * @param dryRun whether the outcome is only reported
+ * @param named whether the user of a load has chosen the batch id
  */
 public record InsertOptions(
     Mode mode,
@@ -26,7 +27,8 @@ public record InsertOptions(
     int partCount,
     IdFields idFields,
     @Nullable Load load,
-    boolean dryRun) {
+    boolean dryRun,
+    boolean named) {
   public static final InsertOptions DEFAULT = new InsertOptions(Mode.ADD, false, 0);
 
   /** The kinds of insert. */
@@ -39,6 +41,17 @@ public record InsertOptions(
     STAGE,
     /** The batch and its parts become the whole content of their dates. */
     REPLACE_DATES
+  }
+
+  public InsertOptions(
+      Mode mode,
+      boolean additional,
+      boolean checkIdSpellings,
+      int partCount,
+      IdFields idFields,
+      @Nullable Load load,
+      boolean dryRun) {
+    this(mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, false);
   }
 
   public InsertOptions(Mode mode, boolean additional, int partCount) {
@@ -61,6 +74,11 @@ public record InsertOptions(
         load.idFields(),
         load,
         dryRun);
+  }
+
+  public InsertOptions withNamed(boolean isNamed) {
+    return new InsertOptions(
+        mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, isNamed);
   }
 
   /** Returns whether the insert may change earlier batches. */
@@ -86,7 +104,7 @@ public record InsertOptions(
                   ? PartitionKind.PARTITION_KIND_SNAPSHOT
                   : PartitionKind.PARTITION_KIND_BATCHES);
     }
-    return fields.setUpsert(mode == Mode.REPLACE_RECEIPTS);
+    return fields.setUpsert(mode == Mode.REPLACE_RECEIPTS).setNamed(named);
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the ids of {@code request} are as stated. */

@@ -157,7 +157,11 @@ final class InsertPlan {
     comparison.compareRequest();
     // A till's batch is stored anyway, because the till may expire it by its id.
     if (options.load() != null && outcome.changesNothing()) {
-      return previewResult(outcome).asDuplicate();
+      if (!new SharedReceipts(log).needsRecord(epochDay, fields, outcome)) {
+        return previewResult(outcome).asDuplicate();
+      }
+      // The rule has dated no stored basket.
+      fields.clearDayRule();
     }
     if (!options.dryRun()) {
       comparison.removeReceipts();
@@ -184,6 +188,6 @@ final class InsertPlan {
     var receipts =
         new ReceiptSummary(
             0, Math.toIntExact(skippedCount), List.of(), ReceiptSummary.NONE.corrections());
-    return new WriteResult(log.getSequence(), 0, true, receipts, 0, 0);
+    return new WriteResult(log.getSequence(), 0, true, receipts, 0, 0, null);
   }
 }

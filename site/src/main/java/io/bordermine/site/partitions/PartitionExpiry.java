@@ -16,11 +16,20 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
   /** Bounds the memory of one group, and the time for which other writes wait. */
   private static final int MAX_GROUP_BATCHES = 20_000;
 
-  /** What has left the window. */
-  public record Result(long sequence, long basketCount, int batchCount) {
+  /** What has left the window, and which retained batches have been purged. */
+  public record Result(
+      long sequence,
+      long basketCount,
+      int batchCount,
+      long purgedBasketCount,
+      int purgedBatchCount) {
     public Result add(Result later) {
       return new Result(
-          later.sequence, basketCount + later.basketCount, batchCount + later.batchCount);
+          later.sequence,
+          basketCount + later.basketCount,
+          batchCount + later.batchCount,
+          purgedBasketCount + later.purgedBasketCount,
+          purgedBatchCount + later.purgedBatchCount);
     }
   }
 
@@ -37,6 +46,29 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
             .limit(dryRun ? Long.MAX_VALUE : MAX_GROUP_BATCHES)
             .mapToLong(RecordHeader::getSequence)
             .toArray();
+    long[] retainedSequences =
+        LongStream.of(
+                log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
+            .filter(sequence -> selectsBatch(log.index.getHeader(sequence)))
+            .toArray();
+    long basketCount = checkBatches(log, sequences);
+    long purgedBasketCount = checkBatches(log, retainedSequences);
+    if (!dryRun) {
+      LongStream.of(sequences).mapToObj(log.index::getHeader).forEach(log::addExpiry);
+      LongStream.of(retainedSequences)
+          .mapToObj(log.index::getHeader)
+          .forEach(insert -> log.addTransition(insert, Transition.TRANSITION_PURGE));
+    }
+    return new Result(
+        log.getSequence(),
+        basketCount,
+        sequences.length,
+        purgedBasketCount,
+        retainedSequences.length);
+  }
+
+  /** Throws for shared receipts, or returns the number of baskets in the batches. */
+  private long checkBatches(PartitionLog log, long[] sequences) throws IOException {
     long basketCount = 0;
     for (long sequence : sequences) {
       RecordHeader insert = log.index.getHeader(sequence);
@@ -45,15 +77,7 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
       }
       basketCount += log.index.countRemainingBaskets(insert);
     }
-    if (!dryRun) {
-      LongStream.of(sequences).mapToObj(log.index::getHeader).forEach(log::addExpiry);
-      LongStream.of(
-              log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
-          .mapToObj(log.index::getHeader)
-          .filter(this::selectsBatch)
-          .forEach(insert -> log.addTransition(insert, Transition.TRANSITION_PURGE));
-    }
-    return new Result(log.getSequence(), basketCount, sequences.length);
+    return basketCount;
   }
 
   private boolean selectsBatch(RecordHeader insert) {

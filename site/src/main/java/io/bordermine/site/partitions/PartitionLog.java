@@ -136,6 +136,11 @@ final class PartitionLog {
         || index.findRetention(insert.getSequence()) != null;
   }
 
+  /** Returns whether the group has expired or purged the batch of {@code insertSequence}. */
+  boolean isEndedByGroup(long insertSequence) {
+    return expiredSequences.contains(insertSequence);
+  }
+
   RecordHeader addInsert(String batchId, int epochDay, EncodedBatch batch, RecordFields fields) {
     var insert = RecordHeader.createInsert(tail, stamp, batchId, epochDay, batch.summary(), fields);
     addRecord(insert, batch.payload());
@@ -179,6 +184,9 @@ final class PartitionLog {
     int basketCount =
         transition == Transition.TRANSITION_PURGE ? 0 : index.countRemainingBaskets(insert);
     addRecord(insert.createTransition(tail, stamp, basketCount, fields), null);
+    if (transition == Transition.TRANSITION_PURGE) {
+      expiredSequences.add(insert.getSequence());
+    }
   }
 
   /** Returns a refusal that starts with the site and the date. */

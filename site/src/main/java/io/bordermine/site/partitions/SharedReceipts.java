@@ -1,10 +1,14 @@
 package io.bordermine.site.partitions;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.wire.Origin;
+import io.bordermine.site.log.wire.RecordFieldsOrBuilder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -20,8 +24,9 @@ record SharedReceipts(PartitionLog log) {
   private static final int MAX_NAMED_BATCHES = 20;
 
   /**
-   * Throws if another batch, other than an {@code ignored} one, has skipped a receipt of {@code
-   * insert} or has had it replaced, or if a batch that must be compared is corrupt.
+   * Throws if another live or retained batch, other than an {@code ignored} one, has skipped a
+   * receipt of {@code insert} or has had it replaced, or if a batch that must be compared is
+   * corrupt.
    */
   void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
     LogIndex index = log.index;
@@ -29,8 +34,8 @@ record SharedReceipts(PartitionLog log) {
       return;
     }
     List<RecordHeader> candidates =
-        Arrays.stream(index.findLiveInserts(insert.epochDay(), insert.epochDay()))
-            .filter(sequence -> sequence != insert.getSequence())
+        streamStoredSequences(insert.epochDay())
+            .filter(sequence -> sequence != insert.getSequence() && !log.isEndedByGroup(sequence))
             .mapToObj(index::getHeader)
             .filter(other -> index.countRemainingBaskets(other) < other.summary().getRequestCount())
             .filter(other -> other.summary().receipts().hasIds() && !index.awaitsActivation(other))
@@ -39,14 +44,15 @@ record SharedReceipts(PartitionLog log) {
     if (candidates.isEmpty()) {
       return;
     }
-    BasketHashes hashes = requireHashes(insert);
+    Partition partition = getPartition(insert.epochDay());
+    BasketHashes hashes = requireHashes(insert, partition);
     LongSet keys = new LongOpenHashSet(hashes.keys().keys());
     index.findAbsentBaskets(insert.getSequence(), Integer.MAX_VALUE).stream()
         .forEach(basket -> keys.remove(hashes.keys().keys()[basket]));
     keys.remove(BasketHashes.NO_ID);
     List<String> batchIds = new ArrayList<>();
     for (RecordHeader other : candidates) {
-      if (hasBrought(other, insert, keys)) {
+      if (hasBrought(other, insert, keys, partition)) {
         batchIds.add(other.batchId());
       }
     }
@@ -63,11 +69,59 @@ record SharedReceipts(PartitionLog log) {
     }
   }
 
-  private BasketHashes requireHashes(RecordHeader insert) throws IOException {
-    BasketHashes hashes =
-        log.store.readHashes(
-            insert.getSequence(),
-            log.getApproximatePartition(insert.epochDay()).getIdFields(insert));
+  /**
+   * Returns whether a load that has skipped all its receipts must be stored, so that {@link
+   * #checkExpiry} finds their ids. It need not be if earlier loads of its source have brought each
+   * one. The loads without a source count as one input, unless their batch ids are the user's.
+   */
+  boolean needsRecord(int epochDay, RecordFieldsOrBuilder fields, InsertOutcome outcome)
+      throws IOException {
+    if (outcome.skipped.isEmpty() || fields.getNamed()) {
+      return !outcome.skipped.isEmpty();
+    }
+    // An earlier write of the group may have stored the receipts.
+    log.flushRecords();
+    List<RecordHeader> batches =
+        log.streamBatches(DayRange.of(epochDay))
+            .filter(
+                batch -> batch.summary().receipts().hasIds() && !log.index.awaitsActivation(batch))
+            .toList();
+    List<RecordHeader> ownBatches =
+        batches.stream().filter(batch -> isLoadOf(batch, fields.getSource())).toList();
+    if (ownBatches.size() == batches.size() && outcome.voidedCount == 0) {
+      return false;
+    }
+    Partition partition = log.getPartition(epochDay);
+    LongSet keys = new LongOpenHashSet(requireNonNull(outcome.request.hashes()).keys().keys());
+    for (RecordHeader batch : ownBatches.reversed()) {
+      if (!keys.isEmpty()) {
+        streamBroughtKeys(batch, requireHashes(batch, partition)).forEach(keys::remove);
+      }
+    }
+    return !keys.isEmpty();
+  }
+
+  private static boolean isLoadOf(RecordHeader batch, String source) {
+    return EarlierBatchIds.getSource(batch).equals(source)
+        && !batch.fields().getNamed()
+        && (batch.fields().getOrigin() == Origin.ORIGIN_LOAD || !source.isEmpty());
+  }
+
+  private LongStream streamStoredSequences(int epochDay) {
+    return LongStream.concat(
+        LongStream.of(log.index.findRetainedInserts(epochDay, epochDay, Integer.MAX_VALUE)),
+        LongStream.of(log.index.findLiveInserts(epochDay, epochDay)));
+  }
+
+  /** The adoption that names the id fields of a retained batch is retained too. */
+  private Partition getPartition(int epochDay) {
+    return log.index.findRetainedInserts(epochDay, epochDay, 1).length == 0
+        ? log.getApproximatePartition(epochDay)
+        : new Partition(epochDay, streamStoredSequences(epochDay), log.index);
+  }
+
+  private BasketHashes requireHashes(RecordHeader insert, Partition partition) throws IOException {
+    BasketHashes hashes = log.store.readHashes(insert.getSequence(), partition.getIdFields(insert));
     if (hashes == null) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE,
@@ -78,16 +132,24 @@ record SharedReceipts(PartitionLog log) {
     return hashes;
   }
 
-  private boolean hasBrought(RecordHeader other, RecordHeader owner, LongSet keys)
+  private boolean hasBrought(
+      RecordHeader other, RecordHeader owner, LongSet keys, Partition partition)
       throws IOException {
-    BasketHashes hashes = requireHashes(other);
-    long[] absentKeys = hashes.absentKeys().keys();
-    int skippedIdCount = absentKeys.length - Partition.countTombstones(other.fields());
+    BasketHashes hashes = requireHashes(other, partition);
     // Format version 2 stored only the number of skipped receipts.
-    boolean hasUnknownIds = skippedIdCount < other.summary().receipts().skippedCount();
+    boolean hasUnknownIds =
+        countSkippedIds(other, hashes) < other.summary().receipts().skippedCount();
     return (hasUnknownIds && other.getFirstSequence() > owner.getFirstSequence())
-        || LongStream.concat(
-                Arrays.stream(hashes.keys().keys()), Arrays.stream(absentKeys, 0, skippedIdCount))
-            .anyMatch(keys::contains);
+        || streamBroughtKeys(other, hashes).anyMatch(keys::contains);
+  }
+
+  private static LongStream streamBroughtKeys(RecordHeader insert, BasketHashes hashes) {
+    return LongStream.concat(
+        Arrays.stream(hashes.keys().keys()),
+        Arrays.stream(hashes.absentKeys().keys(), 0, countSkippedIds(insert, hashes)));
+  }
+
+  private static int countSkippedIds(RecordHeader insert, BasketHashes hashes) {
+    return hashes.absentKeys().keys().length - Partition.countTombstones(insert.fields());
   }
 }

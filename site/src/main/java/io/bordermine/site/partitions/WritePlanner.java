@@ -69,20 +69,33 @@ public final class WritePlanner {
     return new InsertPlan(log, batchId, request, epochDay, datedByArrival, options).executePlan();
   }
 
-  /** Expires an unexpired batch, unless it shares receipts with one that is not {@code ignored}. */
-  public WriteResult expireBatch(RecordHeader insert, boolean force, Predicate<String> ignored)
+  /**
+   * Expires a live batch or purges a retained one, unless it shares receipts with one that is not
+   * {@code ignored}.
+   *
+   * @param firstWindowDay the first epoch day that a reinsertion would count again
+   */
+  public WriteResult expireBatch(
+      RecordHeader insert, boolean force, Predicate<String> ignored, int firstWindowDay)
       throws IOException {
     RecordHeader retain = log.index.findRetention(insert.getSequence());
-    if (retain != null) {
-      // The client repeats the automatic expiry, but no reinsertion may undo its request.
-      log.addTransition(insert, Transition.TRANSITION_PURGE);
-      return WriteResult.of(retain).asDuplicate();
+    try {
+      if (!force) {
+        new SharedReceipts(log).checkExpiry(insert, other -> ignored.test(other.batchId()));
+      }
+    } catch (BordermineException e) {
+      if (retain == null || insert.epochDay() >= firstWindowDay) {
+        throw e;
+      }
+      // A till that repeats an automatic expiry was never refused.
+      return WriteResult.of(retain).asRepeatOfRetention(WriteResult.Retained.KEPT);
     }
-    if (!force) {
-      new SharedReceipts(log)
-          .checkExpiry(insert, other -> log.isExpired(other) || ignored.test(other.batchId()));
+    if (retain == null) {
+      return WriteResult.of(log.addExpiry(insert));
     }
-    return WriteResult.of(log.addExpiry(insert));
+    // No reinsertion may undo the client's request.
+    log.addTransition(insert, Transition.TRANSITION_PURGE);
+    return WriteResult.of(retain).asRepeatOfRetention(WriteResult.Retained.PURGED);
   }
 
   /** Moves an unexpired batch to the end of the log. */

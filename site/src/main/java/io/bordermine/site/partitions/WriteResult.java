@@ -4,6 +4,7 @@ import io.bordermine.site.log.BatchSummary;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.wire.RecordFields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The acknowledgement of an operation that is durable on both copies.
@@ -12,6 +13,7 @@ import io.bordermine.site.log.wire.RecordFields;
  * @param duplicate whether it repeats a batch id, or is a load that changes nothing
  * @param voidedCount the skipped receipts that have a tombstone
  * @param unmatchedCount the voids that have matched no receipt
+ * @param retained null unless it is the expiry of a retained batch
  */
 public record WriteResult(
     long sequence,
@@ -19,9 +21,17 @@ public record WriteResult(
     boolean duplicate,
     ReceiptSummary receipts,
     int voidedCount,
-    int unmatchedCount) {
+    int unmatchedCount,
+    @Nullable Retained retained) {
+  /** What an expiry has done with a batch that the automatic window had retained. */
+  public enum Retained {
+    PURGED,
+    /** It stays retained, because it has shared receipts or they cannot be checked. */
+    KEPT
+  }
+
   public WriteResult(long sequence, int basketCount, boolean duplicate) {
-    this(sequence, basketCount, duplicate, ReceiptSummary.NONE, 0, 0);
+    this(sequence, basketCount, duplicate, ReceiptSummary.NONE, 0, 0, null);
   }
 
   /** Returns the reply of the request that wrote {@code record}, or its first insert. */
@@ -36,10 +46,17 @@ public record WriteResult(
         false,
         summary.receipts().getFirstOutcome(),
         fields.getVoidedCount(),
-        fields.getUnmatchedCount());
+        fields.getUnmatchedCount(),
+        null);
   }
 
   public WriteResult asDuplicate() {
-    return new WriteResult(sequence, basketCount, true, receipts, voidedCount, unmatchedCount);
+    return new WriteResult(
+        sequence, basketCount, true, receipts, voidedCount, unmatchedCount, retained);
+  }
+
+  WriteResult asRepeatOfRetention(Retained outcome) {
+    return new WriteResult(
+        sequence, basketCount, true, receipts, voidedCount, unmatchedCount, outcome);
   }
 }

@@ -3,6 +3,7 @@ package io.bordermine.site.replication;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.site.WindowSettings;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
@@ -134,7 +135,9 @@ final class WriteGroup {
           "site " + copy.settings().getSite() + " has no batch " + expiry.batchId());
     }
     hasExpiry = true;
-    return _ -> planner.expireBatch(insert, expiry.force(), expiry::ignoresBatch);
+    int firstWindowDay =
+        WindowSettings.decode(copy.coordinatorRecord().getSettings()).computeFirstDay(timeMillis);
+    return _ -> planner.expireBatch(insert, expiry.force(), expiry::ignoresBatch, firstWindowDay);
   }
 
   /** Makes the records durable, and returns the callbacks that the event loop must run. */

@@ -8,7 +8,6 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
-import io.bordermine.site.WindowSettings;
 import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.RetentionPlan;
@@ -86,9 +85,7 @@ public final class AutomaticWindow {
    * Returns the window's first epoch day by the median clock, which one wrong clock cannot move.
    */
   public int getFirstReinsertableDay() {
-    return log.getWindow().windowDays() == 0
-        ? Integer.MIN_VALUE
-        : Math.toIntExact(computeFirstDay(log.getClocks().computeMedianMillis()));
+    return log.getWindow().computeFirstDay(log.getClocks().computeMedianMillis());
   }
 
   /** Refuses a load, whose keys span dates, while the window lacks some that it could regain. */
@@ -158,8 +155,7 @@ public final class AutomaticWindow {
   }
 
   private long computeFirstDay(long timeMillis) {
-    WindowSettings window = log.getWindow();
-    return window.toDate(timeMillis).toEpochDay() - window.windowDays();
+    return log.getWindow().computeFirstDay(timeMillis);
   }
 
   private void requireLoadedClock() {

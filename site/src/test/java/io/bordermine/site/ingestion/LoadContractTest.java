@@ -426,6 +426,31 @@ class LoadContractTest {
         2, site.site.waitFor(site.submitExpiry(DayRange.ALL, "morning", "day")).basketCount());
   }
 
+  /** L69. */
+  @Test
+  void whollySkippedLoadIsRecordedOnce() {
+    site.writeBatch(INSERT + "&source=first", "1=tea", "2=jam");
+    for (String target : List.of(INSERT + "&source=second", INSERT)) {
+      assertEquals("skipped 2", site.writeBatch(target, "1=tea", "2=jam"));
+      long sequence = site.getSequence();
+      site.writeBatch(target, "02=jam");
+      site.writeBatch(INSERT + "&source=first", "1=tea");
+      assertEquals(sequence, site.getSequence());
+      site.assertFails("also brought", site.submitExpiry(DayRange.ALL, "first"));
+      site.site.waitFor(site.submitExpiry(DayRange.ALL, "second"));
+    }
+    assertEquals(2, site.countBaskets());
+  }
+
+  /** L69. The later writes queue behind the first, and so share a group. */
+  @Test
+  void whollySkippedLoadSeesTheWritesOfItsGroup() {
+    var _ = site.submitWrite("date=2026-03-03", "jam");
+    var _ = site.submitWrite("till?" + TILL, "1=tea");
+    site.writeBatch(INSERT, "1=tea");
+    site.assertFails("also brought", site.getService().expireBatch("till"));
+  }
+
   @Test
   void expiryContinuesBeyondOneGroup() {
     for (int year = 2000; year < 2060; year += 10) {
@@ -435,7 +460,7 @@ class LoadContractTest {
           "tea");
     }
     PartitionExpiry.Result result = site.site.waitFor(site.submitExpiry(DayRange.ALL));
-    assertEquals(new PartitionExpiry.Result(site.getSequence(), 6, 21_915), result);
+    assertEquals(new PartitionExpiry.Result(site.getSequence(), 6, 21_915, 0, 0), result);
     assertEquals(List.of(), site.listPartitions());
   }
 

@@ -13,6 +13,7 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
@@ -20,6 +21,7 @@ import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.PartitionExpiry;
 import io.bordermine.site.partitions.RetentionPlan;
 import io.bordermine.site.partitions.WriteResult;
+import io.bordermine.site.partitions.WriteResult.Retained;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -176,11 +178,66 @@ class RetentionTest {
     insertReceipt(0, "1", "milk");
     insertReceipt(0, "2", "tea");
     expireEarly();
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(new WriteResult(3, 1, true), site.expireBatch("batch-0"));
-    }
+    assertEquals(
+        new WriteResult(3, 1, true, ReceiptSummary.NONE, 0, 0, Retained.PURGED),
+        site.expireBatch("batch-0"));
+    assertEquals(new WriteResult(3, 1, true), site.expireBatch("batch-0"));
     window.reinsertAll();
     assertWindow("tea");
+  }
+
+  /** L68. */
+  @Test
+  void retainedBatchWithSharedReceiptsIsRefusedInsideTheWindow() {
+    insertReceipt(0, "1", "milk");
+    insertReceipt(0, "1", "milk");
+    expireEarly();
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, site.primary.getService().expireBatch("batch-0"));
+    window.reinsertAll();
+    assertWindow("milk");
+  }
+
+  /** L68. Release 0.4.0 never refused a till that repeats an automatic expiry. */
+  @Test
+  void retainedBatchWithSharedReceiptsStaysRetainedBeforeTheWindow() {
+    insertReceipt(0, "1", "milk");
+    insertReceipt(0, "1", "milk");
+    insertReceipt(0, "2", "tea");
+    insertReceipt(0, "2", "tea");
+    window.rebootAfterDays(JUMP_DAYS);
+    assertEquals(Retained.KEPT, site.expireBatch("batch-0").retained());
+    assertEquals(Retained.PURGED, site.expireBatch("batch-3").retained());
+    assertEquals(Retained.PURGED, site.expireBatch("batch-2").retained());
+    window.moveWallClocks(-JUMP_DAYS);
+    window.confirmClock();
+    window.reinsertAll();
+    assertWindow("milk");
+  }
+
+  /** L68. */
+  @Test
+  void retainedSourceWithSharedReceiptsExpiresOnlyWithTheOther() {
+    for (String source : List.of("first", "second")) {
+      var load =
+          new Load(
+              Load.Operation.INSERT,
+              IdFields.SCALAR,
+              source,
+              "",
+              true,
+              Dating.DATING_UNSTATED,
+              null,
+              false,
+              null,
+              false);
+      site.waitFor(sendLoad(load, 0, "{\"id\":1,\"items\":[\"milk\"]}"));
+    }
+    expireEarly();
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, expireSources("first"));
+    PartitionExpiry.Result result = site.waitFor(expireSources("first", "second"));
+    assertEquals(new PartitionExpiry.Result(result.sequence(), 0, 0, 1, 2), result);
+    window.reinsertAll();
+    assertWindow();
   }
 
   @Test
@@ -389,6 +446,12 @@ class RetentionTest {
   private CompletableFuture<WriteResult> sendLoad(Load load, int day, String lines) {
     return window.sendBatch(
         "batch-" + batchCount++, day, lines, InsertOptions.of(load, false, 0, false));
+  }
+
+  private CompletableFuture<PartitionExpiry.Result> expireSources(String... sources) {
+    return site.primary
+        .getService()
+        .expirePartitions(new PartitionExpiry(DayRange.ALL, Set.of(sources), false, false));
   }
 
   private WriteResult insertReceipt(int day, String id, String item) {

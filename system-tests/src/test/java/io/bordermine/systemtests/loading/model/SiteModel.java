@@ -52,6 +52,7 @@ public final class SiteModel {
 
   @Nullable DayRule getDayRule() {
     return writes.stream()
+        .filter(Write::hasContent)
         .flatMap(write -> Stream.ofNullable(write.dayRule))
         .reduce((_, last) -> last)
         .orElse(null);
@@ -222,7 +223,7 @@ public final class SiteModel {
   }
 
   private void storeUnlessEmpty(Write write) {
-    if (write.hasContent()) {
+    if (write.hasContent() || !write.skippedIds.isEmpty()) {
       writes.add(write);
     }
   }
