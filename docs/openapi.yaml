@@ -423,7 +423,7 @@ paths:
       description: >-
         The reply follows the move. A replacement for a copy must be running. If the site waits for the node, its membership ends;
         503 means that it was heard in the last 5 s, that the other disks lack a known write, or that the site makes no progress.
-        400 means that the copy stopped during its handover; a repeated request then states its loss.
+        400 means that the site waits for a copy that was only to be handed over.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NodeReplacement"}}}
@@ -1167,6 +1167,7 @@ components:
       properties:
         node: {type: string}
         replacement: {$ref: "#/components/schemas/Node"}
+        handoverOnly: {type: boolean, default: false, description: "Never declare the node lost. Send it for a running copy, also with each repeat."}
     Settings:
       type: object
       additionalProperties: false
@@ -1190,6 +1191,7 @@ components:
               primary: {$ref: "#/components/schemas/Node"}
               replica: {$ref: "#/components/schemas/Node"}
               spares: {type: array, items: {$ref: "#/components/schemas/Node"}}
+              runningCopies: {type: array, items: {type: string}, description: The node ids of the copies that run and are not awaited}
         changes:
           type: array
           items:

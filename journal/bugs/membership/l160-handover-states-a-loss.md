@@ -10,7 +10,7 @@ and the other copy returns with an old disk. The site now waits for the first co
 **Fix.** A command that has seen its copy run fails instead. The error is `INVALID_ARGUMENT`, because clients repeat a request after `REPLICA_UNAVAILABLE`, and the repeat would state the loss.
 `--with NODE` for the same node is never a handover, and is unchanged.
 
-**What remains.** The request does not say which of the two is meant. If the copy stops between two automatic repeats, as in a change of leader, the next one is taken as the statement.
-An explicit field for the statement would close that, and would change the documented command.
+That first fix left the repeats: after a change of leader, the client's next request met a stopped copy, and was taken as the statement. The request now has the field `handoverOnly`.
+The command line sets it once, before its first attempt, if the membership lists the node among the site's `runningCopies`.
 
-**Test.** `MembershipSimulationTest.copyThatCrashesDuringItsHandoverIsNotDeclaredLost` counted 1 basket of 2.
+**Test.** `MembershipSimulationTest.copyThatCrashesDuringItsHandoverIsNotDeclaredLost` counted 1 basket of 2, without and with a repeat. `ReplaceNodeCommandTest` checks the requests.

@@ -163,6 +163,10 @@ final class MembershipCommands {
         fetchMembers(topology);
         Map<String, Object> body = new HashMap<>(Map.of("node", nodeId));
         String successorId = selectReplacement(topology);
+        // The client repeats a failed request, by which time the copy may have stopped.
+        if (!nodeId.equals(replacementId) && isRunningCopy()) {
+          body.put("handoverOnly", true);
+        }
         if (successorId != null) {
           body.put("replacement", describeNode(topology.ensureReplacement(site, successorId)));
           topology.launchNode(site, successorId);
@@ -189,6 +193,12 @@ final class MembershipCommands {
       return 0;
     }
 
+    private boolean isRunningCopy() {
+      return streamMember(fetchMembership())
+          .flatMap(member -> member.path("runningCopies").valueStream())
+          .anyMatch(id -> id.asString().equals(nodeId));
+    }
+
     private @Nullable String selectReplacement(TopologyFile topology) {
       if (!nodeId.equals(replacementId) || topology.hasNode(site, nodeId)) {
         return replacementId;
@@ -200,11 +210,15 @@ final class MembershipCommands {
           : null;
     }
 
-    private List<String> listNodeIds(JsonNode membership) {
+    private Stream<JsonNode> streamMember(JsonNode membership) {
       return membership
           .path("sites")
           .valueStream()
-          .filter(member -> member.path("site").asString().equals(site))
+          .filter(member -> member.path("site").asString().equals(site));
+    }
+
+    private List<String> listNodeIds(JsonNode membership) {
+      return streamMember(membership)
           .flatMap(member -> member.findParents("id").stream())
           .map(node -> node.path("id").asString())
           .toList();

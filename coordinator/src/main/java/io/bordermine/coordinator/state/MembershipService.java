@@ -48,8 +48,14 @@ public final class MembershipService {
 
   /**
    * The members with their current roles, ordered by site id, and all changes, ordered by version.
+   *
+   * @param runningCopies by site id, the result of {@link SiteView#listRunningCopies}
    */
-  public record Snapshot(long version, List<SiteRecord> sites, List<MembershipEvent> events) {}
+  public record Snapshot(
+      long version,
+      List<SiteRecord> sites,
+      List<MembershipEvent> events,
+      Map<String, List<String>> runningCopies) {}
 
   /**
    * The state of a {@code replace-node} command.
@@ -57,12 +63,12 @@ public final class MembershipService {
    * @param timeNanos when {@link SiteView#measureProgress} first returned {@code value}
    */
   private record Progress(
-      long startNanos, boolean copyHasRun, boolean handedOver, long value, long timeNanos) {
+      long startNanos, boolean handoverOnly, boolean handedOver, long value, long timeNanos) {
     Progress advance(NodeReplacement planner, NodeReplacement.Step step, long nowNanos) {
       long nextValue = planner.site().measureProgress();
       return new Progress(
           startNanos,
-          copyHasRun || planner.movesRunningCopy(),
+          handoverOnly || planner.movesRunningCopy(),
           handedOver || step instanceof NodeReplacement.Handover,
           nextValue,
           nextValue == value ? timeNanos : nowNanos);
@@ -182,8 +188,14 @@ public final class MembershipService {
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */
   public CompletableFuture<Snapshot> replaceNode(
       String site, String nodeId, @Nullable NodeEndpoint replacement) {
+    return replaceNode(site, nodeId, replacement, false);
+  }
+
+  /** With {@code handoverOnly}, it fails instead of declaring the node's machine lost. */
+  public CompletableFuture<Snapshot> replaceNode(
+      String site, String nodeId, @Nullable NodeEndpoint replacement, boolean handoverOnly) {
     return continueReplacement(
-            site, nodeId, replacement, new Progress(loop.nanoTime(), false, false, -1, 0))
+            site, nodeId, replacement, new Progress(loop.nanoTime(), handoverOnly, false, -1, 0))
         .whenComplete((_, _) -> store.setHandover(site, null))
         .thenCompose(_ -> readMembership());
   }
@@ -202,7 +214,7 @@ public final class MembershipService {
                   nodeId,
                   requested,
                   previous.getCommandMillis(loop.nanoTime()),
-                  previous.copyHasRun,
+                  previous.handoverOnly,
                   store.getState().getEvents());
           NodeReplacement.Step step = planner.planStep();
           if (step instanceof NodeReplacement.Done) {
@@ -259,10 +271,16 @@ public final class MembershipService {
           state
               .getSites()
               .forEach(record -> sites.put(record.getPair().getSite(), SiteView.withRoles(record)));
-          createViews(state, statuses)
-              .forEach(view -> sites.put(view.status().site(), view.describeRoles()));
+          Map<String, List<String>> runningCopies = new TreeMap<>();
+          for (SiteView view : createViews(state, statuses).toList()) {
+            sites.put(view.status().site(), view.describeRoles());
+            runningCopies.put(view.status().site(), view.listRunningCopies());
+          }
           return new Snapshot(
-              state.getMembership().version(), List.copyOf(sites.values()), state.getEvents());
+              state.getMembership().version(),
+              List.copyOf(sites.values()),
+              state.getEvents(),
+              runningCopies);
         });
   }
 

@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Membership changes in a cluster whose sites have spares. */
 class MembershipSimulationTest {
@@ -286,14 +288,18 @@ class MembershipSimulationTest {
   }
 
   /** The operator has asked to move a running copy, and has stated no loss. */
-  @Test
-  void copyThatCrashesDuringItsHandoverIsNotDeclaredLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatCrashesDuringItsHandoverIsNotDeclaredLost(boolean isRepeated) {
     keepSpareEmpty();
     client.insertBatch(0, "tea");
     spare.machine.crash();
     cluster.startIfStopped(spare.machine);
     simulation.runFor(Duration.ofSeconds(20));
     SimulatedDisk.Snapshot oldDisk = firstReplica.machine.getDisk().takeSnapshot();
+    assertEquals(
+        List.of(firstPrimary.id, firstReplica.id),
+        callService(MembershipService::readMembership).runningCopies().get(site.id()));
     var command = cluster.getLeader().getMembership().replaceNode(site.id(), firstPrimary.id, null);
     simulation.runFor(Duration.ofSeconds(1));
     site.nodes().forEach(node -> simulation.getNetwork().cutLink(node.id, "coordinator-0"));
@@ -302,6 +308,13 @@ class MembershipSimulationTest {
     firstReplica.machine.losePower();
     restartWithOldDisk(firstReplica.machine, oldDisk);
     simulation.getNetwork().clearFaults();
+    if (isRepeated) {
+      cluster.getLeader().machine.crash();
+      cluster.startIfStopped(cluster.getLeader().machine);
+      simulation.runFor(Duration.ofSeconds(10));
+      command =
+          cluster.getLeader().getMembership().replaceNode(site.id(), firstPrimary.id, null, true);
+    }
     simulation.runFor(MINUTE);
     cluster.startIfStopped(firstPrimary.machine);
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.1"));

@@ -52,7 +52,8 @@ public record MembershipApi(
       long epoch,
       NodeJson primary,
       NodeJson replica,
-      List<NodeJson> spares) {}
+      List<NodeJson> spares,
+      List<String> runningCopies) {}
 
   private record NodeJson(String id, String url, int nodePort) {}
 
@@ -100,7 +101,7 @@ public record MembershipApi(
       context.json(
           new MembershipJson(
               snapshot.version(),
-              snapshot.sites().stream().map(MembershipApi::describeSite).toList(),
+              snapshot.sites().stream().map(site -> describeSite(site, snapshot)).toList(),
               snapshot.events().stream().map(MembershipApi::describeChange).toList()));
     });
   }
@@ -139,11 +140,12 @@ public record MembershipApi(
     String node = checkIdentifier("node", parameters.findText("node").orElse(""));
     NodeEndpoint replacement =
         parameters.findField("replacement").map(json -> readNode("replacement", json)).orElse(null);
+    boolean handoverOnly = parameters.getBoolean("handoverOnly");
     parameters.rejectUnknownNames();
     if (replacement != null) {
       requireConfigured(getSite(context), replacement);
     }
-    return membership.replaceNode(getSite(context), node, replacement);
+    return membership.replaceNode(getSite(context), node, replacement, handoverOnly);
   }
 
   private void requireConfigured(String site, NodeEndpoint node) {
@@ -190,7 +192,7 @@ public record MembershipApi(
     return checkIdentifier("site", context.pathParam("site"));
   }
 
-  private static SiteJson describeSite(SiteRecord site) {
+  private static SiteJson describeSite(SiteRecord site, MembershipService.Snapshot snapshot) {
     SitePair pair = site.getPair();
     return new SiteJson(
         pair.getSite(),
@@ -198,7 +200,8 @@ public record MembershipApi(
         pair.getEpoch(),
         describeNode(pair.getPrimary()),
         describeNode(pair.getReplica()),
-        site.getSparesList().stream().map(MembershipApi::describeNode).toList());
+        site.getSparesList().stream().map(MembershipApi::describeNode).toList(),
+        snapshot.runningCopies().getOrDefault(pair.getSite(), List.of()));
   }
 
   private static NodeJson describeNode(NodeEndpoint node) {

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requested the node that takes the place of {@code nodeId}; null for any spare
  * @param commandMillis how long the command has run; {@link Long#MAX_VALUE} after a handover
- * @param copyHasRun whether {@link #movesRunningCopy} held at an earlier step of the command
+ * @param handoverOnly whether the request says so, or {@link #movesRunningCopy} held at an earlier
+ *     step
  * @param events the membership log, which tells a repeated command from a wrong {@code nodeId}
  */
 public record NodeReplacement(
@@ -42,7 +43,7 @@ public record NodeReplacement(
     String nodeId,
     @Nullable NodeEndpoint requested,
     long commandMillis,
-    boolean copyHasRun,
+    boolean handoverOnly,
     List<MembershipEvent> events) {
   /** What the command does next. */
   public sealed interface Step {}
@@ -75,10 +76,7 @@ public record NodeReplacement(
   /** Returns whether the command asks for a handover, and thus states no loss. */
   public boolean movesRunningCopy() {
     return (requested == null || !requested.getId().equals(nodeId))
-        && findNamedMember(streamAwaitedMembers(site)).isEmpty()
-        && findNamedMember(SiteEpochs.listCopies(site.getEpoch()).stream())
-            .filter(site::isRunning)
-            .isPresent();
+        && site.listRunningCopies().contains(nodeId);
   }
 
   /** Returns the next step, or throws if the command is refused. */
@@ -225,7 +223,7 @@ public record NodeReplacement(
     if (findEnd(lost).isPresent() || site.isLeaderNew()) {
       return new Wait();
     }
-    if (copyHasRun) {
+    if (handoverOnly) {
       // Clients repeat a request after REPLICA_UNAVAILABLE, and a repeat states the loss.
       throw Validation.createError(
           ("node %s ran when the command began, and the site now waits for it; start it or, if its"

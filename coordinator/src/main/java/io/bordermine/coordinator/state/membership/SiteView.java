@@ -169,6 +169,22 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
     return streamRunningReports().anyMatch(report -> SiteEpochs.isFromMember(report, member));
   }
 
+  /**
+   * Returns the node ids of the copies whose machines run, and for which the site does not wait.
+   */
+  public List<String> listRunningCopies() {
+    List<String> awaitedIds =
+        listWaits().stream()
+            .flatMap(wait -> wait.getMembersList().stream())
+            .map(member -> member.getNode().getId())
+            .toList();
+    return SiteEpochs.listCopies(getEpoch()).stream()
+        .filter(this::isRunning)
+        .map(member -> member.getNode().getId())
+        .filter(id -> !awaitedIds.contains(id))
+        .toList();
+  }
+
   /** Returns whether a running node may not have connected to this leader yet. */
   boolean isLeaderNew() {
     return leadershipMillis < RECONNECTION_TIME.toMillis();
