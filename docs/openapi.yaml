@@ -322,6 +322,22 @@ paths:
           description: The result does not exist
           content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/saved-results/{name}/itemsets:
+    get:
+      tags: [coordinator]
+      summary: The itemsets of the result that has this name, with the parameters of /v1/results/{resultId}
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/paths/~1v1~1results~1%7BresultId%7D/get/responses/200"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-results/{name}/rules:
+    get:
+      tags: [coordinator]
+      summary: The rules of the result that has this name, with the parameters of /v1/results/{resultId}/rules
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/paths/~1v1~1results~1%7BresultId%7D~1rules/get/responses/200"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       tags: [coordinator]

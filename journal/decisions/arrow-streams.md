@@ -25,3 +25,8 @@ pyarrow is the independent reader: `test_results.py` validates each stream, and 
 | An attribute of the plain frame, which returns the downloaded table | Chosen. Derived frames lack it, so it never returns rows that a filter has removed. |
 
 `Answer.to_arrow` skips the frozensets, which are most of a frame's cost.
+
+## Reading the URL of a saved result
+
+pandas reads `parquet` and `csv` from it, and polars `arrow` and `csv`. `polars.read_parquet` fails, because it needs `Content-Length` and byte ranges, and
+a download is encoded for each request. DuckDB takes the table of `to_arrow()`. Its reading of a URL is untested: it refused the unsigned `httpfs` extension that was at hand.

@@ -28,8 +28,12 @@ def answer(client: Client) -> Answer:
     return client.run_query(min_count=1, allow_lag="none")
 
 
+def read_query_url(cluster_directory: Path) -> str:
+    return str(json.loads((cluster_directory / "cluster.json").read_text())["queryUrls"][0])
+
+
 def download_bytes(cluster_directory: Path, path: str, **parameters: Any) -> bytes:
-    url = json.loads((cluster_directory / "cluster.json").read_text())["queryUrls"][0]
+    url = read_query_url(cluster_directory)
     response = httpx.get(url + path, params=parameters, follow_redirects=True, trust_env=False)
     return response.raise_for_status().content
 
@@ -87,6 +91,22 @@ def test_polars_and_duckdb_take_the_table(answer: Answer) -> None:
     expected = sum(table["count"].to_pylist())
     assert polars.from_arrow(table)["count"].sum() == expected
     assert duckdb.from_arrow(table).sum("count").fetchone() == (expected,)
+
+
+def test_libraries_read_the_url_of_a_saved_result(
+    client: Client, answer: Answer, cluster_directory: Path
+) -> None:
+    client.save_result("week", answer)
+    try:
+        url = read_query_url(cluster_directory) + "/v1/saved-results/week/itemsets?format="
+        expected = answer.to_arrow()["count"].to_pylist()
+        assert pd.read_parquet(url + "parquet")["count"].tolist() == expected
+        assert pd.read_csv(url + "csv")["count"].tolist() == expected
+        polars = pytest.importorskip("polars")
+        assert polars.read_ipc_stream(url + "arrow")["count"].to_list() == expected
+        assert polars.read_csv(url + "csv")["count"].to_list() == expected
+    finally:
+        client.delete_saved_result("week")
 
 
 def test_commands_write_arrow(answer: Answer, cluster_directory: Path, tmp_path: Path) -> None:

@@ -185,18 +185,26 @@ public final class QueryApi implements AutoCloseable {
   private void registerResultRoutes(Routes routes, ApiServices services) {
     var savedResults = new SavedResults(documents, results);
     var stored = new ResultEndpoints(services, savedResults, router);
-    Handler itemsets = stored.requireOwner(limitConcurrency("downloads", stored::handleItemsets));
-    Handler rules = stored.requireOwner(limitConcurrency("rule requests", stored::handleRules));
-    routes.get("/v1/results/{resultId}", Access.ANALYST, itemsets);
-    routes.post("/v1/results/{resultId}", Access.ANALYST, itemsets);
-    routes.get("/v1/results/{resultId}/rules", Access.ANALYST, rules);
-    routes.post("/v1/results/{resultId}/rules", Access.ANALYST, rules);
+    String path = "/v1/saved-results/{name}";
+    Handler itemsets = limitConcurrency("downloads", stored::handleItemsets);
+    Handler rules = limitConcurrency("rule requests", stored::handleRules);
+    routes.get("/v1/results/{resultId}", Access.ANALYST, stored.requireOwner(itemsets));
+    routes.post("/v1/results/{resultId}", Access.ANALYST, stored.requireOwner(itemsets));
+    routes.get("/v1/results/{resultId}/rules", Access.ANALYST, stored.requireOwner(rules));
+    routes.post("/v1/results/{resultId}/rules", Access.ANALYST, stored.requireOwner(rules));
+    routes.get(
+        path + "/itemsets",
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(stored.resolveSavedName(itemsets)));
+    routes.get(
+        path + "/rules",
+        Access.ANALYST,
+        documentRouter.requireCurrentLeader(stored.resolveSavedName(rules)));
     Handler substitutes =
         stored.requireOwner(limitConcurrency("substitute downloads", stored::handleSubstitutes));
     routes.get("/v1/results/{resultId}/substitutes", Access.ANALYST, substitutes);
     routes.post("/v1/results/{resultId}/substitutes", Access.ANALYST, substitutes);
     var saved = new SavedResultEndpoints(services, savedResults);
-    String path = "/v1/saved-results/{name}";
     routes.get(
         "/v1/saved-results",
         Access.ANALYST,

@@ -19,6 +19,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -89,6 +91,55 @@ final class SavedResultsTest {
     parseReply(sendPut(createResult(), ", 'replace': true"));
     api.role = Token.Role.ADMINISTRATOR;
     assertTrue(parseReply(api.sendRequest("DELETE", PATH, "")).path("deleted").asBoolean());
+  }
+
+  @Test
+  void nameServesTheRowsOfEachReplacement() throws Exception {
+    assertEquals(404, api.sendGet(PATH + "/itemsets").statusCode());
+    parseReply(sendPut(resultId, ""));
+    assertEquals(
+        api.sendGet("/v1/results/" + resultId + "?format=csv&offset=2").body(),
+        api.sendGet(PATH + "/itemsets?format=csv&offset=2").body());
+    assertEquals(200, api.sendGet(PATH + "/rules?minLift=2").statusCode());
+    assertEquals(400, api.sendGet(PATH + "/itemsets?minLift=2").statusCode());
+
+    String smaller = api.createResult(ApiFixture.createAnswer(3, true));
+    parseReply(sendPut(smaller.substring("/v1/results/".length()), ", 'replace': true"));
+    assertEquals(3, ApiFixture.parseLines(api.sendGet(PATH + "/itemsets")).size());
+    parseReply(api.sendRequest("DELETE", PATH, ""));
+    assertEquals(404, api.sendGet(PATH + "/rules").statusCode());
+  }
+
+  @Test
+  void nameStaysReadableDuringReplacements() throws Exception {
+    parseReply(sendPut(resultId, ""));
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<?> replacements =
+          executor.submit(() -> {
+            for (int count = 0; count < 100; count++) {
+              parseReply(sendPut(createResult(), ", 'replace': true"));
+            }
+            return null;
+          });
+      while (!replacements.isDone()) {
+        HttpResponse<String> response = api.sendGet(PATH + "/itemsets");
+        assertEquals(10, response.body().lines().count(), response.body());
+      }
+      replacements.get();
+    }
+  }
+
+  @Test
+  void nameHidesAThresholdThatAnAnalystMayNotUse(@TempDir Path directory) throws Exception {
+    try (var masking = ApiFixture.startSecured(directory, QueryApi.Limits.createDefault())) {
+      masking.role = Token.Role.ADMINISTRATOR;
+      String path = masking.createResult(ApiFixture.createAnswer(10, true));
+      String body = "{'resultId': '%s'}".formatted(path.substring("/v1/results/".length()));
+      parseReply(masking.sendRequest("PUT", PATH, body));
+      masking.role = Token.Role.ANALYST;
+      assertEquals(403, masking.sendGet(PATH + "/itemsets").statusCode());
+      assertEquals(403, masking.sendGet(PATH + "/rules").statusCode());
+    }
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
@@ -50,6 +51,8 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
   /** The parameters of a download that neither select nor order its rows. */
   private static final List<String> OUTPUT_PARAMETERS =
       List.of("format", "metadata", "names", "exactOnly", "timeoutMs");
+
+  private static final String RESULT_ID_ATTRIBUTE = "resultId";
 
   /** An id starts with its coordinator's id, so that every other coordinator can redirect. */
   static String createResultId(String coordinatorId) {
@@ -71,6 +74,33 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
         }
       } catch (IOException e) {
         throw new ClientConnection.DisconnectedException();
+      }
+    };
+  }
+
+  /**
+   * Returns a handler that runs {@code handler} on the result that is saved under the path's name,
+   * and again on its successor if it is replaced before the first byte.
+   */
+  public Handler resolveSavedName(Handler handler) {
+    return context -> {
+      while (true) {
+        String resultId = saved.getResultId(Documents.readName(context));
+        context.attribute(RESULT_ID_ATTRIBUTE, resultId);
+        try {
+          handler.handle(context);
+          return;
+        } catch (IOException e) {
+          throw new ClientConnection.DisconnectedException();
+        } catch (BordermineException e) {
+          if (e.getCode() != ErrorCode.RESULT_EXPIRED
+              || context.res().isCommitted()
+              || saved.findDocument(resultId).isPresent()) {
+            throw e;
+          }
+          context.res().resetBuffer();
+          context.res().setHeader(Header.CONTENT_ENCODING, null);
+        }
       }
     };
   }
@@ -194,7 +224,9 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
       this.context = context;
       this.parameters = parameters;
       includeMetadata = parameters.getBoolean("metadata");
-      resultId = context.pathParam("resultId");
+      resultId =
+          Objects.requireNonNullElseGet(
+              context.attribute(RESULT_ID_ATTRIBUTE), () -> context.pathParam("resultId"));
       lease = saved.findResult(resultId, ClientConnection.of(context));
       session = services.workspace().openSession(ClientConnection.of(context));
     }

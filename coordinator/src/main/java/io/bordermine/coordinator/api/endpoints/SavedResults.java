@@ -75,6 +75,16 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
     return Documents.SAVED_RESULT_ID_PREFIX + document.id();
   }
 
+  /**
+   * Returns the id of the result that is saved as {@code name}, or fails with {@code NOT_FOUND}.
+   */
+  String getResultId(String name) {
+    return getResultId(
+        store
+            .findDocument(DOCUMENT_PREFIX + name)
+            .orElseThrow(() -> Documents.createNotFoundError("saved result", name)));
+  }
+
   /** Returns a document that has the rows of {@code resultId}. */
   Optional<DocumentStore.Document> findDocument(String resultId) {
     return store.listDocuments(DOCUMENT_PREFIX).stream()
