@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,11 +24,12 @@ import jdk.jfr.consumer.RecordingFile;
  *
  * <p>Arguments: {@code RECORDING PHASE_LOG [METHOD_COUNT]}. The log has lines like those of {@code
  * replay}, {@code [2027-01-08T16:00:00Z, ...] phase: NAME}. The phase {@code none} is omitted.
+ * Phases named {@code WHOLE/PART} are also added up.
  */
 public final class ProfileSummary {
   private static final Pattern PHASE_LINE = Pattern.compile("\\[([^,\\]]+).*] phase: (.*)");
   private static final double MIN_CORES = 0.05;
-  private static final int SELF_METHOD_COUNT = 6;
+  private static final int SELF_METHOD_COUNT = 10;
 
   private final Map<String, Pool> pools = new HashMap<>();
   private Instant firstTime = Instant.MAX;
@@ -45,13 +47,21 @@ public final class ProfileSummary {
   private ProfileSummary() {}
 
   public static void main(String[] arguments) throws IOException {
-    NavigableMap<Instant, ProfileSummary> summaries = new TreeMap<>();
+    NavigableMap<Instant, List<ProfileSummary>> summaries = new TreeMap<>();
     Map<ProfileSummary, String> names = new LinkedHashMap<>();
+    Map<String, ProfileSummary> wholePhases = new HashMap<>();
     for (String line : Files.readAllLines(Path.of(arguments[1]))) {
       Matcher match = PHASE_LINE.matcher(line);
       if (match.matches()) {
         ProfileSummary summary = new ProfileSummary();
-        summaries.put(Instant.parse(match.group(1)), summary);
+        List<ProfileSummary> targets = new ArrayList<>(List.of(summary));
+        int separatorIndex = match.group(2).indexOf('/');
+        if (separatorIndex >= 0) {
+          String wholeName = match.group(2).substring(0, separatorIndex);
+          targets.add(wholePhases.computeIfAbsent(wholeName, _ -> new ProfileSummary()));
+          names.put(targets.getLast(), wholeName + ", all parts");
+        }
+        summaries.put(Instant.parse(match.group(1)), targets);
         names.put(summary, match.group(2));
       }
     }
@@ -60,7 +70,7 @@ public final class ProfileSummary {
         RecordedEvent event = recording.readEvent();
         var entry = summaries.floorEntry(event.getStartTime());
         if (entry != null) {
-          entry.getValue().addEvent(event);
+          entry.getValue().forEach(summary -> summary.addEvent(event));
         }
       }
     }

@@ -182,6 +182,7 @@ final class CloneCopy implements Uplink.Listener {
   /** A request from its arrival until its reply is presumed to have reached the coordinator. */
   private final class Attempt implements ReplyCache.Waiter {
     private final Uplink.Link link;
+    private final long startNanos = runtime.loop().nanoTime();
     private Request request;
     private ReplyCache.@Nullable Computation computation;
 
@@ -214,7 +215,15 @@ final class CloneCopy implements Uplink.Listener {
 
     @Override
     public void sendOutcome(UpstreamMessage outcome) {
-      clone.runWhenResumed(() -> sendAsClone(outcome));
+      Runnable send = () -> clone.runWhenResumed(() -> sendAsClone(outcome));
+      if (request.getAdvance().getBaseVersion() == request.getAdvance().getPlanVersion()) {
+        send.run();
+      } else {
+        long serviceNanos = runtime.loop().nanoTime() - startNanos;
+        runtime
+            .loop()
+            .schedule(clone.computeStepDelay(serviceNanos, outcome.getSerializedSize()), send);
+      }
     }
 
     private void sendAsClone(UpstreamMessage outcome) {

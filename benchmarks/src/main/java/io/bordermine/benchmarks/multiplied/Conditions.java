@@ -9,6 +9,7 @@ import java.util.Set;
  * @param spreadMillis the clones of a real site repeat its commit within this time
  * @param offSites these are disconnected
  * @param pausedSites these handle no message, and send no reply
+ * @param deadPrimarySite the site whose primary is disconnected, or ""
  * @param frozenProcess the id of the coordinator that its host should pause, or ""
  */
 public record Conditions(
@@ -16,23 +17,28 @@ public record Conditions(
     long spreadMillis,
     Set<String> offSites,
     Set<String> pausedSites,
+    String deadPrimarySite,
     String frozenProcess) {
   static final String PATH = "/conditions";
-  static final Conditions NONE = new Conditions("none", 0, Set.of(), Set.of(), "");
+  static final Conditions NONE = new Conditions("none", 0, Set.of(), Set.of(), "", "");
 
   Conditions withPhase(String name, long millis) {
-    return new Conditions(name, millis, offSites, pausedSites, frozenProcess);
+    return new Conditions(name, millis, offSites, pausedSites, deadPrimarySite, frozenProcess);
   }
 
   Conditions withOffSites(Set<String> sites) {
-    return new Conditions(phase, spreadMillis, sites, pausedSites, frozenProcess);
+    return new Conditions(phase, spreadMillis, sites, pausedSites, deadPrimarySite, frozenProcess);
   }
 
   Conditions withPausedSites(Set<String> sites) {
-    return new Conditions(phase, spreadMillis, offSites, sites, frozenProcess);
+    return new Conditions(phase, spreadMillis, offSites, sites, deadPrimarySite, frozenProcess);
+  }
+
+  Conditions withDeadPrimary(String site) {
+    return new Conditions(phase, spreadMillis, offSites, pausedSites, site, frozenProcess);
   }
 
   Conditions withFrozenProcess(String id) {
-    return new Conditions(phase, spreadMillis, offSites, pausedSites, id);
+    return new Conditions(phase, spreadMillis, offSites, pausedSites, deadPrimarySite, id);
   }
 }

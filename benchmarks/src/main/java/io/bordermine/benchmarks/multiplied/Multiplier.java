@@ -98,7 +98,8 @@ final class Multiplier implements Callable<Integer> {
             new RealSite(site.id(), new ThreadEventLoop(site.id()), () -> conditions, usage));
       }
       RealSite real = realSites.get(topology.getRealIndex(index));
-      Clone clone = new Clone(site.id(), index, real);
+      Clone clone =
+          new Clone(site.id(), topology.getCloneIndex(index), topology.getLink(index), real);
       real.clones.add(clone);
       for (String node : site.getProcessIds()) {
         Network link =
@@ -127,7 +128,7 @@ final class Multiplier implements Callable<Integer> {
   private void connectClones(Topology topology) throws InterruptedException {
     for (int index = 0; index < topology.getSiteCount(); index++) {
       RealSite real = realSites.get(topology.getRealIndex(index));
-      Clone clone = real.clones.get(index / topology.realSiteCount());
+      Clone clone = real.clones.get(topology.getCloneIndex(index));
       real.loop.execute(() -> clone.copies.forEach(copy -> copy.setConnected(true)));
       Thread.sleep(CONNECT_INTERVAL);
     }
@@ -138,8 +139,7 @@ final class Multiplier implements Callable<Integer> {
     for (RealSite real : realSites) {
       real.loop.execute(() -> {
         for (Clone clone : real.clones) {
-          clone.copies.forEach(copy -> copy.setConnected(!next.offSites().contains(clone.name)));
-          clone.setPaused(next.pausedSites().contains(clone.name));
+          clone.applyConditions(next);
         }
       });
     }

@@ -23,8 +23,10 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
     LAUNCH,
     /** The leader is paused from the fifth second on. */
     FROZEN_LEADER,
-    /** A file load, a slow site, two changes of the sites that are off, and later a launch. */
+    /** The events of {@code replay --workload day}. */
     DAY_EVENTS,
+    /** A commit has one second of baskets at five times the average rate. */
+    TILLS,
     /** The sites that are off fall a day behind, and return in the fifth second. */
     BACKLOG
   }
@@ -36,12 +38,14 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
       List.of(
           new Phase("undisturbed", 60, 24, 40, Set.of()),
           new Phase("400-analysts", 30, 35, 400, Set.of()),
+          new Phase("1000-analysts", 30, 35, 1000, Set.of()),
           new Phase("expiry", 35, 0, 40, Set.of(Trait.EXPIRY)),
           new Phase("deep-scoped", 60, 30, 40, Set.of(Trait.DAY_MIX)),
           new Phase("sites-off", 60, 30, 40, DAY),
           new Phase("150-commits", 60, 150, 40, DAY),
           new Phase("600-commits", 60, 600, 40, DAY),
-          new Phase("day", 90, 150, 40, EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.DAY_EVENTS)),
+          new Phase("tills", 100, 600, 40, EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.TILLS)),
+          new Phase("day", 576, 150, 40, EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.DAY_EVENTS)),
           new Phase("backlog", 30, 30, 40, EnumSet.of(Trait.OUTAGE, Trait.BACKLOG)),
           new Phase("launch", 90, 150, 40, LAUNCH),
           new Phase("launch-slow", 60, 20, 40, LAUNCH),

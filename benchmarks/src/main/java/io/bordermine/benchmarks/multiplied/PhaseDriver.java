@@ -29,7 +29,7 @@ final class PhaseDriver implements Callable<Integer> {
   @Parameters(
       index = "1..*",
       paramLabel = "PHASE",
-      description = "See docs/multiplied-sites.md. Without one, only load the sites.")
+      description = "See docs/multiplied-sites.md. Without one, only load and settle.")
   private List<String> phaseTexts = new ArrayList<>();
 
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
@@ -82,9 +82,15 @@ final class PhaseDriver implements Callable<Integer> {
             timeZone == null ? null : LocalDate.now(timeZone).plusDays(1).atStartOfDay(timeZone));
     try (var client = new BordermineClient(settings)) {
       var batches = new GeneratedBatches(scenarios.createForRealSites());
-      var writers = new RealSiteWriters(scenarios.createForRealSites(), batches, client);
+      var writers = new RealSiteWriters(scenarios, batches, client);
+      var addedSite = new AddedSite(topology, client);
+      // It leaves before count-ahead, so that it has to count every tier when it is added.
+      if (addedSite.isMember()) {
+        writers.loadAddedSite();
+        addedSite.retireMember();
+      }
       writers.loadHistory();
-      if (phases.isEmpty()) {
+      if (phases.isEmpty() && settleSeconds == 0) {
         return 0;
       }
       List<QuerySample> samples = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.bordermine.client.ClusterFile;
 import io.bordermine.core.Validation;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.replay.AnalystPool;
+import io.bordermine.workload.replay.Distribution;
 import io.bordermine.workload.replay.Features;
 import io.bordermine.workload.replay.GeneratedBatches;
 import io.bordermine.workload.replay.QuerySample;
@@ -19,9 +20,11 @@ import io.bordermine.workload.replay.WaitTable;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongFunction;
 
 /** Runs phases, and prints the report of each. A phase ends when its last query has ended. */
 final class PhaseRunner implements AutoCloseable {
@@ -45,11 +48,14 @@ final class PhaseRunner implements AutoCloseable {
   private final BordermineClient client;
   private final MultiplierClient multiplier;
   private final SiteFaults faults;
+  private final AddedSite addedSite;
   private final CoordinatorUsage coordinators;
   private final Features features;
 
   /** When the clones will have repeated all real commits. */
   private long spreadEndNanos = System.nanoTime();
+
+  private volatile long phaseStartNanos;
 
   PhaseRunner(
       Scenarios scenarios, ClusterFile cluster, ClientSettings settings, RealSiteWriters writers) {
@@ -58,7 +64,8 @@ final class PhaseRunner implements AutoCloseable {
     this.writers = writers;
     client = new BordermineClient(settings);
     multiplier = new MultiplierClient(scenarios.topology(), settings.retryTimeout());
-    faults = new SiteFaults(multiplier, scenarios.topology().getSiteCount());
+    faults = new SiteFaults(multiplier, scenarios.topology());
+    addedSite = new AddedSite(scenarios.topology(), client);
     coordinators = new CoordinatorUsage(cluster, settings);
     multiplier.setPhase("warm-up", 0);
     features = Features.detectFeatures(client);
@@ -76,7 +83,7 @@ final class PhaseRunner implements AutoCloseable {
       status.awaitSettledTier(settleSeconds);
       analysts.lowerThreshold(scenarios.lowestSupport());
       multiplier.setPhase("none", 0);
-      printReport("warm-up", startNanos, analysts.getSamples());
+      printReport("warm-up", startNanos, analysts.getSamples(), _ -> "warm-up");
     }
   }
 
@@ -84,18 +91,25 @@ final class PhaseRunner implements AutoCloseable {
     prepareConditions(phase);
     Scenario scenario = scenarios.createForAnalysts(phase);
     try (var analysts =
-            new AnalystPool(scenario, features, settings, phase::name, RETENTION_INTERVAL);
+            new AnalystPool(
+                scenario,
+                features,
+                settings,
+                () -> getEventAt(phase, System.nanoTime()),
+                RETENTION_INTERVAL);
         var sideRequests = new SideRequests(scenario, settings, new History())) {
       resetUsage();
       long startNanos = System.nanoTime();
+      phaseStartNanos = startNanos;
       CountDownLatch stop = new CountDownLatch(1);
       CompletableFuture<Void> writes = Tasks.startTask(() -> runWrites(phase, stop));
       analysts.markAnswered(scenarios.lowestSupport());
+      analysts.excludeFromScopes(addedSite.getName());
       analysts.startQueries();
       if (phase.hasTrait(Trait.DAY_MIX)) {
         sideRequests.startRequests();
       }
-      String eventReport = runEvents(phase, startNanos);
+      String eventReport = runEvents(phase, startNanos, analysts);
       Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(1));
       // A download or a count request at the paused leader would wait for minutes.
       multiplier.updateConditions(current -> current.withFrozenProcess(""));
@@ -106,26 +120,75 @@ final class PhaseRunner implements AutoCloseable {
           System.nanoTime() + Duration.ofMillis(phase.getCommitPeriodMillis()).toNanos();
       sideRequests.stopRequests();
       multiplier.setPhase("none", phase.getCommitPeriodMillis());
-      printReport(phase.name(), startNanos, analysts.getSamples());
+      printReport(
+          phase.name(), startNanos, analysts.getSamples(), nanos -> getEventAt(phase, nanos));
       System.out.print(eventReport);
       sideRequests.getErrors().stream().limit(2).forEach(error -> System.out.println("  " + error));
+      if (phase.hasTrait(Trait.DAY_EVENTS)) {
+        addedSite.retireMember();
+      }
       return analysts.getSamples();
     }
   }
 
+  private String getEventAt(Phase phase, long nanos) {
+    return phase.hasTrait(Trait.DAY_EVENTS)
+        ? DayEvent.findLatest(phase, nanos - phaseStartNanos).getLabel()
+        : phase.name();
+  }
+
   /** Returns the lines that the events add to the report. */
-  private String runEvents(Phase phase, long startNanos) {
+  private String runEvents(Phase phase, long startNanos, AnalystPool analysts) {
     if (phase.hasTrait(Trait.DAY_EVENTS)) {
-      faults.runDay(phase, startNanos);
+      return runDay(phase, startNanos, analysts);
     } else if (phase.hasTrait(Trait.FROZEN_LEADER)) {
       Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
-      String leader = fetchLeader();
-      multiplier.updateConditions(current -> current.withFrozenProcess(leader));
+      freezeLeader();
     } else if (phase.hasTrait(Trait.BACKLOG)) {
       Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
       return measureReturn();
     }
     return "";
+  }
+
+  /** Causes the events that are not writes. Returns the coordinators' usage until the failure. */
+  private String runDay(Phase day, long startNanos, AnalystPool analysts) {
+    String report = "  NO LEADER FAILURE: there is only one coordinator\n";
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    for (DayEvent event : DayEvent.values()) {
+      Tasks.sleepUntil(startNanos + event.computeOffsetNanos(day));
+      multiplier.setPhase("day/" + event.getLabel(), day.getCommitPeriodMillis());
+      switch (event) {
+        case STEADY, EXPIRY, FILE_LOAD, LAUNCH -> {}
+        case SLOW_SITE -> {
+          long endNanos = startNanos + DayEvent.DEAD_COPY.computeOffsetNanos(day);
+          tasks.add(Tasks.startTask(() -> faults.runSlowSite(endNanos)));
+        }
+        case DEAD_COPY -> faults.setPrimaryDead(true);
+        case SITES_RETURN, LAUNCH_RETURN -> faults.swapOffGroups();
+        case ADDED_SITE -> tasks.add(Tasks.startTask(addedSite::addMember));
+        case PEAK -> analysts.setThinkTimeFactor(0.5);
+        case LEADER_LOSS -> {
+          if (settings.queryUrls().size() > 1) {
+            report =
+                coordinators.drainSummary(fetchLeader()).replaceAll("(?m)^  ", "  until failure, ");
+            freezeLeader();
+          }
+        }
+        case AFTER_PEAK -> {
+          analysts.setThinkTimeFactor(1);
+          faults.setPrimaryDead(false);
+          multiplier.updateConditions(current -> current.withFrozenProcess(""));
+        }
+      }
+    }
+    tasks.forEach(Tasks::joinTask);
+    return report;
+  }
+
+  private void freezeLeader() {
+    String leader = fetchLeader();
+    multiplier.updateConditions(current -> current.withFrozenProcess(leader));
   }
 
   /** Ends the outage, and times an exact answer with all sites at two thresholds. */
@@ -205,10 +268,16 @@ final class PhaseRunner implements AutoCloseable {
     multiplier.drainUsage();
   }
 
-  private void printReport(String name, long startNanos, List<QuerySample> samples) {
+  private void printReport(
+      String name, long startNanos, List<QuerySample> samples, LongFunction<String> getEventAt) {
     System.out.printf("== %s (%.0f s)%n", name, (System.nanoTime() - startNanos) / 1e9);
     System.out.print(WaitTable.formatSamples(samples, scenarios.lowestSupport()));
-    System.out.print(WaitTable.formatSlowestQueries(samples, startNanos));
+    System.out.print(WaitTable.formatPhases(samples));
+    System.out.print(WaitTable.formatSlowestQueries(samples, startNanos, getEventAt));
+    Distribution millis = writers.summarizeAcknowledgements(startNanos);
+    System.out.printf(
+        "  acknowledgements: %d; median %.0f ms, p99 %.0f ms, max %.0f ms%n",
+        millis.count(), millis.p50(), millis.p99(), millis.max());
     System.out.print(coordinators.drainSummary(fetchLeader()));
     System.out.println("  multiplier: " + multiplier.drainUsage());
     System.out.println(

@@ -1,5 +1,6 @@
 package io.bordermine.benchmarks.multiplied;
 
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Position;
@@ -10,8 +11,10 @@ import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class RealSite {
   private final Supplier<Conditions> conditions;
   private final Map<Integer, Connection> connections = new HashMap<>();
   private final Map<Integer, CopyStatus> statuses = new HashMap<>();
+  private final Set<Long> activeVersions = new LinkedHashSet<>();
   private Position head = Position.getDefaultInstance();
   private SiteEpoch epoch = SiteEpoch.getDefaultInstance();
   private boolean commitScheduled;
@@ -58,8 +62,21 @@ final class RealSite {
   void sendMessage(int copyIndex, DownstreamMessage message) {
     Connection connection = connections.get(copyIndex);
     if (connection != null) {
-      connection.send(message.toByteArray());
+      connection.send((message.hasActivePlans() ? retainVersions(message) : message).toByteArray());
     }
+  }
+
+  /**
+   * Keeps a version active while any site is at it. The real site would drop it when its first
+   * clone moves on, and scan its window for each clone that returns or is late.
+   */
+  private DownstreamMessage retainVersions(DownstreamMessage message) {
+    ActivePlans plans = message.getActivePlans();
+    activeVersions.retainAll(plans.getPendingVersionsList());
+    activeVersions.addAll(plans.getVersionsList());
+    return message.toBuilder()
+        .setActivePlans(plans.toBuilder().clearVersions().addAllVersions(activeVersions))
+        .build();
   }
 
   void handleMessage(int copyIndex, Connection connection, UpstreamMessage message) {

@@ -14,15 +14,14 @@ final class SiteFaults {
 
   private static final Duration PAUSE = Duration.ofSeconds(3);
   private static final Duration PAUSE_PERIOD = Duration.ofSeconds(4);
-  private static final double SLOW_SITE_START = 0.2;
-  private static final double SLOW_SITE_END = 0.28;
 
   private final MultiplierClient multiplier;
   private final FaultSites sites;
 
-  SiteFaults(MultiplierClient multiplier, int siteCount) {
+  SiteFaults(MultiplierClient multiplier, Topology topology) {
     this.multiplier = multiplier;
-    sites = FaultSites.selectSites(siteCount);
+    // The clones of a real site depend on the one with its name, so that one has no faults.
+    sites = FaultSites.selectSites(topology.getSiteCount(), topology.realSiteCount());
   }
 
   /** Returns when the coordinators have noticed the change, if there is one. */
@@ -42,20 +41,24 @@ final class SiteFaults {
     multiplier.updateConditions(current -> current.withOffSites(Set.of()));
   }
 
-  /** Runs the day's slow site, and its two changes of the sites that are off. */
-  void runDay(Phase phase, long startNanos) {
-    for (long due = startNanos + phase.computeOffsetNanos(SLOW_SITE_START);
-        due - startNanos < phase.computeOffsetNanos(SLOW_SITE_END);
-        due += PAUSE_PERIOD.toNanos()) {
+  /** Pauses the slow site for three seconds in every four, until {@code endNanos}. */
+  void runSlowSite(long endNanos) {
+    for (long due = System.nanoTime(); due - endNanos < 0; due += PAUSE_PERIOD.toNanos()) {
       Tasks.sleepUntil(due);
       multiplier.updateConditions(current -> current.withPausedSites(Set.of(sites.slow())));
       Tasks.sleepUntil(due + PAUSE.toNanos());
       multiplier.updateConditions(current -> current.withPausedSites(Set.of()));
     }
-    Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(1.0 / 3));
-    disconnectGroup(sites.secondGroup());
-    Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(2.0 / 3));
-    disconnectGroup(sites.firstGroup());
+  }
+
+  void setPrimaryDead(boolean dead) {
+    multiplier.updateConditions(current -> current.withDeadPrimary(dead ? sites.replaced() : ""));
+  }
+
+  /** Reconnects the group of sites that is off, and disconnects the other. */
+  void swapOffGroups() {
+    boolean firstOff = multiplier.getConditions().offSites().containsAll(sites.firstGroup());
+    disconnectGroup(firstOff ? sites.secondGroup() : sites.firstGroup());
   }
 
   private void disconnectGroup(List<String> group) {

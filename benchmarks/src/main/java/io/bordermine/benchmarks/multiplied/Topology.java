@@ -1,5 +1,6 @@
 package io.bordermine.benchmarks.multiplied;
 
+import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
@@ -8,9 +9,14 @@ import java.net.URI;
 
 /**
  * A deployment of {@code create-multiplied-deployment}. Its aggregator stands for the multiplier,
- * and the hosts of all but the first {@code realSiteCount} sites do not exist.
+ * and the hosts of all but the first {@code realSiteCount} sites do not exist. The site with the
+ * flash sale and the added site are presented only once.
  */
 record Topology(ClusterConfiguration cluster, int realSiteCount) {
+  static final int SALE_INDEX = 0;
+  static final int FILE_LOAD_INDEX = 2;
+
+  private static final int SINGLE_SITE_COUNT = 2;
   private static final String VIRTUAL_HOST_SUFFIX = ".invalid";
 
   static Topology fromCluster(ClusterConfiguration cluster) {
@@ -19,6 +25,7 @@ record Topology(ClusterConfiguration cluster, int realSiteCount) {
             .filter(
                 site -> !cluster.getProcess(site.primary()).getHost().endsWith(VIRTUAL_HOST_SUFFIX))
             .count();
+    Validation.checkRange("the number of real sites", realSiteCount, 6, cluster.sites().size());
     return new Topology(cluster, (int) realSiteCount);
   }
 
@@ -26,8 +33,24 @@ record Topology(ClusterConfiguration cluster, int realSiteCount) {
     return cluster.sites().size();
   }
 
+  /** Of ten real sites, this one has about the mean size. */
+  int getAddedIndex() {
+    return realSiteCount / 2;
+  }
+
   int getRealIndex(int siteIndex) {
-    return siteIndex % realSiteCount;
+    if (siteIndex < realSiteCount) {
+      return siteIndex;
+    }
+    int index = SALE_INDEX + 1 + (siteIndex - realSiteCount) % (realSiteCount - SINGLE_SITE_COUNT);
+    return index < getAddedIndex() ? index : index + 1;
+  }
+
+  /** Returns the index of a site among the clones of its real site. */
+  int getCloneIndex(int siteIndex) {
+    return siteIndex < realSiteCount
+        ? 0
+        : 1 + (siteIndex - realSiteCount) / (realSiteCount - SINGLE_SITE_COUNT);
   }
 
   ProcessConfiguration getMultiplier() {
@@ -40,7 +63,7 @@ record Topology(ClusterConfiguration cluster, int realSiteCount) {
 
   /** Of every 20 clones of a real site, one has the slowest link and five have the middle one. */
   LinkLimit getLink(int siteIndex) {
-    return switch (siteIndex / realSiteCount % 20) {
+    return switch (getCloneIndex(siteIndex) % 20) {
       case 7 -> new LinkLimit(120, 2);
       case 1, 6, 10, 15, 16 -> new LinkLimit(60, 10);
       default -> new LinkLimit(30, 50);

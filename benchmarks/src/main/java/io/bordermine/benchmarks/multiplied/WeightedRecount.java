@@ -94,6 +94,9 @@ record WeightedRecount(Topology topology, GeneratedBatches batches, BordermineCl
         }
       });
     }
+    if (resultsBySequence.isEmpty()) {
+      return;
+    }
     String site = Chain.formatSiteId(realIndex);
     Oracle oracle = new Oracle(Map.of(site, client.readLog(site, 1)), batches);
     long[] counts = new long[counter.getItemsets().size()];

@@ -158,7 +158,7 @@ final class BatchGenerator {
 
   private void addEventItems(SplittableRandom random) {
     switch (key.kind()) {
-      case REGULAR, FILE -> {}
+      case REGULAR, FILE, TILL -> {}
       case RELEASE -> {
         if (random.nextDouble() < RELEASE_ITEM_PROBABILITY) {
           addItem(Chain.MAX_ITEM_CODE);

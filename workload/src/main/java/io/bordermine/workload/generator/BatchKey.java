@@ -25,7 +25,9 @@ public record BatchKey(Kind kind, int siteIndex, int firstInterval, int interval
     /** Replaces a regular batch: one new item is in 60% of its baskets, beside 1,500 others. */
     RELEASE,
     /** Further regular baskets, which arrive as one file. */
-    FILE;
+    FILE,
+    /** One second of regular baskets at five times the average rate, and at least one basket. */
+    TILL;
 
     /**
      * Returns whether a site inserts one batch of this or another periodic kind in each interval.

@@ -15,6 +15,7 @@ public final class Chain {
   public static final int MAX_ITEM_CODE = Catalog.ITEM_COUNT + BatchGenerator.LAUNCH_ITEM_COUNT;
 
   private static final int SIZE_RATIO = 20;
+  private static final int TILL_RATE_FACTOR = 5;
   private static final int MAX_SITE_COUNT = 100_000;
   private static final long MAX_MEAN_SITE_BASKETS = 1_000_000_000;
   private static final int BULK_BATCH_BASKETS = 80_000;
@@ -138,9 +139,13 @@ public final class Chain {
     int divisor =
         switch (key.kind()) {
           case REGULAR, ROLLOUT, RELEASE, FILE -> WINDOW_INTERVALS;
+          case TILL -> WINDOW_INTERVALS * INTERVAL_SECONDS / TILL_RATE_FACTOR;
           case SALE -> 100 * BatchKey.EVENT_INTERVALS;
           case LAUNCH -> 25 * BatchKey.EVENT_INTERVALS;
         };
+    if (key.kind() == BatchKey.Kind.TILL) {
+      size = Math.max(size, divisor);
+    }
     return Math.toIntExact(size * endInterval / divisor - size * startInterval / divisor);
   }
 

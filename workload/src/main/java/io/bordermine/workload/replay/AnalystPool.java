@@ -23,13 +23,13 @@ public final class AnalystPool implements AutoCloseable {
   private final Scenario scenario;
   private final List<Analyst> analysts;
   private final List<SplittableRandom> randoms;
-  private final List<Request> scopedRequests;
   private final int retentionInterval;
   private final Queue<QuerySample> samples = new ConcurrentLinkedQueue<>();
   private final AtomicInteger warmQueryCount = new AtomicInteger();
   private final AtomicReference<BigDecimal> lowestAnswered = new AtomicReference<>(BigDecimal.ONE);
   private final CountDownLatch stop = new CountDownLatch(1);
   private CompletableFuture<?> running = CompletableFuture.allOf();
+  private List<Request> scopedRequests;
   private volatile double thinkTimeFactor = 1;
 
   public AnalystPool(
@@ -70,7 +70,14 @@ public final class AnalystPool implements AutoCloseable {
     return runQuery(0, Request.createPlain(support), false);
   }
 
-  void setThinkTimeFactor(double factor) {
+  /** Keeps a site that is not always a member out of the scopes of later {@link #startQueries}. */
+  public void excludeFromScopes(String site) {
+    if (!scopedRequests.isEmpty()) {
+      scopedRequests = Request.createScoped(scenario, List.of(site));
+    }
+  }
+
+  public void setThinkTimeFactor(double factor) {
     thinkTimeFactor = factor;
   }
 

@@ -57,10 +57,21 @@ final class FaultSchedule {
     return List.of(
         new Entry(Kind.OUTAGE, List.of(sites.absent()), outageStart, UNTIL_REPAIR),
         new Entry(
-            Kind.OUTAGE, sites.firstGroup(), outageStart, scenario.computeOffsetNanos(1.0 / 3)),
-        createEntry(scenario, Kind.OUTAGE, sites.secondGroup(), 1.0 / 3, 2.0 / 3),
+            Kind.OUTAGE,
+            sites.firstGroup(),
+            outageStart,
+            scenario.computeOffsetNanos(Timeline.DAY_FIRST_SITE_CHANGE)),
+        createEntry(
+            scenario,
+            Kind.OUTAGE,
+            sites.secondGroup(),
+            Timeline.DAY_FIRST_SITE_CHANGE,
+            Timeline.DAY_SECOND_SITE_CHANGE),
         new Entry(
-            Kind.OUTAGE, sites.firstGroup(), scenario.computeOffsetNanos(2.0 / 3), UNTIL_REPAIR),
+            Kind.OUTAGE,
+            sites.firstGroup(),
+            scenario.computeOffsetNanos(Timeline.DAY_SECOND_SITE_CHANGE),
+            UNTIL_REPAIR),
         new Entry(
             Kind.OUTAGE,
             List.of(sites.added()),

@@ -27,16 +27,22 @@ public record FaultSites(
 
   /** Prefers the largest sites of which 1% of the sites hold at most 1% of the baskets. */
   public static FaultSites selectSites(int siteCount) {
-    int offCount = Math.max(2, siteCount / 100);
     // Site 0 has the flash sale.
+    return selectSites(siteCount, 1);
+  }
+
+  /** The same, among the sites from {@code firstIndex} on. */
+  public static FaultSites selectSites(int siteCount, int firstIndex) {
+    int offCount = Math.max(2, siteCount / 100);
     Validation.checkArgument(
-        siteCount > 2 * offCount + 2,
-        "site faults need at least 7 sites, but --sites is " + siteCount);
+        siteCount - firstIndex >= 2 * offCount + 2,
+        "site faults need at least %d sites, but --sites is %d"
+            .formatted(firstIndex + 2 * offCount + 2, siteCount));
     Chain chain = new Chain(0, siteCount, siteCount * MEAN_SITE_SIZE);
     long maxOffBaskets = siteCount * MEAN_SITE_SIZE / 100;
     long maxSize = maxOffBaskets / offCount;
     List<Integer> indexes =
-        IntStream.range(1, siteCount)
+        IntStream.range(firstIndex, siteCount)
             .boxed()
             .sorted(
                 Comparator.comparing((Integer site) -> chain.getSiteSize(site) > maxSize)

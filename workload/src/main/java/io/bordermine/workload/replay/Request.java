@@ -43,10 +43,15 @@ public record Request(String label, BigDecimal support, Scope scope, Restriction
 
   /** Returns one query for each kind of scope. */
   static List<Request> createScoped(Scenario scenario) {
+    return createScoped(scenario, FaultSchedule.findAddedSite(scenario).stream().toList());
+  }
+
+  /** The same, with a group of sites that has none of {@code excludedSites}. */
+  static List<Request> createScoped(Scenario scenario, List<String> excludedSites) {
     List<String> sites =
         new ArrayList<>(
             IntStream.range(0, scenario.siteCount()).mapToObj(Chain::formatSiteId).toList());
-    FaultSchedule.findAddedSite(scenario).ifPresent(sites::remove);
+    sites.removeAll(excludedSites);
     Collections.shuffle(sites, new Random(scenario.seed()));
     Set<String> group =
         new TreeSet<>(sites.subList(0, Math.ceilDiv(sites.size(), SITE_GROUP_COUNT)));

@@ -69,7 +69,9 @@ public final class SiteWriter {
     firstEventInterval = Chain.WINDOW_INTERVALS + log.size();
     long nanos = System.nanoTime();
     for (LogEntry entry : log) {
-      updateWindow(batches.parseBatchId(site, entry.batchId()), entry.isInsert());
+      BatchKey key = batches.parseBatchId(site, entry.batchId());
+      updateWindow(key, entry.isInsert());
+      firstEventInterval = Math.max(firstEventInterval, key.firstInterval() + 1);
       WriteReply reply = new WriteReply(entry.sequence(), entry.basketCount(), false);
       history.addWrite(
           new Write(
@@ -111,7 +113,7 @@ public final class SiteWriter {
     for (long due = startNanos + (long) (random.nextDouble() * periodNanos);
         Tasks.waitUntil(due, stop);
         due += periodNanos) {
-      insertNextBatch(selectKind(due - originNanos));
+      insertNextBatch(selectKind(due - originNanos), 1);
       if (scenario.workload() == Scenario.Workload.ROLLOUT
           && due - startNanos >= scenario.computeOffsetNanos(Timeline.ROLLOUT_START)) {
         sendOperation(new BatchKey(BatchKey.Kind.ROLLOUT, siteIndex, nextInterval, 1), true);
@@ -126,14 +128,15 @@ public final class SiteWriter {
     Tasks.joinTask(events);
   }
 
-  /** Inserts the batch of the next 10-minute interval. {@code kind} must be periodic. */
-  public void insertNextBatch(BatchKey.Kind kind) {
-    applyOperation(new BatchKey(kind, siteIndex, nextInterval, 1), true);
+  /** Inserts the next 10-minute intervals as one batch. {@code kind} must be periodic. */
+  public void insertNextBatch(BatchKey.Kind kind, int intervalCount) {
+    applyOperation(new BatchKey(kind, siteIndex, nextInterval, intervalCount), true);
   }
 
-  /** Inserts the intervals of the next 24 hours as one batch. */
-  public void insertNextDay() {
-    applyOperation(BatchKey.createRegular(siteIndex, nextInterval, Chain.DAY_INTERVALS), true);
+  /** Inserts a batch of a {@code kind} that is not periodic. */
+  public void insertEventBatch(BatchKey.Kind kind, int intervalCount) {
+    sendOperation(new BatchKey(kind, siteIndex, firstEventInterval, intervalCount), true);
+    firstEventInterval += intervalCount;
   }
 
   /** Expires the oldest day now. Do not call it while {@link #streamBatches} runs. */

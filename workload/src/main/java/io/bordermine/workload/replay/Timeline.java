@@ -4,23 +4,25 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /** The times of the events in the timed part of a workload, as fractions of its duration. */
-final class Timeline {
+public final class Timeline {
   static final double SALE_START = 0.25;
   static final double SALE_EXPIRY_START = 0.75;
-  static final double LAUNCH_START = 0.5;
+  public static final double LAUNCH_START = 0.5;
   static final double ROLLOUT_START = 0.25;
 
   /** The fraction of the duration over which the batches of a sale or a launch are spread. */
-  static final double EVENT_LENGTH = 0.25;
+  public static final double EVENT_LENGTH = 0.25;
 
-  static final double DAY_EXPIRY = 0.05;
-  static final double DAY_FILE_LOAD = 0.12;
-  static final double DAY_SLOW_SITE = 0.2;
-  static final double DAY_DEAD_COPY = 0.28;
-  static final double DAY_ADDED_SITE = 0.42;
-  static final double DAY_PEAK = 0.8;
-  static final double DAY_LEADER_FAILURE = 0.85;
-  static final double DAY_PEAK_END = 0.95;
+  public static final double DAY_EXPIRY = 0.05;
+  public static final double DAY_FILE_LOAD = 0.12;
+  public static final double DAY_SLOW_SITE = 0.2;
+  public static final double DAY_DEAD_COPY = 0.28;
+  public static final double DAY_FIRST_SITE_CHANGE = 1.0 / 3;
+  public static final double DAY_ADDED_SITE = 0.42;
+  public static final double DAY_SECOND_SITE_CHANGE = 2.0 / 3;
+  public static final double DAY_PEAK = 0.8;
+  public static final double DAY_LEADER_FAILURE = 0.85;
+  public static final double DAY_PEAK_END = 0.95;
 
   /** Each power loss follows the start of its phase, which then has the queries in progress. */
   static final double SITE_POWER_LOSS = 0.02;

@@ -1,19 +1,26 @@
 package io.bordermine.workload.replay;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Formats the waits of queries, in total and by class. An error is an infinite wait. */
 public final class WaitTable {
   private static final int MAX_ERROR_LENGTH = 160;
   private static final int SLOWEST_QUERY_COUNT = 6;
+  private static final double SLOW_MILLIS = 2_000;
   private static final double MIN_STAGE_MILLIS = 50;
 
   private WaitTable() {}
@@ -61,28 +68,82 @@ public final class WaitTable {
     return text.toString();
   }
 
-  /** Lists the slowest queries with their send times after {@code startNanos} and their stages. */
-  public static String formatSlowestQueries(List<QuerySample> samples, long startNanos) {
-    return samples.stream()
-        .sorted(Comparator.comparingLong(sample -> sample.sentNanos() - sample.completedNanos()))
-        .limit(SLOWEST_QUERY_COUNT)
+  /**
+   * Formats a row for each phase, in the order of time, with the number of its queries above 2 s by
+   * their longest stage. A query belongs to the phase in which it was sent.
+   */
+  public static String formatPhases(List<QuerySample> samples) {
+    StringBuilder text = new StringBuilder();
+    sortBySendTime(samples)
+        .collect(groupingBy(QuerySample::phase, LinkedHashMap::new, toList()))
+        .forEach((phase, group) -> {
+          Map<String, Long> slowCounts =
+              group.stream()
+                  .filter(WaitTable::isSlow)
+                  .collect(groupingBy(WaitTable::findLongestStage, TreeMap::new, counting()));
+          text.append(formatRow("in " + phase, group).stripTrailing())
+              .append(slowCounts.isEmpty() ? "" : " " + slowCounts)
+              .append('\n');
+        });
+    return text.toString();
+  }
+
+  /**
+   * Lists every query above 2 s, and at least the slowest six, with its send time after {@code
+   * startNanos}, its stages and the phases at its start and end.
+   */
+  public static String formatSlowestQueries(
+      List<QuerySample> samples, long startNanos, LongFunction<String> getPhaseAt) {
+    long slowCount = samples.stream().filter(WaitTable::isSlow).count();
+    return sortBySendTime(
+            samples.stream()
+                .sorted(Comparator.comparingDouble(QuerySample::getExactMillis).reversed())
+                .limit(Math.max(SLOWEST_QUERY_COUNT, slowCount))
+                .toList())
         .map(sample ->
-            "  slow: %s at %.1f s took %.2f s: %s\n"
+            "  slow: %s at %.1f s took %.2f s in %s: %s\n"
                 .formatted(
                     sample.request().isPlain()
                         ? ThresholdMix.formatSupport(sample.request().support())
                         : sample.request().label(),
                     (sample.sentNanos() - startNanos) / 1e9,
                     (sample.completedNanos() - sample.sentNanos()) / 1e9,
+                    Stream.of(sample.phase(), getPhaseAt.apply(sample.completedNanos()))
+                        .distinct()
+                        .collect(joining(" to ")),
                     sample.error() == null ? formatStages(sample) : sample.error()))
         .collect(joining());
   }
 
+  private static Stream<QuerySample> sortBySendTime(List<QuerySample> samples) {
+    return samples.stream().sorted(Comparator.comparingLong(QuerySample::sentNanos));
+  }
+
+  private static boolean isSlow(QuerySample sample) {
+    return sample.getExactMillis() > SLOW_MILLIS;
+  }
+
+  /** Returns the coordinator's stages, and the rest of the wait, which only the client sees. */
+  private static Map<String, Double> splitWait(QuerySample sample) {
+    Map<String, Double> millis = new LinkedHashMap<>(sample.getStageMillis());
+    double reportedMillis = millis.values().stream().mapToDouble(Double::doubleValue).sum();
+    millis.put(
+        sample.repeated() ? "retrying" : "transit", sample.getExactLineMillis() - reportedMillis);
+    millis.put("download", sample.getExactMillis() - sample.getExactLineMillis());
+    return millis;
+  }
+
+  private static String findLongestStage(QuerySample sample) {
+    return sample.error() == null
+        ? Collections.max(splitWait(sample).entrySet(), Map.Entry.comparingByValue()).getKey()
+        : "failed";
+  }
+
   private static String formatStages(QuerySample sample) {
-    return sample.getStageMillis().entrySet().stream()
+    return splitWait(sample).entrySet().stream()
         .filter(stage -> stage.getValue() >= MIN_STAGE_MILLIS)
         .map(stage -> "%s %.2f".formatted(stage.getKey(), stage.getValue() / 1e3))
-        .collect(joining(", "));
+        .collect(joining(", ", "", sample.hasReachableLag() ? "; lagging" : ""));
   }
 
   private static String classifyRequest(Request request, BigDecimal lowestSupport) {

@@ -41,6 +41,22 @@ class ChainTest {
   }
 
   @Test
+  void tillBatchHasFiveSecondsOfBasketsAndIsNeverEmpty() {
+    Chain chain = new Chain(1, 10, 75_000_000);
+    for (int site = 0; site < chain.getSiteCount(); site++) {
+      int siteIndex = site;
+      IntSummaryStatistics counts =
+          IntStream.range(0, 120)
+              .map(second ->
+                  chain.countBaskets(new BatchKey(BatchKey.Kind.TILL, siteIndex, second, 1)))
+              .summaryStatistics();
+      assertTrue(counts.getMin() >= 1);
+      assertEquals(
+          Math.max(120, chain.countBaskets(BatchKey.createRegular(site, 0, 1))), counts.getSum());
+    }
+  }
+
+  @Test
   void writesFimiText() {
     Baskets baskets = Baskets.copyOf(List.of(new int[] {0, 9, 10, 99_999}, new int[] {100_000}));
     assertEquals("0 9 10 99999\n100000\n", new String(baskets.toFimiText(), US_ASCII));
