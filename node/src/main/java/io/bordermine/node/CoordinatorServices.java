@@ -49,7 +49,7 @@ public record CoordinatorServices(
     var engine = new MiningEngine(runtime, settings, store, replicator, context.metrics());
     engine.start();
     new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
-    var membership = new MembershipService(store, engine);
+    var membership = new MembershipService(store, engine, engine);
     membership.start();
     return new CoordinatorServices(store, engine, membership, sharedSettings);
   }

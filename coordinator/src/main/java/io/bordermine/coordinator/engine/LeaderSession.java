@@ -21,6 +21,7 @@ import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.standby.StandbyTiers;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.coordinator.engine.tiers.JoiningSites;
 import io.bordermine.coordinator.engine.tiers.Templates;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.coordinator.engine.tiers.TierManager;
@@ -67,6 +68,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final CutPublisher publisher;
   private final TierManager tiers;
   private final FrequentSetMonitor monitor;
+  final JoiningSites joiningSites;
   private final QuerySources sources;
   private final List<Execution> executions = new ArrayList<>();
   private final List<ThresholdWatch> watches = new ArrayList<>();
@@ -104,6 +106,7 @@ final class LeaderSession implements ChildRegistry.Listener {
             new VectorStore(context, replicator),
             this::refuseDemand);
     monitor = new FrequentSetMonitor(context, directory, dispatcher, tiers);
+    joiningSites = new JoiningSites(context, directory, dispatcher, prober, tiers);
     sources =
         new QuerySources(
             context,
@@ -136,6 +139,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     uncertainty = publisher.describeUncertainty();
     if (!previousSites.equals(Set.copyOf(directory.getSites()))) {
       tiers.updateSites();
+      joiningSites.applyVectors();
       monitor.reset();
       watches.forEach(ThresholdWatch::forgetAnswer);
       directory.getSites().forEach(previousSites::remove);
@@ -158,6 +162,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     closed = true;
     children.setListener(null);
     dispatcher.forgetCalls();
+    joiningSites.close();
     tiers.close();
     executions.forEach(Execution::close);
     executions.forEach(execution -> execution.getRequest().fail(error));
@@ -274,6 +279,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     uncertainty = publisher.describeUncertainty();
     tiers.collectProgress();
     advanceExecutions();
+    joiningSites.advancePreparations();
     tiers.advance(
         executions.stream()
             .flatMap(execution -> execution.getDemand().stream())
@@ -362,7 +368,15 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   private void announcePlans() {
-    ActivePlans plans = tiers.describePlans();
+    ActivePlans described = tiers.describePlans();
+    ActivePlans plans =
+        described.toBuilder()
+            .addAllPendingVersions(
+                joiningSites
+                    .streamVersionIds()
+                    .filter(id -> !described.getVersionsList().contains(id))
+                    .toList())
+            .build();
     if (!plans.equals(announcedPlans) || context.nanoTime() >= nextAnnouncementNanos) {
       announcedPlans = plans;
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();

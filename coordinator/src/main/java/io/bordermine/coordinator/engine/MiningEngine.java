@@ -4,6 +4,7 @@ import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SitePreparer;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Answers queries while this coordinator leads. A follower keeps its children connected and its
  * tiers current.
  */
-public final class MiningEngine implements QueryEngine {
+public final class MiningEngine implements QueryEngine, SitePreparer {
   private final NodeRuntime runtime;
   private final EngineSettings settings;
   private final ClusterStateStore store;
@@ -68,9 +69,30 @@ public final class MiningEngine implements QueryEngine {
   }
 
   private Optional<SiteAssignment> findAnnouncement(String site) {
-    return session == null
+    LeaderSession leader = session;
+    return leader == null
         ? Optional.empty()
-        : store.findAssignment(site).flatMap(session::addKnownPosition);
+        : store
+            .findAssignment(site)
+            .or(() -> leader.joiningSites.findAssignment(site))
+            .flatMap(leader::addKnownPosition);
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareSite(SiteAssignment assignment) {
+    CompletableFuture<Void> ready = new CompletableFuture<>();
+    runAsLeader(
+        leader -> {
+          var _ = leader.joiningSites.prepareSite(assignment).thenAccept(ready::complete);
+          children.sendAssignments();
+        },
+        ready::completeExceptionally);
+    return ready;
+  }
+
+  @Override
+  public void endPreparation(String site) {
+    runAsLeader(leader -> leader.joiningSites.endPreparation(site), _ -> {});
   }
 
   /** Starts accepting children and following the leadership. Any thread may call it. */

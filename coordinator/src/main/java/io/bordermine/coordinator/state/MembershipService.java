@@ -2,7 +2,9 @@ package io.bordermine.coordinator.state;
 
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SitePreparer;
 import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.coordinator.state.leadership.LeaderTerm;
 import io.bordermine.coordinator.state.membership.MembershipEditor;
 import io.bordermine.coordinator.state.membership.NodeReplacement;
 import io.bordermine.coordinator.state.membership.SiteChange;
@@ -15,16 +17,20 @@ import io.bordermine.coordinator.state.wire.SiteRecord;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +50,11 @@ public final class MembershipService {
   private final EventLoop loop;
   private final CoordinatorStore store;
   private final QueryEngine engine;
+  private final SitePreparer preparer;
+
+  /** By site id, the additions that wait for the site's counts. Confined to the event loop. */
+  private final Map<String, CompletableFuture<Void>> preparations = new HashMap<>();
+
   private volatile long leadershipStartNanos;
 
   /**
@@ -79,10 +90,11 @@ public final class MembershipService {
     }
   }
 
-  public MembershipService(CoordinatorStore store, QueryEngine engine) {
+  public MembershipService(CoordinatorStore store, QueryEngine engine, SitePreparer preparer) {
     this.loop = store.getLoop();
     this.store = store;
     this.engine = engine;
+    this.preparer = preparer;
     leadershipStartNanos = loop.nanoTime();
   }
 
@@ -96,13 +108,42 @@ public final class MembershipService {
     return changeMembership(_ -> StateChange.newBuilder());
   }
 
+  /** A retired site whose nodes run counts the tiers first, and is no member until then. */
   public CompletableFuture<Snapshot> addSite(SiteNodes nodes) {
-    return store
-        .changeMembers(nodes.site(), editor -> editor.addSite(nodes))
-        .thenCompose(_ -> createSnapshot());
+    Supplier<CompletableFuture<Void>> addition =
+        () -> store.changeMembers(nodes.site(), editor -> editor.addSite(nodes));
+    CompletableFuture<Void> added =
+        store.getState().findSite(nodes.site()).isPresent()
+                || store.getState().findRetirement(nodes.site()).isEmpty()
+            ? addition.get()
+            : store
+                .composeAsLeader(term -> prepareSite(nodes, term))
+                .thenCompose(_ -> addition.get())
+                .whenComplete((_, _) -> preparer.endPreparation(nodes.site()));
+    return added.thenCompose(_ -> createSnapshot());
+  }
+
+  private CompletableFuture<Void> prepareSite(SiteNodes nodes, LeaderTerm term) {
+    ClusterState state = store.getState();
+    ClusterState next = state.applyChange(new MembershipEditor(state, 0).addSite(nodes).build());
+    if (term.getLeaderState().possiblyStale() || next.getUncertainSites().contains(nodes.site())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    preparations.values().removeIf(CompletableFuture::isDone);
+    return preparations.computeIfAbsent(
+        nodes.site(),
+        site ->
+            preparer.prepareSite(term.describeLeadership(next.findAssignment(site).orElseThrow())));
   }
 
   public CompletableFuture<Snapshot> retireSite(String site) {
+    // An interrupted add-site must not take effect after this command.
+    loop.execute(() ->
+        Optional.ofNullable(preparations.remove(site))
+            .ifPresent(preparation ->
+                preparation.completeExceptionally(
+                    Validation.createError(
+                        "site " + site + " was retired while it was counting"))));
     return store
         .changeMembers(site, editor -> editor.retireSite(site))
         .thenCompose(_ -> createSnapshot());

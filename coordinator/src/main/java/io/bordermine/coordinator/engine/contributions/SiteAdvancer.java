@@ -400,6 +400,47 @@ public final class SiteAdvancer {
     return dispatcher.createCall(request.setAdvance(task), getScanRouting(), new ReplyHandler());
   }
 
+  /** Applies a reply that {@code site} has sent before it became a member. */
+  void applyStagedReply(Site site, PlanVersion version, VerifiedPosition position, Reply reply) {
+    applyReply(site, version, position, reply, Optional.empty(), 0);
+  }
+
+  private void applyReply(
+      Site site,
+      PlanVersion version,
+      VerifiedPosition verified,
+      Reply reply,
+      Optional<StoredForecast> offeredForecast,
+      long expectedBytes) {
+    SiteState from = counts.getContribution(site).getSummedState();
+    SitePosition position = verified.getPosition();
+    long basketCount =
+        counts.getSpace().scope().limitsBaskets()
+            ? reply.getRanges(0).getBasketCount()
+            : position.getBasketCount();
+    SiteState target = new SiteState(version, position, basketCount);
+    SiteVector forecast =
+        offeredForecast
+            .filter(offered -> offered.getId() == reply.getRanges(0).getForecastId())
+            .map(StoredForecast::getChanges)
+            .orElse(SiteVector.EMPTY);
+    SiteVector chunk =
+        vectors.saveReply(
+            tierId, StoredForms.encodeAdvance(site, from, target, verified), reply, forecast);
+    unappliedSites.add(site);
+    context.continueWith(
+        counts.applyAdvance(site, target, verified, reply, chunk, forecast),
+        _ -> {
+          pendingBytes -= expectedBytes;
+          unappliedSites.remove(site);
+          updateSite(site);
+        },
+        _ -> {});
+    if (!from.version().isEmpty() && !from.position().equals(position)) {
+      context.metrics().siteRefreshes().increment();
+    }
+  }
+
   private final class ReplyHandler implements Call.Handler {
     @Override
     public void onReply(Reply reply, List<Site> sites) {
@@ -410,38 +451,15 @@ public final class SiteAdvancer {
           .or(() ->
               site.verifySuccessor(from.position(), Positions.decode(reply.getRanges(0).getTo())))
           .ifPresentOrElse(
-              verified -> applyReply(site, advance, from, verified, reply), () -> updateSite(site));
-    }
-
-    private void applyReply(
-        Site site, Advance advance, SiteState from, VerifiedPosition verified, Reply reply) {
-      SitePosition position = verified.getPosition();
-      long basketCount =
-          counts.getSpace().scope().limitsBaskets()
-              ? reply.getRanges(0).getBasketCount()
-              : position.getBasketCount();
-      SiteState target = new SiteState(advance.version(), position, basketCount);
-      SiteVector forecast =
-          advance
-              .forecast()
-              .filter(offered -> offered.getId() == reply.getRanges(0).getForecastId())
-              .map(StoredForecast::getChanges)
-              .orElse(SiteVector.EMPTY);
-      SiteVector chunk =
-          vectors.saveReply(
-              tierId, StoredForms.encodeAdvance(site, from, target, verified), reply, forecast);
-      unappliedSites.add(site);
-      context.continueWith(
-          counts.applyAdvance(site, target, verified, reply, chunk, forecast),
-          _ -> {
-            pendingBytes -= advance.expectedBytes();
-            unappliedSites.remove(site);
-            updateSite(site);
-          },
-          _ -> {});
-      if (!from.version().isEmpty() && !from.position().equals(position)) {
-        context.metrics().siteRefreshes().increment();
-      }
+              verified ->
+                  applyReply(
+                      site,
+                      advance.version(),
+                      verified,
+                      reply,
+                      advance.forecast(),
+                      advance.expectedBytes()),
+              () -> updateSite(site));
     }
 
     @Override

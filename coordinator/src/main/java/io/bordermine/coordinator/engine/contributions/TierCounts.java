@@ -302,8 +302,11 @@ public final class TierCounts {
               sums -> vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
     }
     context.metrics().reportedCandidates().increment(VectorCodec.readSize(reply.getExcesses()));
+    // Queries wait for a site that catches up with the settled version.
     Executor workers =
-        base.isBefore(target.version()) && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES
+        settled.isBefore(target.version())
+                && base.isBefore(target.version())
+                && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES
             ? context.runtime().backgroundWorkers()
             : executor;
     return queue.submit(

@@ -98,6 +98,14 @@ public final class Site {
     followCopies();
   }
 
+  /**
+   * Returns whether {@code logged} has the history and the position that this site started from.
+   */
+  boolean continuesFrom(SiteDirective logged) {
+    return logged.getKnownEpoch().getHistoryId() == knownEpoch.getHistoryId()
+        && logged.getKnownPosition().equals(loggedDirective.getKnownPosition());
+  }
+
   public SiteEpoch getKnownEpoch() {
     return knownEpoch;
   }
@@ -274,6 +282,11 @@ public final class Site {
 
   public boolean canCount() {
     return !getCountingCopies().isEmpty();
+  }
+
+  /** Returns whether any node is heard, even one that does not serve. */
+  public boolean hasReachableNode() {
+    return getCopies().stream().anyMatch(this::isReachable);
   }
 
   public boolean hasBeenReachableFor(Duration duration) {

@@ -5,9 +5,11 @@ import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class SiteDirectory {
   /** The unreachable sites, and whether each can still count. */
   private final Map<Site, Boolean> unreachableSites = new LinkedHashMap<>();
 
+  private final Map<String, Site> joiningSites = new HashMap<>();
   private Membership membership = new Membership(0, List.of());
   private Map<String, Site> sitesByName = Map.of();
   private List<Site> sites = List.of();
@@ -51,6 +54,7 @@ public final class SiteDirectory {
               .orElse(SiteDirective.getDefaultInstance());
       Site site =
           findSite(member.site(), member.joinedVersion())
+              .or(() -> takeJoiningSite(member.site(), logged))
               .orElseGet(() -> new Site(loop, children, member, logged, changedSites::add));
       site.updateMember(member, logged);
       site.acceptVerified(state.published().getPosition(member.site()), 0);
@@ -61,6 +65,26 @@ public final class SiteDirectory {
     sites = List.copyOf(updated.values());
     unreachableSites.keySet().retainAll(Set.copyOf(sites));
     sites.forEach(this::updateReachability);
+  }
+
+  /** Returns an instance that can be asked now, and that becomes the member if the site joins. */
+  public Site addJoiningSite(SiteAssignment assignment) {
+    SiteDirective directive = assignment.getDirective();
+    var member = new Membership.Member(assignment.getSite(), 0);
+    Site site = new Site(loop, children, member, directive, changedSites::add);
+    site.acceptVerified(Positions.decode(directive.getKnownPosition()), 0);
+    joiningSites.put(site.getName(), site);
+    return site;
+  }
+
+  /** Returns false if {@code site} has become a member. */
+  public boolean removeJoiningSite(Site site) {
+    return joiningSites.remove(site.getName(), site);
+  }
+
+  private Optional<Site> takeJoiningSite(String name, SiteDirective logged) {
+    return Optional.ofNullable(joiningSites.get(name))
+        .filter(site -> site.continuesFrom(logged) && removeJoiningSite(site));
   }
 
   /** Records whether {@code site} is reachable. Silence raises no event, so call it regularly. */

@@ -157,6 +157,11 @@ public final class TierManager {
     }
   }
 
+  /** Logs the tiers' manifests, which must precede the replies that depend on them. */
+  void saveChanges() {
+    storage.saveChanges(tiers.values());
+  }
+
   public AbsentReports getAbsentReports() {
     return absentReports;
   }

@@ -1,0 +1,46 @@
+# A site counts before it joins
+
+## Problem
+
+An exact answer covers every member. An added site with a full window has to scan it for each tier and upload about a byte for each itemset, and every exact query waited for that: up to 22 s in the
+real day, and 25 of its 5,600 queries in the day's model. The budget for a p99 of 2 s is 55 slow queries.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Log the site as *pending*, and promote it with a second entry | Not built. It needs a new event type, two marks, a rule for an old disk that has only the first, and a state that every listing of sites must explain. |
+| Let it join at once, and hold it as a lagging site | No. It has no earlier counts, so its answers would be approximate, or would omit it. |
+| A shadow contribution in each tier, outside the sums | Not built. Its replies would enter the reply log, where a follower takes any reply from position 0 for a member's. |
+| **Fetch its replies into memory, then log the unchanged entry** | Built |
+
+## What stays true
+
+The site becomes a member with the one log entry that `add-site` has always written, and the command returns once that is confirmed. Before it, the site is retired: no answer names it, and its
+writes are durable but not counted. Every answer of the new membership version includes all of its acknowledged writes. A preparation is only a cache. It is dropped with the term, and the client's repeat starts another.
+
+| Decision | Why |
+|---|---|
+| The `Site` that was probed becomes the member, if its history and its retired position are those of the entry | The staged positions were verified from that position, as a member's would be |
+| Up to four rounds, until one takes at most 1 s | The first round is long, and the commits during it would otherwise be one large refresh that queries wait for |
+| The nodes get their directive during the preparation | Restarted nodes wait for a coordinator. The directive is the one that the entry would send. |
+| A new site gets no early directive | It would acknowledge writes although the command may still be refused. It also has no baskets to count. |
+| `retire-site` fails an open preparation | An interrupted `add-site` could otherwise take effect three minutes after the retirement |
+| No node heard, no probe answered in 15 s, or 3 minutes: the site joins as before | A local cluster starts the nodes after the command, and the command must end |
+
+The site's first reply was also added by the background threads, although queries wait for it. Only a step beyond the settled version now goes there, which helps a site that returns from an outage too.
+
+## Measurement
+
+`JoiningSiteTest`, in simulated time, which is deterministic: three coordinators, and a site whose vector takes about 6 s on its uplink.
+
+| Slowest exact query around `add-site` | Before | After |
+|---|---|---|
+| The nodes have kept running | 5.3 s | 0.16 s |
+| They have restarted | 5.7 s | 0.13 s |
+
+At full scale the leader still adds the deep vector when the site joins, which holds that tier's snapshots for as long as one vector takes to decode.
+
+## Not done
+
+A new site joins empty, and its first bulk load is then a large refresh like any other file load. To keep that from queries: add it, retire it, load it, and add it again.
