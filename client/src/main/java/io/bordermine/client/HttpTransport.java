@@ -27,6 +27,9 @@ final class HttpTransport implements AutoCloseable {
   private final @Nullable String token;
   private final List<URI> coordinatorUrls;
 
+  /** Of the node that has last accepted a request. */
+  private volatile String lastAuthority = "";
+
   HttpTransport(ClientSettings settings) {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
@@ -61,9 +64,14 @@ final class HttpTransport implements AutoCloseable {
       String authority = url.getAuthority();
       try (MonitoredExchange exchange =
           new MonitoredExchange(
-              httpClient, buildRequest(url, request), idleTimeout, () -> hasSuccessor(authority))) {
+              httpClient,
+              buildRequest(url, request),
+              idleTimeout,
+              authority.equals(lastAuthority),
+              () -> hasSuccessor(authority))) {
         HttpResponse<InputStream> response = exchange.awaitResponse();
         if (response.statusCode() / 100 == 2) {
+          lastAuthority = authority;
           onSuccess.accept(url.resolve("/"));
           boolean compressed = response.headers().allValues("Content-Encoding").contains("zstd");
           return exchange.readBody(compressed ? addDecompression(reader) : reader);

@@ -28,24 +28,35 @@ final class MonitoredExchange implements AutoCloseable {
 
   private static final Duration SUCCESSOR_CHECK_INTERVAL = Duration.ofMillis(200);
 
+  /** A leader usually sends its first line within this time, and then a heartbeat every 500 ms. */
+  private static final Duration EXPECTED_FIRST_LINE_DELAY = Duration.ofMillis(200);
+
+  private static final Duration EXPECTED_LINE_INTERVAL = Duration.ofMillis(600);
+  private static final Duration STREAM_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private final HttpClient httpClient;
+  private final boolean isKnownLeader;
   private final SuccessorCheck successorCheck;
   private final Future<HttpResponse<InputStream>> response;
   private final Thread watchdog;
   private volatile long waitStartNanos = System.nanoTime();
   private volatile boolean waiting = true;
   private volatile boolean timedOut;
+  private volatile boolean replaced;
 
   /** Asks the server's peers whether they have replaced it as their leader. */
   interface SuccessorCheck {
     boolean hasSuccessor() throws InterruptedException;
   }
 
+  /** {@code isKnownLeader} says that the server has accepted this client's last request. */
   MonitoredExchange(
       HttpClient httpClient,
       HttpRequest request,
       Duration idleTimeout,
+      boolean isKnownLeader,
       SuccessorCheck successorCheck) {
+    this.isKnownLeader = isKnownLeader;
     this.successorCheck = successorCheck;
     this.httpClient = httpClient;
     response = httpClient.sendAsync(trackUpload(request), BodyHandlers.ofInputStream());
@@ -100,7 +111,10 @@ final class MonitoredExchange implements AutoCloseable {
   }
 
   private IOException translateFailure(IOException failure) {
-    return timedOut ? new HttpTimeoutException("the node does not respond") : failure;
+    return timedOut
+        ? new HttpTimeoutException(
+            replaced ? "the node is silent, and another one leads" : "the node does not respond")
+        : failure;
   }
 
   private void monitorServer(HttpRequest request, Duration idleTimeout) {
@@ -109,14 +123,15 @@ final class MonitoredExchange implements AutoCloseable {
         idleTimeout.compareTo(HEALTH_CHECK_INTERVAL.plus(HEALTH_CHECK_TIMEOUT)) > 0;
     try {
       while (!timedOut) {
-        Thread.sleep(needsHealthCheck ? HEALTH_CHECK_INTERVAL : idleTimeout.dividedBy(10));
+        Thread.sleep(needsHealthCheck ? HEALTH_CHECK_INTERVAL : STREAM_CHECK_INTERVAL);
         long startNanos = waitStartNanos;
         long idleNanos = System.nanoTime() - startNanos;
         timedOut =
             waiting
-                && idleNanos > HEALTH_CHECK_INTERVAL.toNanos()
                 && (idleNanos > idleTimeout.toNanos()
-                    || (needsHealthCheck && !isResponding(request)))
+                    || (needsHealthCheck
+                        ? idleNanos > HEALTH_CHECK_INTERVAL.toNanos() && !isResponding(request)
+                        : isReplaced(idleNanos)))
                 && waiting
                 && waitStartNanos == startNanos;
       }
@@ -124,6 +139,17 @@ final class MonitoredExchange implements AutoCloseable {
     } catch (InterruptedException e) {
       // The exchange has ended.
     }
+  }
+
+  /** A client that has been idle since the election would otherwise wait for its whole timeout. */
+  private boolean isReplaced(long idleNanos) throws InterruptedException {
+    Duration expected = response.isDone() ? EXPECTED_LINE_INTERVAL : EXPECTED_FIRST_LINE_DELAY;
+    // A follower that is slow to redirect, as during a first handshake, also has a successor.
+    replaced =
+        (isKnownLeader || response.isDone())
+            && idleNanos > expected.toNanos()
+            && successorCheck.hasSuccessor();
+    return replaced;
   }
 
   private boolean isResponding(HttpRequest request) throws InterruptedException {

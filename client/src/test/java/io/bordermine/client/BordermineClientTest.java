@@ -29,6 +29,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class BordermineClientTest {
@@ -38,6 +40,9 @@ final class BordermineClientTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  /** Unless it is 0, every server gives this status to the question whether it leads. */
+  private volatile int leaderCheckStatus;
 
   @AfterEach
   void stopServers() {
@@ -111,6 +116,7 @@ final class BordermineClientTest {
 
   @Test
   void leavesALeaderWhoseHeartbeatsStop() throws IOException {
+    leaderCheckStatus = 503;
     String heartbeat = "{\"status\":\"heartbeat\"}\n";
     // This server still answers health checks.
     URI silent =
@@ -127,8 +133,33 @@ final class BordermineClientTest {
     assertEquals(List.of("exact"), statuses);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesASilentLeaderOnceAnotherOneLeads(boolean sendsHeaders) throws IOException {
+    leaderCheckStatus = 200;
+    URI silent =
+        startServer(
+            createReply(200, EXACT),
+            exchange -> {
+              if (sendsHeaders) {
+                exchange.sendResponseHeaders(200, 0);
+              }
+            });
+    List<String> failures = new CopyOnWriteArrayList<>();
+    try (BordermineClient client = createClient(silent, startServer(createReply(200, EXACT)))) {
+      BordermineClient observed =
+          client.withFailureListener(failure -> failures.add(failure.getMessage()));
+      assertTrue(observed.runQuery(Map.of(), _ -> {}).isExact());
+      assertTrue(observed.runQuery(Map.of("heartbeats", true), _ -> {}).isExact());
+    }
+    assertEquals(
+        List.of("the request to " + silent + "/ failed: the node is silent, and another one leads"),
+        failures);
+  }
+
   @Test
   void doesNotFollowRedirectToLeaderThatHasJustTimedOut() throws IOException {
+    leaderCheckStatus = 503;
     URI silent = startServer(exchange -> exchange.sendResponseHeaders(200, 0));
     URI follower =
         startServer(
@@ -358,6 +389,11 @@ final class BordermineClientTest {
     server.createContext(
         "/v1/",
         exchange -> {
+          if (leaderCheckStatus != 0 && exchange.getRequestMethod().equals("HEAD")) {
+            exchange.sendResponseHeaders(leaderCheckStatus, -1);
+            exchange.close();
+            return;
+          }
           requests.add(
               exchange.getRequestURI()
                   + " "

@@ -9,6 +9,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Threshold;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +42,10 @@ public record StatusEndpoint(
 
   public void handleStatus(Context context) throws InterruptedException, ExecutionException {
     Requests.rejectQueryParameters(context);
+    if (context.method().equals(HandlerType.HEAD)) {
+      // All waiting clients ask a new leader whether it leads.
+      return;
+    }
     EngineStatus status = ClientConnection.of(context).awaitResult(engine.getStatus());
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", router.localId()));
     reply.put("coordinatorUrls", new TreeMap<>(router.urlsById()));

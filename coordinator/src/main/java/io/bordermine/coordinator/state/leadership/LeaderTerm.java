@@ -38,6 +38,7 @@ public final class LeaderTerm {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration SETTINGS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SLOW_APPEND = Duration.ofMillis(500);
   private static final long ANY_MEMBERSHIP_VERSION = -1;
 
   private final EventLoop loop;
@@ -403,16 +404,27 @@ public final class LeaderTerm {
     witnesses.markChange(log.getState(), builder);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();
+    long startNanos = loop.nanoTime();
     Tasks.addCallbacks(
         log.appendChange(change),
         loop,
-        _ -> finishAppend(() -> confirmChange(change, results, publication)),
+        _ -> {
+          logIfSlow(Duration.ofNanos(loop.nanoTime() - startNanos));
+          finishAppend(() -> confirmChange(change, results, publication));
+        },
         error ->
             finishAppend(() -> {
               String message = "the coordinator state cannot be written: " + error.getMessage();
               LOGGER.warn("Term {}: {}", term, message);
               results.forEach(result -> failRequest(result, message));
             }));
+  }
+
+  /** Every answer waits for an entry, so this explains a long stage {@code answering}. */
+  private void logIfSlow(Duration duration) {
+    if (duration.compareTo(SLOW_APPEND) > 0) {
+      LOGGER.info("Term {}: an entry took {} ms to become durable", term, duration.toMillis());
+    }
   }
 
   private void finishAppend(Runnable completeRequests) {
