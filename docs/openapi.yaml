@@ -782,7 +782,7 @@ components:
     current: {name: current, in: query, schema: {type: boolean, default: false}}
     name: {name: name, in: path, required: true, schema: {type: string, maxLength: 100}}
     resultId: {name: resultId, in: path, required: true, schema: {type: string}}
-    format: {name: format, in: query, schema: {enum: [ndjson, csv, excel, parquet, arrow, table], default: ndjson}}
+    format: {name: format, in: query, schema: {enum: [ndjson, csv, excel, parquet, arrow, tree, table], default: ndjson}}
     offset: {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     names: {name: names, in: query, schema: {type: boolean, default: false}}

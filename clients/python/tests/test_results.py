@@ -65,6 +65,22 @@ def test_arrow_equals_parquet(
     assert table.schema.metadata[b"bordermine"] == expected.schema.metadata[b"bordermine"]
 
 
+def test_pyarrow_reads_the_tree(answer: Answer, cluster_directory: Path, tmp_path: Path) -> None:
+    path, output = f"/v1/results/{answer.result_id}", tmp_path / "tree.arrows"
+    options = ("--min-count=1", "--format=tree", "-o", output, "--cluster", cluster_directory)
+    run_command(ROOT / "bin/bordermine", "query", *options)
+    expected = list(map(json.loads, download_bytes(cluster_directory, path).splitlines()))
+    for body in (download_bytes(cluster_directory, path, format="tree"), output.read_bytes()):
+        tree = pyarrow.ipc.open_stream(body).read_all()
+        tree.validate(full=True)
+        rows: list[dict[str, Any]] = []
+        for row in tree.to_pylist():
+            parent_items = [] if row["parent"] == -1 else rows[row["parent"]]["items"]
+            rows.append({"items": sorted([*parent_items, row["item"]]), "count": row["count"]})
+        assert sorted(rows, key=lambda row: -row["count"]) == expected
+        assert len(body) < 5 * len(rows)
+
+
 def test_answer_and_frames_convert_to_arrow(answer: Answer, tmp_path: Path) -> None:
     table = answer.to_arrow()
     assert table.column_names == ["items", "count", "support"]

@@ -314,7 +314,23 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Downloads a whole result. After {@code RESULT_EXPIRED}, run the query again. */
   public ItemsetTable readResult(String resultId) {
-    return downloadResult(resultId, Map.of("format", "ndjson"), ResultParser::parseResult);
+    return downloadWholeResult(resultId, TreeParser::parseTree, ResultParser::parseResult);
+  }
+
+  /**
+   * Streams a whole result to {@code treeReader}, or as NDJSON to {@code ndjsonReader} if it has no
+   * tree: that of a filtered query, of a comparison, or of a release before 0.5.0.
+   */
+  public <T> T downloadWholeResult(
+      String resultId, ResponseReader<T> treeReader, ResponseReader<T> ndjsonReader) {
+    try {
+      return downloadResult(resultId, Map.of("format", "tree"), treeReader);
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT && e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
+        throw e;
+      }
+      return downloadResult(resultId, Map.of("format", "ndjson"), ndjsonReader);
+    }
   }
 
   /** Streams a result, selected and formatted by {@code parameters}, to {@code reader}. */

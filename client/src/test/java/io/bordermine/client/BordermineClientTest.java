@@ -219,6 +219,7 @@ final class BordermineClientTest {
     URI leader =
         startServer(
             createReply(200, EXACT),
+            createReply(400, "{\"error\":{\"code\":\"INVALID_ARGUMENT\",\"message\":\"no tree\"}}"),
             createReply(
                 200,
                 "{\"items\":[\"tea\"],\"count\":5000000000}\n{\"items\":[\"jam\",\"tea\"],\"count\":2}\n"));
@@ -239,7 +240,7 @@ final class BordermineClientTest {
       assertArrayEquals(new long[] {5_000_000_000L, 2}, table.counts());
     }
     assertEquals(List.of("a", "e"), resultIds);
-    assertEquals(4, requests.size());
+    assertEquals(5, requests.size());
     assertTrue(requests.stream().allMatch(request -> request.contains("Bearer token")));
   }
 

@@ -1,5 +1,7 @@
 package io.bordermine.export;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Validation;
 import io.bordermine.export.arrow.ArrowMessages;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,7 +21,9 @@ public enum OutputFormat {
    */
   EXCEL("text/csv; charset=utf-8"),
   PARQUET("application/vnd.apache.parquet"),
-  ARROW("application/vnd.apache.arrow.stream");
+  ARROW("application/vnd.apache.arrow.stream"),
+  /** Only {@link TreeEncoder} writes it, because it needs a whole result and not its columns. */
+  TREE("application/vnd.apache.arrow.stream");
 
   private final String contentType;
 
@@ -58,6 +62,7 @@ public enum OutputFormat {
       case NDJSON -> appendRows(first, output);
       case CSV, EXCEL -> RowEncoder.forCsv(first, this).writeRows(output);
       case PARQUET -> ParquetRows.writeRows(first, toKeyValues(metadata), output);
+      case TREE -> throw createTreeError();
       case ARROW -> {
         ArrowRows.writeSchema(first, toKeyValues(metadata), output);
         appendRows(first, output);
@@ -71,6 +76,11 @@ public enum OutputFormat {
     }
   }
 
+  public static BordermineException createTreeError() {
+    return Validation.createError(
+        "format tree has only all itemsets of a cluster's query without filters or topK, and takes no filter, page, order or names; use format arrow");
+  }
+
   static Map<String, String> toKeyValues(@Nullable String metadata) {
     return metadata == null ? Map.of() : Map.of("bordermine", metadata);
   }
@@ -80,13 +90,13 @@ public enum OutputFormat {
       case TABLE -> "# " + TextTable.escapeUnprintable(metadata) + "\n";
       case NDJSON -> "{\"metadata\":" + metadata + "}\n";
       case CSV, EXCEL -> "\"# " + RowEncoder.escapeForCsv(metadata) + "\"\n";
-      case PARQUET, ARROW -> "";
+      case PARQUET, ARROW, TREE -> "";
     };
   }
 
   /** Returns whether the output can start before all rows are known. */
   public boolean isAppendable() {
-    return this != TABLE && this != PARQUET;
+    return this != TABLE && this != PARQUET && this != TREE;
   }
 
   private void appendRows(ResultColumns columns, OutputStream output) throws IOException {
@@ -94,7 +104,7 @@ public enum OutputFormat {
       case NDJSON -> RowEncoder.forNdjson(columns).writeRows(output);
       case ARROW -> ArrowRows.writeRows(columns, output);
       case CSV, EXCEL -> RowEncoder.forCsv(columns, this).writeRows(false, output);
-      case TABLE, PARQUET -> throw new IllegalStateException(this + " is not appendable");
+      case TABLE, PARQUET, TREE -> throw new IllegalStateException(this + " is not appendable");
     }
   }
 }

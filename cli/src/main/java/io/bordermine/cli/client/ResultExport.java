@@ -8,6 +8,7 @@ import io.bordermine.client.QueryAnswer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.export.OutputFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -311,6 +312,7 @@ final class ResultExport {
     }
     String path = "/v1/results/" + resultId + type.getPathSuffix();
     if (type == RowType.ITEMSETS
+        && output.getFormat() != OutputFormat.TREE
         && !parameters.containsKey("sort")
         && !parameters.containsKey("order")) {
       Map<String, Object> ranked = new HashMap<>(allParameters);

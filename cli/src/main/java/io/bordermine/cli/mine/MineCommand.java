@@ -25,6 +25,7 @@ import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.reader.CatalogReader;
@@ -147,6 +148,9 @@ public final class MineCommand implements Runnable {
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, scope.getBaskets(), catalog, context);
     CatalogCoverage coverage = new CatalogCoverage(items.getItems());
+    if (outputOptions.getFormat() == OutputFormat.TREE) {
+      throw OutputFormat.createTreeError();
+    }
     scope.readBaskets(
         inputOptions.createReaders(files, context),
         batch -> {

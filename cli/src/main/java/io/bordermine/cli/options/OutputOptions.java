@@ -27,7 +27,7 @@ public final class OutputOptions {
       names = "--format",
       paramLabel = "FORMAT",
       description =
-          "table, ndjson, csv, excel (CSV for Excel), parquet or arrow. Default: the extension of --output, or table.")
+          "table, ndjson, csv, excel (CSV for Excel), parquet, arrow or tree. Default: the extension of --output, or table.")
   private @Nullable OutputFormat format;
 
   @Option(

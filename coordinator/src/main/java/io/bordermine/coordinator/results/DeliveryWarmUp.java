@@ -1,10 +1,14 @@
 package io.bordermine.coordinator.results;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.Widening;
+import io.bordermine.export.TreeEncoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -27,6 +31,7 @@ public final class DeliveryWarmUp {
   private static final int ITEM_COUNT = 300;
   private static final int ITEMSET_COUNT = 20_000;
   private static final long MIN_COUNT = 1 << 16;
+  private static final long MAX_COUNT = 1 << 20;
   private static final int REPEAT_COUNT = 100;
 
   private DeliveryWarmUp() {}
@@ -45,7 +50,11 @@ public final class DeliveryWarmUp {
     Plan plan = createPlan(random);
     var writer = new SharedNdjsonWriter(0);
     for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
-      long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
+      long[] counts = random.longs(plan.size(), 1, MAX_COUNT).toArray();
+      counts[Plan.ROOT] = MAX_COUNT;
+      for (int index = 1; index < counts.length; index++) {
+        counts[index] = Math.min(counts[index], counts[plan.getParent(index)]);
+      }
       boolean exact = repeat % 2 == 0;
       var snapshot = new CountSnapshot(plan, counts, counts, exact ? counts : counts.clone());
       // Nothing is spilled, so the path is not used.
@@ -53,21 +62,21 @@ public final class DeliveryWarmUp {
       var countStorage = new BlockStorage(Path.of(""), new RetentionBudget(0, Path.of("")));
       var sorted =
           new SortedSnapshot(
-              storage, countStorage, new IncludedItems(snapshot.getItemNames(), List.of()));
+              snapshot,
+              storage,
+              countStorage,
+              new IncludedItems(snapshot.getItemNames(), List.of()));
       try {
         sorted.deferRows(snapshot, counts).packColumns();
         var prefix =
             new SortedSnapshot.Prefix(
-                sorted, snapshot.countItemsets(MIN_COUNT, Long.MAX_VALUE), MIN_COUNT);
-        writer.writeRows(
+                sorted, snapshot.countItemsets(MIN_COUNT, Long.MAX_VALUE), MIN_COUNT, IntList.of());
+        var rows =
             new ResultRows(
-                    sorted.getItemNames(),
-                    prefix,
-                    List.of(),
-                    exact,
-                    Widening.NONE,
-                    new Disclosure(2))
-                .getPage(0, Integer.MAX_VALUE, Runnable::run),
+                sorted.getItemNames(), prefix, List.of(), exact, Widening.NONE, new Disclosure(2));
+        TreeEncoder.encodeBatch(requireNonNull(rows.findSnapshotTree()).readBatch(0), 0);
+        writer.writeRows(
+            rows.getPage(0, Integer.MAX_VALUE, Runnable::run),
             true,
             Runnable::run,
             OutputStream.nullOutputStream());

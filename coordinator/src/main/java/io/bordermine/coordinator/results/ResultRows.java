@@ -2,6 +2,9 @@ package io.bordermine.coordinator.results;
 
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.core.result.SnapshotTree;
 import io.bordermine.core.result.Widening;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -62,8 +65,18 @@ public record ResultRows(
   public Iterator<ItemsetTable> iterator() {
     return blocks().stream()
         .map(block -> block.readRows(itemNames, !exact))
-        .map(table -> exact ? table : disclosure.maskTable(widening.widenTable(table)))
+        .map(this::adjustCounts)
         .iterator();
+  }
+
+  private ItemsetTable adjustCounts(ItemsetTable table) {
+    return exact ? table : disclosure.maskTable(widening.widenTable(table));
+  }
+
+  /** Returns the tree of all rows, if they can still be read from their snapshot. */
+  public @Nullable ItemsetTree findSnapshotTree() {
+    ItemsetListing listing = prefix == null ? null : prefix.findListing(exact);
+    return listing == null ? null : new SnapshotTree(listing, this::adjustCounts);
   }
 
   /** Reads {@code rows} in the given order, and decodes only the blocks that have one. */

@@ -11,6 +11,7 @@ import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.Widening;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -230,7 +231,8 @@ public final class ResultStore implements AutoCloseable {
       var rows =
           new ResultRows(
               sorted.getItemNames(),
-              new SortedSnapshot.Prefix(sorted, rowCount, listing.minEstimate()),
+              new SortedSnapshot.Prefix(
+                  sorted, rowCount, listing.minEstimate(), IntList.of(listing.extraIndexes())),
               sorted.storeItemsets(
                   snapshot,
                   snapshot.sortIndexes(listing.extraIndexes()),
@@ -480,7 +482,7 @@ public final class ResultStore implements AutoCloseable {
     if (sorted != null && isRetained(sorted)) {
       addReferences(sorted.getStorages(), 1);
     } else {
-      sorted = new SortedSnapshot(createStorage(), createStorage(), includedItems);
+      sorted = new SortedSnapshot(snapshot, createStorage(), createStorage(), includedItems);
       sortedSnapshots.put(snapshot, sorted);
     }
     return sorted;

@@ -3,6 +3,9 @@ package io.bordermine.coordinator.results;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored rows of one {@link CountSnapshot}, by descending estimate. The result at a threshold
- * is a prefix, and a lower threshold appends only the rows that it adds. It does not refer to the
- * snapshot, whose arrays can then be collected. Once it has a {@link PackedSnapshot}, rows are
+ * is a prefix, and a lower threshold appends only the rows that it adds. It refers only weakly to
+ * the snapshot, whose arrays can then be collected. Once it has a {@link PackedSnapshot}, rows are
  * stored only when they are read, and may be discarded again.
  */
 final class SortedSnapshot {
+  private final WeakReference<CountSnapshot> original;
   private final BlockStorage rowStorage;
   private final BlockStorage countStorage;
   private final IncludedItems includedItems;
@@ -33,8 +37,21 @@ final class SortedSnapshot {
     static final StoredRows NONE = new StoredRows(List.of(), 0, Long.MAX_VALUE);
   }
 
-  /** The first {@code rowCount} rows, which are those with at least {@code minEstimate}. */
-  record Prefix(SortedSnapshot snapshot, int rowCount, long minEstimate) {
+  /**
+   * The first {@code rowCount} rows, which are those with at least {@code minEstimate}.
+   *
+   * @param extraIndexes the plan indexes of the result's rows after this prefix
+   */
+  record Prefix(SortedSnapshot snapshot, int rowCount, long minEstimate, IntList extraIndexes) {
+    /** Returns null if only the stored rows remain. */
+    @Nullable ItemsetListing findListing(boolean exact) {
+      PackedSnapshot packed = snapshot.packed;
+      CountSnapshot counts = packed == null ? snapshot.original.get() : packed.readSnapshot();
+      return counts == null
+          ? null
+          : new ItemsetListing(counts, minEstimate, extraIndexes.toIntArray(), exact);
+    }
+
     /** Returns the blocks of the first {@code limit} rows, and stores them if necessary. */
     List<RowBlock> readBlocks(int limit, Executor executor) {
       int neededCount = Math.min(rowCount, limit);
@@ -52,7 +69,12 @@ final class SortedSnapshot {
     }
   }
 
-  SortedSnapshot(BlockStorage rowStorage, BlockStorage countStorage, IncludedItems includedItems) {
+  SortedSnapshot(
+      CountSnapshot snapshot,
+      BlockStorage rowStorage,
+      BlockStorage countStorage,
+      IncludedItems includedItems) {
+    original = new WeakReference<>(snapshot);
     this.rowStorage = rowStorage;
     this.countStorage = countStorage;
     this.includedItems = includedItems;

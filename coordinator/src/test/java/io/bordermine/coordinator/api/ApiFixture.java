@@ -245,6 +245,13 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
     return sendRequest("GET", target, "");
   }
 
+  byte[] readBytes(String target) throws Exception {
+    var response = client.send(createRequest("GET", target, ""), BodyHandlers.ofByteArray());
+    assertEquals(
+        200, response.statusCode(), () -> new String(response.body(), StandardCharsets.UTF_8));
+    return response.body();
+  }
+
   HttpResponse<InputStream> openDownload(String target, String acceptEncoding) throws Exception {
     var request =
         HttpRequest.newBuilder(getUrl().resolve(target)).header("Accept-Encoding", acceptEncoding);

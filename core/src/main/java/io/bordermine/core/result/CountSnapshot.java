@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counts of all itemsets of a plan at one cut. Answers that hold the same instance share their
@@ -138,6 +139,20 @@ public final class CountSnapshot {
     return ~((value - minimum) | (maximum - value)) >>> (Long.SIZE - 1);
   }
 
+  /** Returns a bitmap of the plan indexes with an estimate of at least {@code minEstimate}. */
+  long[] selectBits(long minEstimate) {
+    long[] words = new long[Math.ceilDiv(plan.size(), Long.SIZE)];
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      int start = wordIndex * Long.SIZE;
+      long word = 0;
+      for (int index = Math.min(plan.size(), start + Long.SIZE) - 1; index >= start; index--) {
+        word = word << 1 | (minEstimate - 1 - estimates[index]) >>> (Long.SIZE - 1);
+      }
+      words[wordIndex] = word;
+    }
+    return words;
+  }
+
   /** Returns the plan indexes with an estimate in the inclusive range, in result order. */
   public int[] selectIndexes(long minEstimate, long maxEstimate) {
     int[] indexes = new int[countItemsets(minEstimate, maxEstimate)];
@@ -181,17 +196,13 @@ public final class CountSnapshot {
     for (int row = 0; row < indexes.length; row++) {
       offsets[row + 1] += offsets[row];
     }
-    long[] counts = gatherValues(estimates, indexes);
+    long[] counts = gatherEstimates(indexes);
     return new ItemsetTable(
         order.names(),
         offsets,
         mergeLevels(levels, offsets),
         counts,
-        withBounds && hasBounds
-            ? new ItemsetTable.Bounds(
-                gatherBounds(lowerBounds, indexes, counts),
-                gatherBounds(upperBounds, indexes, counts))
-            : null);
+        withBounds ? gatherBounds(indexes, counts) : null);
   }
 
   /** Replaces each node by its parent, and returns the ranks of the nodes' items. */
@@ -248,6 +259,14 @@ public final class CountSnapshot {
     items[start + length] = largest;
   }
 
+  /** Takes the estimates of {@code indexes}, and returns null if those are all bounds too. */
+  ItemsetTable.@Nullable Bounds gatherBounds(int[] indexes, long[] counts) {
+    return hasBounds
+        ? new ItemsetTable.Bounds(
+            gatherBounds(lowerBounds, indexes, counts), gatherBounds(upperBounds, indexes, counts))
+        : null;
+  }
+
   /** Few rows have a width, and each read of another column is a cache miss. */
   private long[] gatherBounds(long[] bounds, int[] indexes, long[] counts) {
     long[] gathered = counts.clone();
@@ -259,10 +278,10 @@ public final class CountSnapshot {
     return gathered;
   }
 
-  private static long[] gatherValues(long[] values, int[] indexes) {
+  long[] gatherEstimates(int[] indexes) {
     long[] gathered = new long[indexes.length];
     for (int row = 0; row < indexes.length; row++) {
-      gathered[row] = values[indexes[row]];
+      gathered[row] = estimates[indexes[row]];
     }
     return gathered;
   }

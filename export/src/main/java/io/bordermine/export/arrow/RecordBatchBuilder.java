@@ -48,6 +48,23 @@ public final class RecordBatchBuilder {
     addBuffer(encodeBytes(Long.BYTES * values.length, bytes -> bytes.asLongBuffer().put(values)));
   }
 
+  /** Adds several columns, of which equal ones refer to the same bytes of the body. */
+  public void addLongColumns(List<long[]> columns) {
+    int firstBuffer = buffers.size();
+    for (int index = 0; index < columns.size(); index++) {
+      int equalIndex = 0;
+      while (!Arrays.equals(columns.get(equalIndex), columns.get(index))) {
+        equalIndex++;
+      }
+      if (equalIndex == index) {
+        addLongs(columns.get(index));
+      } else {
+        addNode(rowCount);
+        buffers.add(buffers.get(firstBuffer + 2 * equalIndex + 1));
+      }
+    }
+  }
+
   public void addDoubles(double[] values) {
     addNode(rowCount);
     addBuffer(

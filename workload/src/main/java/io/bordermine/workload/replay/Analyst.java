@@ -3,6 +3,7 @@ package io.bordermine.workload.replay;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.ResponseReader;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.workload.history.ReceivedAnswer;
@@ -77,7 +78,9 @@ final class Analyst implements AutoCloseable {
     if (features.heartbeats()) {
       fields.put("heartbeats", true);
     }
-    AnswerRecorder recorder = new AnswerRecorder(retention != Retention.HEADERS);
+    AnswerRecorder recorder =
+        new AnswerRecorder(
+            retention != Retention.HEADERS, features.treeResults() && !request.hasFilters());
     String phase = phaseName.get();
     repeated = false;
     long sentNanos = System.nanoTime();
@@ -120,12 +123,14 @@ final class Analyst implements AutoCloseable {
   /** The answers of one query. */
   private final class AnswerRecorder {
     private final boolean retain;
+    private final boolean prefersTree;
     private final List<CompletableFuture<ReceivedAnswer>> answers = new ArrayList<>();
     private final CountDownLatch completed = new CountDownLatch(1);
     private boolean streamEnded;
 
-    AnswerRecorder(boolean retain) {
+    AnswerRecorder(boolean retain, boolean prefersTree) {
       this.retain = retain;
+      this.prefersTree = prefersTree;
     }
 
     void addAnswer(QueryAnswer line, boolean last) {
@@ -162,10 +167,10 @@ final class Analyst implements AutoCloseable {
     }
 
     List<Chunk> downloadResult(QueryAnswer line) {
-      return client.downloadResult(
-          line.resultId(),
-          Map.of("format", "ndjson"),
-          retain ? spool::readBody : spool::discardBody);
+      ResponseReader<List<Chunk>> reader = retain ? spool::readBody : spool::discardBody;
+      return prefersTree
+          ? client.downloadWholeResult(line.resultId(), reader, reader)
+          : client.downloadResult(line.resultId(), Map.of("format", "ndjson"), reader);
     }
 
     private ReceivedAnswer downloadEarlierAnswer(ReceivedAnswer answer) {

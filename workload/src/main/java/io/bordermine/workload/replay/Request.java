@@ -89,6 +89,10 @@ public record Request(String label, BigDecimal support, Scope scope, Restriction
         : new Threshold.MinCount(1);
   }
 
+  boolean hasFilters() {
+    return !restriction.equals(Restriction.NONE);
+  }
+
   Map<String, Object> toFields() {
     Map<String, Object> fields = new HashMap<>();
     if (restriction.topK() == Restriction.UNLIMITED) {

@@ -3,7 +3,9 @@ package io.bordermine.workload.replay;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.bordermine.client.ResultParser;
+import io.bordermine.client.TreeParser;
 import io.bordermine.core.ItemsetTable;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,6 +30,9 @@ import java.util.zip.CRC32C;
 final class ResultSpool {
   private static final int CHUNK_BYTES = 1 << 18;
   private static final int COMPRESSION_LEVEL = -1;
+
+  /** The start of an Arrow stream, which no UTF-8 text has. */
+  private static final int FIRST_TREE_BYTE = 0xff;
 
   private final Deque<byte[]> freeChunks = new ConcurrentLinkedDeque<>();
   private final Map<String, CompletableFuture<Path>> files = new ConcurrentHashMap<>();
@@ -93,8 +98,11 @@ final class ResultSpool {
   }
 
   private static ItemsetTable readFile(Path file) {
-    try (InputStream input = new ZstdInputStream(Files.newInputStream(file))) {
-      return ResultParser.parseResult(input);
+    try (var input = new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file)))) {
+      input.mark(1);
+      boolean isTree = input.read() == FIRST_TREE_BYTE;
+      input.reset();
+      return isTree ? TreeParser.parseTree(input) : ResultParser.parseResult(input);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

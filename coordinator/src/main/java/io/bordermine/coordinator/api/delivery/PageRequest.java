@@ -70,6 +70,16 @@ public record PageRequest(
         catalog);
   }
 
+  /** Returns whether this request is for all rows of {@code result}, with all their subsets. */
+  public boolean selectsWholeTree(Result result) {
+    return findStoredMatches(result) != null
+        && result.view().keepsAll()
+        && result.subsetSource() == null
+        && offset == 0
+        && limit == Integer.MAX_VALUE
+        && !includeNames;
+  }
+
   /** Returns the matching rows before paging, if {@code result} has stored them in this order. */
   @Nullable ResultRows findStoredMatches(Result result) {
     if (result.base() != null

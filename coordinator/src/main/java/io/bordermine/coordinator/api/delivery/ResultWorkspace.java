@@ -12,6 +12,7 @@ import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.coordinator.results.SharedNdjsonWriter;
+import io.bordermine.coordinator.results.SharedTreeWriter;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
@@ -24,11 +25,14 @@ import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.RuleTable;
+import io.bordermine.core.analysis.TableTree;
 import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.core.result.ItemsetTree;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
@@ -71,6 +75,7 @@ public final class ResultWorkspace {
   private final Cache<Result, FrequentItemsets> tables;
   private final Cache<OrderKey, SortedRows> orders;
   private final SharedNdjsonWriter ndjsonWriter;
+  private final SharedTreeWriter treeWriter;
   private final FairScheduler blockScheduler;
   private final FairScheduler analysisScheduler;
 
@@ -92,6 +97,7 @@ public final class ResultWorkspace {
             (key, sorted) ->
                 key.estimateByteCount() + (sorted.rows().length + 256L) * Integer.BYTES);
     ndjsonWriter = new SharedNdjsonWriter(memoryBytes / 24);
+    treeWriter = new SharedTreeWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
         Executors.newCachedThreadPool(Thread.ofPlatform().name("result-", 0).daemon().factory());
@@ -171,6 +177,21 @@ public final class ResultWorkspace {
 
     public void writeNdjson(ResultRows rows, boolean zstd, OutputStream output) throws IOException {
       ndjsonWriter.writeRows(rows, zstd, getExecutor(), output);
+    }
+
+    /** Writes all rows of {@code result}, which has neither a view nor a base. */
+    public void writeTree(Result result, @Nullable String metadata, OutputStream output)
+        throws IOException {
+      BacklogLimit.DOWNLOADS.awaitAdmission(this::getBacklog, result.rows()::getRowCount, () -> {});
+      reserveBytes(SharedTreeWriter.estimateBytes(result.rows()));
+      treeWriter.writeTree(result, () -> buildTree(result), metadata, getExecutor(), output);
+    }
+
+    private ItemsetTree buildTree(Result result) {
+      return blockScheduler
+          .runInTurn(
+              connection.getClientId(), () -> Optional.ofNullable(result.rows().findSnapshotTree()))
+          .orElseGet(() -> analyzeResult(result, 0, all -> new TableTree(all.getSource())));
     }
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */

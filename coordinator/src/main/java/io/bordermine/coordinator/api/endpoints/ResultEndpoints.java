@@ -118,6 +118,16 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
       ResultWorkspace.Session session = download.session;
       Result result = download.getResult();
       ObjectNode description = download.findDescription();
+      if (request.format() == OutputFormat.TREE) {
+        if (!request.selectsWholeTree(result) || download.readDescription().has("item")) {
+          throw OutputFormat.createTreeError();
+        }
+        int rowCount = result.rows().getRowCount();
+        context.header("X-Total-Count", Integer.toString(rowCount));
+        session.writeTree(
+            result, formatMetadata(description, rowCount), openResponse(context, request.format()));
+        return;
+      }
       ResultWorkspace.Page page = session.browsePage(result, request);
       String metadata = formatMetadata(description, page.matchCount());
       context.header("X-Total-Count", Integer.toString(page.matchCount()));

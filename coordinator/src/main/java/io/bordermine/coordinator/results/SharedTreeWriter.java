@@ -1,0 +1,98 @@
+package io.bordermine.coordinator.results;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.export.TreeEncoder;
+import io.bordermine.export.arrow.ArrowMessages;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a result as a tree, encoding its batches in parallel. Downloads of equal rows share the
+ * batches. The encoding does not wait for the client, so a slow one keeps no snapshot on the heap.
+ */
+public final class SharedTreeWriter {
+  private static final long BYTES_PER_EXACT_ROW = 5;
+  private static final long BYTES_PER_APPROXIMATE_ROW = 12;
+  private static final int OVERHEAD_BYTES = 1024;
+
+  /** A tree is useful only while its cut is current. */
+  private static final Duration LIFETIME = Duration.ofSeconds(10);
+
+  private record Key(ResultRows rows, long unlistedUpperBound) {}
+
+  private final AsyncCache<Key, List<CompletableFuture<byte[]>>> messages;
+
+  public SharedTreeWriter(long cacheBytes) {
+    messages =
+        Caffeine.newBuilder()
+            .maximumWeight(cacheBytes)
+            .weigher((Key key, List<CompletableFuture<byte[]>> _) ->
+                Math.clamp(estimateBytes(key.rows()), 0, Integer.MAX_VALUE))
+            .expireAfterWrite(LIFETIME)
+            .scheduler(Scheduler.systemScheduler())
+            .buildAsync();
+  }
+
+  /** Estimates the heap that a download holds while its client does not read. */
+  public static long estimateBytes(ResultRows rows) {
+    return OVERHEAD_BYTES
+        + rows.getRowCount() * (rows.exact() ? BYTES_PER_EXACT_ROW : BYTES_PER_APPROXIMATE_ROW);
+  }
+
+  /** Calls {@code builder}, on this thread, unless another download has encoded the same rows. */
+  public void writeTree(
+      Result result,
+      Supplier<ItemsetTree> builder,
+      @Nullable String metadata,
+      Executor executor,
+      OutputStream output)
+      throws IOException {
+    ResultRows rows = result.rows();
+    var key = new Key(rows, rows.exact() ? 0 : result.unlistedUpperBound());
+    var created = new CompletableFuture<List<CompletableFuture<byte[]>>>();
+    var existing = messages.asMap().putIfAbsent(key, created);
+    // The failure of another download may concern only its client.
+    List<CompletableFuture<byte[]>> parts = existing == null ? null : existing.join();
+    if (parts == null) {
+      try {
+        parts = startEncoding(builder.get(), key, executor);
+      } finally {
+        // The cache removes a future that completes with null.
+        created.complete(parts);
+      }
+    }
+    output.write(TreeEncoder.encodeSchema(rows.exact(), metadata));
+    for (CompletableFuture<byte[]> part : parts) {
+      output.write(part.join());
+    }
+    ArrowMessages.writeEndOfStream(output);
+  }
+
+  /** Each batch starts after an earlier one, so that a large tree does not fill the queue. */
+  private static List<CompletableFuture<byte[]>> startEncoding(
+      ItemsetTree tree, Key key, Executor executor) {
+    List<CompletableFuture<byte[]>> parts = new ArrayList<>();
+    parts.add(CompletableFuture.completedFuture(TreeEncoder.encodeItems(tree.getItemNames())));
+    for (int index = 0; index < tree.getBatchCount(); index++) {
+      int batchIndex = index;
+      parts.add(
+          parts
+              .get(Math.max(0, parts.size() - Pipeline.WINDOW_SIZE))
+              .thenApplyAsync(
+                  _ ->
+                      TreeEncoder.encodeBatch(tree.readBatch(batchIndex), key.unlistedUpperBound()),
+                  executor));
+    }
+    return parts;
+  }
+}

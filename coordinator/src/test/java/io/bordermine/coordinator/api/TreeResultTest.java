@@ -1,0 +1,221 @@
+package io.bordermine.coordinator.api;
+
+import static io.bordermine.coordinator.api.ApiFixture.createAnswer;
+import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.ResultParser;
+import io.bordermine.client.TreeParser;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.runtime.security.Token;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares {@code format=tree}, as the Java client reads it, with NDJSON. */
+@Timeout(120)
+final class TreeResultTest {
+  private static final int ITEM_COUNT = 17;
+  private static final long BASKET_COUNT = 5_000_000_000L;
+  private static final Plan PLAN = createPlan();
+
+  @AutoClose private final ApiFixture api;
+  private final Random random = new Random(1);
+
+  TreeResultTest(@TempDir Path directory) throws Exception {
+    api = ApiFixture.startSecured(directory, QueryApi.Limits.createDefault());
+  }
+
+  /** Returns all subsets of the items, whose names are not in the order of their ids. */
+  private static Plan createPlan() {
+    IntArrayList items = IntArrayList.toList(IntStream.range(-1, ITEM_COUNT));
+    LongArrayList keys = new LongArrayList();
+    for (int parent = 1; parent < items.size(); parent++) {
+      for (int item = 0; item < items.getInt(parent); item++) {
+        keys.add(Plan.createKey(parent, item));
+        items.add(item);
+      }
+    }
+    List<String> names =
+        IntStream.range(0, ITEM_COUNT).mapToObj(id -> "\"é" + id * 7 % ITEM_COUNT).toList();
+    return Plan.EMPTY.extend(new PlanDelta(0, names, keys.toLongArray(), new int[0]));
+  }
+
+  /** Each item halves the count up to three times, so there are many ties, also with parents. */
+  private long[] createMonotoneCounts() {
+    int[] shifts = random.ints(ITEM_COUNT, 0, 4).toArray();
+    long[] counts = new long[PLAN.size()];
+    counts[Plan.ROOT] = BASKET_COUNT;
+    for (int index = 1; index < counts.length; index++) {
+      counts[index] = counts[PLAN.getParent(index)] >> shifts[PLAN.getItem(index)];
+    }
+    return counts;
+  }
+
+  private String createResult(ItemsetListing listing, String fields) throws Exception {
+    api.onSubmit =
+        listener -> listener.onAnswer(createAnswer(listing, BASKET_COUNT, !listing.exact()));
+    String request = "{'minCount': 5, 'limit': 0, 'stopWhenConverged': true%s}".formatted(fields);
+    String resultId =
+        parseLines(api.sendRequest("POST", "/v1/queries", request))
+            .getLast()
+            .get("resultId")
+            .asString();
+    api.onSubmit = _ -> {};
+    return "/v1/results/" + resultId;
+  }
+
+  private String saveResult(String path) throws Exception {
+    String body =
+        "{'resultId': '%s', 'replace': true}".formatted(path.substring("/v1/results/".length()));
+    assertEquals(200, api.sendRequest("PUT", "/v1/saved-results/week", body).statusCode());
+    return "/v1/saved-results/week/itemsets";
+  }
+
+  private ItemsetTable readTree(String path) throws Exception {
+    return TreeParser.parseTree(new ByteArrayInputStream(api.readBytes(path + "?format=tree")));
+  }
+
+  private ItemsetTable readNdjson(String path) throws Exception {
+    return ResultParser.parseResult(new ByteArrayInputStream(api.readBytes(path)));
+  }
+
+  private static void assertSameTable(ItemsetTable expected, ItemsetTable actual) {
+    assertArrayEquals(expected.itemNames(), actual.itemNames());
+    assertArrayEquals(expected.offsets(), actual.offsets());
+    assertArrayEquals(expected.items(), actual.items());
+    assertArrayEquals(expected.counts(), actual.counts());
+  }
+
+  /** The order of equal estimates is not defined. */
+  private static List<String> formatSortedRows(ItemsetTable table) {
+    ItemsetTable.Bounds bounds = table.getIntervals();
+    return IntStream.range(0, table.getRowCount())
+        .mapToObj(row ->
+            table.getItems(row)
+                + " "
+                + List.of(bounds.lower()[row], bounds.upper()[row], table.counts()[row]))
+        .sorted()
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 1000, 1 << 26, BASKET_COUNT + 1})
+  void exactTreeHasTheRowsAndOrderOfNdjson(long minCount) throws Exception {
+    var snapshot = new CountSnapshot(PLAN, createMonotoneCounts());
+    String path = createResult(ItemsetListing.ofExact(snapshot, minCount), "");
+    ItemsetTable expected = readNdjson(path);
+    assertEquals(snapshot.countItemsets(minCount, Long.MAX_VALUE), expected.getRowCount());
+    assertSameTable(expected, readTree(path));
+    assertSameTable(expected, readTree(saveResult(path)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 1 << 26})
+  void treeOutlivesItsSnapshot(long minCount) throws Exception {
+    var snapshot = new CountSnapshot(PLAN, createMonotoneCounts());
+    var reference = new WeakReference<>(snapshot);
+    String path = createResult(ItemsetListing.ofExact(snapshot, minCount), "");
+    snapshot = null;
+    ApiFixture.waitUntil(() -> {
+      System.gc();
+      return reference.refersTo(null);
+    });
+    assertSameTable(readNdjson(path), readTree(path));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void approximateTreeIsWidenedAndMaskedForEachToken(int changedBasketCount) throws Exception {
+    // Estimates are not monotone, so listed rows have unlisted ancestors. Negative ones are hidden.
+    long[] estimates = random.longs(PLAN.size(), -1, 60).toArray();
+    var snapshot =
+        new CountSnapshot(
+            PLAN,
+            estimates,
+            Arrays.stream(estimates).map(estimate -> estimate / 3).toArray(),
+            Arrays.stream(estimates).map(estimate -> estimate + 1).toArray());
+    ItemsetListing listing =
+        new ItemsetListing(snapshot, 9, snapshot.selectIndexes(2, 3), false)
+            .widen(changedBasketCount, changedBasketCount, BASKET_COUNT);
+    String path = createResult(listing, "");
+    for (String source : List.of(path, saveResult(path))) {
+      for (Token.Role role : List.of(Token.Role.ADMINISTRATOR, Token.Role.ANALYST)) {
+        api.role = role;
+        ItemsetTable expected = readNdjson(source);
+        ItemsetTable actual = readTree(source);
+        assertEquals(
+            role == Token.Role.ADMINISTRATOR,
+            Arrays.stream(actual.getIntervals().lower()).anyMatch(bound -> bound == 1));
+        assertArrayEquals(expected.counts(), actual.counts());
+        assertEquals(formatSortedRows(expected), formatSortedRows(actual));
+      }
+    }
+  }
+
+  @Test
+  void equalBoundsTakeNoFurtherBytes() throws Exception {
+    long[] counts = createMonotoneCounts();
+    Arrays.setAll(counts, index -> counts[index] + PLAN.size() - index);
+    var snapshot = new CountSnapshot(PLAN, counts);
+    String exact = createResult(ItemsetListing.ofExact(snapshot, 5), "");
+    String converged = createResult(new ItemsetListing(snapshot, 5, new int[0], false), "");
+    int exactBytes = api.readBytes(exact + "?format=tree").length;
+    assertTrue(exactBytes < 5 * PLAN.size(), "bytes: " + exactBytes);
+    assertTrue(api.readBytes(converged + "?format=tree").length < 1.05 * exactBytes);
+    assertEquals(formatSortedRows(readNdjson(converged)), formatSortedRows(readTree(converged)));
+  }
+
+  @Test
+  void refusesPartsOfAResult() throws Exception {
+    var listing = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 1 << 26);
+    String path = createResult(listing, "");
+    for (String target :
+        List.of(
+            path + "?minLength=2&",
+            path + "?limit=3&",
+            path + "?offset=1&",
+            path + "?sort=length&",
+            path + "?names=true&",
+            path + "/rules?",
+            createResult(listing, ", 'kind': 'closed'") + "?",
+            createResult(listing, ", 'topK': 3") + "?")) {
+      var response = api.sendGet(target + "format=tree");
+      assertEquals(400, response.statusCode(), target);
+      assertTrue(response.body().contains("use format arrow"), response.body());
+    }
+  }
+
+  @Test
+  void parserRefusesATruncatedOrForeignBody() throws Exception {
+    var listing = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 1 << 26);
+    byte[] tree = api.readBytes(createResult(listing, "") + "?format=tree");
+    for (int length = 0; length < tree.length; length++) {
+      var input = new ByteArrayInputStream(tree, 0, length);
+      assertThrows(IOException.class, () -> TreeParser.parseTree(input));
+    }
+    var page = new ByteArrayInputStream("<html>a proxy's page</html>".getBytes(UTF_8));
+    assertThrows(IOException.class, () -> TreeParser.parseTree(page));
+  }
+}

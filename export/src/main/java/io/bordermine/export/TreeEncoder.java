@@ -1,0 +1,69 @@
+package io.bordermine.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.result.TreeRows;
+import io.bordermine.export.arrow.ArrowSchema;
+import io.bordermine.export.arrow.ArrowSchema.ColumnType;
+import io.bordermine.export.arrow.ArrowSchema.NamedType;
+import io.bordermine.export.arrow.RecordBatchBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the messages of {@link OutputFormat#TREE}: the schema, the items, and the batches. */
+public final class TreeEncoder {
+  private TreeEncoder() {}
+
+  public static byte[] encodeSchema(boolean exact, @Nullable String metadata) {
+    List<NamedType> columns = new ArrayList<>();
+    columns.add(new NamedType("parent", ColumnType.INT32));
+    columns.add(new NamedType("item", ColumnType.DICTIONARY_STRING));
+    for (String name : exact ? List.of("count") : List.of("lowerBound", "upperBound", "estimate")) {
+      columns.add(new NamedType(name, ColumnType.INT64));
+    }
+    if (!exact) {
+      columns.add(new NamedType("listed", ColumnType.BOOLEAN));
+    }
+    return new ArrowSchema(columns, OutputFormat.toKeyValues(metadata)).encodeMessage();
+  }
+
+  public static byte[] encodeItems(String[] itemNames) {
+    var dictionary = new RecordBatchBuilder(itemNames.length);
+    dictionary.addStrings(
+        Arrays.stream(itemNames).map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new));
+    return dictionary.encodeDictionaryMessage();
+  }
+
+  /** An unlisted row gets only what the answer states: a count up to {@code unlistedUpperBound}. */
+  public static byte[] encodeBatch(TreeRows rows, long unlistedUpperBound) {
+    var batch = new RecordBatchBuilder(rows.getRowCount());
+    batch.addInts(rows.parents());
+    batch.addInts(rows.items());
+    ItemsetTable.Bounds bounds = rows.bounds();
+    if (bounds == null) {
+      batch.addLongs(rows.counts());
+    } else {
+      BitSet unlistedRows = rows.unlistedRows();
+      batch.addLongColumns(
+          List.of(
+              replaceValues(bounds.lower(), unlistedRows, 0),
+              replaceValues(bounds.upper(), unlistedRows, unlistedUpperBound),
+              replaceValues(rows.counts(), unlistedRows, 0)));
+      BitSet listedRows = new BitSet();
+      listedRows.set(0, rows.getRowCount());
+      listedRows.andNot(unlistedRows);
+      batch.addBooleans(listedRows);
+    }
+    return batch.encodeMessage();
+  }
+
+  private static long[] replaceValues(long[] values, BitSet rows, long replacement) {
+    long[] replaced = rows.isEmpty() ? values : values.clone();
+    rows.stream().forEach(row -> replaced[row] = replacement);
+    return replaced;
+  }
+}
