@@ -254,6 +254,12 @@ public final class Uplink {
       } else if (message.hasRequest()
           && message.getRequest().getTaskCase() == Request.TaskCase.TASK_NOT_SET) {
         deliverWithSharedTask(message.getRequest());
+      } else if (message.getRequest().getAdvance().getAcceptsJoinCoding() && connection.isSlow()) {
+        listener.onMessage(
+            this,
+            DownstreamMessage.newBuilder()
+                .setRequest(message.getRequest().toBuilder().setSlowLink(true))
+                .build());
       } else {
         listener.onMessage(this, message);
       }

@@ -27,6 +27,11 @@ public interface Connection {
   /** Returns the authenticated peer. Valid from the first received message on. */
   Peer getPeer();
 
+  /** Returns whether bulk messages have recently been sent at less than 5 Mbit/s. */
+  default boolean isSlow() {
+    return false;
+  }
+
   /** Returns the bytes written so far, with framing. */
   long getSentBytes();
 

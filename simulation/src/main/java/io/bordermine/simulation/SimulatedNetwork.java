@@ -252,6 +252,12 @@ public final class SimulatedNetwork {
       transmitMessage(message, lastBulkArrivalTime);
     }
 
+    /** Half of the hosts claim it, which changes no transfer time. */
+    @Override
+    public boolean isSlow() {
+      return process.getHost().hashCode() % 2 == 0;
+    }
+
     private long getTransferNanos(byte[] message) {
       Long bytesPerSecond = bytesPerSecondByLink.get(new Link(process.getHost(), remoteHost));
       return bytesPerSecond == null

@@ -1,5 +1,7 @@
 package io.bordermine.benchmarks.border;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.formats.FimiParser;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** A log that generates each batch when it is read. */
 final class GeneratedLog implements CommittedLog {
@@ -21,6 +24,7 @@ final class GeneratedLog implements CommittedLog {
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, BatchKey> keys = new HashMap<>();
   private final Map<BatchKey, BasketBatch> lastBatch = new RecentMap<>(1);
+  private final Map<Long, BasketBatch> smallBatches = new HashMap<>();
   private SitePosition head = SitePosition.ORIGIN;
 
   GeneratedLog(Chain chain) {
@@ -36,6 +40,17 @@ final class GeneratedLog implements CommittedLog {
     keys.put(head.sequence() + 1, key);
     appendOperation(head.sequence() + 1, chain.countBaskets(key), 0);
     return head.sequence();
+  }
+
+  /** Inserts the first {@code basketCount} baskets of {@code key}, as a till would. */
+  void insertBaskets(BatchKey key, int basketCount) {
+    String text =
+        new String(chain.generateBatch(key).toFimiText(), UTF_8)
+            .lines()
+            .limit(basketCount)
+            .collect(Collectors.joining("\n"));
+    smallBatches.put(head.sequence() + 1, FimiParser.parse(text.getBytes(UTF_8)));
+    appendOperation(head.sequence() + 1, basketCount, 0);
   }
 
   void expireBatch(long insertSequence) {
@@ -75,6 +90,10 @@ final class GeneratedLog implements CommittedLog {
 
   @Override
   public BasketBatch readBatch(long insertSequence) {
+    BasketBatch smallBatch = smallBatches.get(insertSequence);
+    if (smallBatch != null) {
+      return smallBatch;
+    }
     return lastBatch.computeIfAbsent(
         Objects.requireNonNull(keys.get(insertSequence)),
         key -> FimiParser.parse(chain.generateBatch(key).toFimiText()));

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /**
  * Times the construction, growth, refreshes and restart of three tiers and three scopes at one
@@ -65,6 +67,9 @@ public final class TierBenchmark implements Callable<Integer> {
 
   @Mixin SiteWorkload workload = new SiteWorkload();
 
+  @Option(names = "--small-commits", description = "The number of commits of 10 baskets.")
+  int smallCommitCount = 1000;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new TierBenchmark()).execute(arguments));
   }
@@ -82,7 +87,9 @@ public final class TierBenchmark implements Callable<Integer> {
     site.runMaintenance();
     try (InputStream tasks = Files.newInputStream(file)) {
       runSteps(CONSTRUCTION, tasks, site);
-      measureRefreshes(site, log);
+      measureRefreshes("refresh", 31, log::insertBatch, site);
+      measureRefreshes(
+          "refresh of 10 baskets", smallCommitCount, key -> log.insertBaskets(key, 10), site);
       runSteps(GROWTH, tasks, site);
       site.restartSite();
       site.listVersions().forEach(version -> printReply("restart", site.prepareVersion(version)));
@@ -111,21 +118,24 @@ public final class TierBenchmark implements Callable<Integer> {
     System.out.printf("  background: %.0f ms%n", site.runMaintenance() + site.runMaintenance());
   }
 
-  private static void measureRefreshes(SiteDriver site, GeneratedLog log) {
+  private static void measureRefreshes(
+      String name, int commitCount, Consumer<BatchKey> inserter, SiteDriver site) {
     Map<Long, List<TimedReply>> replies = new LinkedHashMap<>();
-    for (int index = 0; index < 31; index++) {
-      log.insertBatch(BatchKey.createRegular(0, WINDOW_INTERVALS + index, 1));
+    double backgroundMillis = 0;
+    for (int index = 0; index < commitCount; index++) {
+      inserter.accept(BatchKey.createRegular(0, WINDOW_INTERVALS + index, 1));
       site.listVersions()
           .forEach(version ->
               replies
                   .computeIfAbsent(version, _ -> new ArrayList<>())
                   .add(site.refreshVersion(version, 0)));
-      site.runMaintenance();
+      backgroundMillis += site.runMaintenance();
     }
     for (List<TimedReply> tier : replies.values()) {
       tier.sort(Comparator.comparingDouble(TimedReply::millis));
-      printReply("median refresh", tier.get(tier.size() / 2));
+      printReply("median " + name, tier.get(tier.size() / 2));
     }
+    System.out.printf("  background: %.2f ms for each%n", backgroundMillis / commitCount);
   }
 
   private static void measureExpiries(SiteDriver site, GeneratedLog log) {
@@ -144,7 +154,7 @@ public final class TierBenchmark implements Callable<Integer> {
 
   private static void printReply(String name, TimedReply timed) {
     System.out.printf(
-        "%s: %.0f ms, %d bytes of counts, %d of excesses%n",
+        "%s: %.2f ms, %d bytes of counts, %d of excesses%n",
         name, timed.millis(), timed.reply().getCounts().size(), timed.reply().getExcesses().size());
   }
 

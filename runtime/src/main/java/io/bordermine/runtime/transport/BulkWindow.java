@@ -13,17 +13,29 @@ final class BulkWindow {
   private static final long MAX_WINDOW_BYTES = 16 << 20;
   private static final long MIN_QUEUE_NANOS = 50_000_000;
   private static final long MAX_QUEUE_NANOS = 200_000_000;
+  private static final double SLOW_NANOS_PER_BYTE = 1600;
+
+  /** The weight of one acknowledgement in {@link #nanosPerByte}. */
+  private static final double SAMPLE_WEIGHT = 1.0 / 16;
 
   private final ArrayDeque<SentChunk> unacknowledged = new ArrayDeque<>();
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long inFlightBytes;
   private long minRoundTripNanos = Long.MAX_VALUE;
+  private volatile double nanosPerByte;
+  private long acknowledgedNanos;
+  private boolean wasFull;
 
   /** {@code inFlightBytes} includes the chunk: all of them are delivered in its round trip. */
   private record SentChunk(int length, long inFlightBytes, long sentNanos) {}
 
   boolean isOpen() {
     return inFlightBytes + FrameType.MAX_PAYLOAD_BYTES <= windowBytes;
+  }
+
+  /** The only method that any thread may call. */
+  boolean isSlow() {
+    return nanosPerByte > SLOW_NANOS_PER_BYTE;
   }
 
   void recordSend(int length, long nowNanos) {
@@ -46,5 +58,19 @@ final class BulkWindow {
       estimate = Math.clamp(estimate, windowBytes, windowBytes + 2L * chunk.length);
     }
     windowBytes = Math.clamp(estimate, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    sampleRate(chunk, nowNanos);
+  }
+
+  /** A full chunk after a full one was ready to be sent, so their distance is its transfer time. */
+  private void sampleRate(SentChunk chunk, long nowNanos) {
+    boolean isFull = chunk.length == FrameType.MAX_PAYLOAD_BYTES;
+    if (isFull && wasFull) {
+      // The limit keeps one pause of the peer from making a fast link look slow.
+      double sample =
+          Math.min((double) (nowNanos - acknowledgedNanos) / chunk.length, 4 * SLOW_NANOS_PER_BYTE);
+      nanosPerByte = (1 - SAMPLE_WEIGHT) * nanosPerByte + SAMPLE_WEIGHT * sample;
+    }
+    wasFull = isFull && !unacknowledged.isEmpty();
+    acknowledgedNanos = nowNanos;
   }
 }

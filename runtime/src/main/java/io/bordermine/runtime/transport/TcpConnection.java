@@ -113,6 +113,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   @Override
+  public boolean isSlow() {
+    return window.isSlow();
+  }
+
+  @Override
   public long getSentBytes() {
     return sentBytes.getCount();
   }

@@ -1,5 +1,6 @@
 package io.bordermine.runtime.transport;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
@@ -30,5 +31,31 @@ final class BulkWindowTest {
     }
     long unusedNanos = linkIdleNanos - chunkCount * chunkNanos;
     assertTrue(unusedNanos < 6 * roundTripNanos, "unused link time: " + unusedNanos + " ns");
+    assertEquals(megabitsPerSecond < 5, window.isSlow());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 2, 3", "120, 2, 20", "60, 10, 3", "60, 10, 20", "30, 50, 1", "30, 50, 7"})
+  void linkThatIsIdleBetweenMessagesIsSlowOnlyByItsRate(
+      double roundTripMillis, double megabitsPerSecond, int chunkCount) {
+    long chunkNanos = (long) (FrameType.MAX_PAYLOAD_BYTES * 8e3 / megabitsPerSecond);
+    var window = new BulkWindow();
+    var acknowledgementTimes = new ArrayDeque<Long>();
+    for (int message = 0; message < 30; message++) {
+      long nowNanos = message * 4_000_000_000L;
+      long linkIdleNanos = nowNanos;
+      for (int index = 0; index < chunkCount; index++) {
+        while (!window.isOpen()) {
+          nowNanos = acknowledgementTimes.remove();
+          window.recordAcknowledgement(nowNanos);
+        }
+        window.recordSend(FrameType.MAX_PAYLOAD_BYTES, nowNanos);
+        linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + chunkNanos;
+        acknowledgementTimes.add(linkIdleNanos + (long) (roundTripMillis * 1e6));
+      }
+      acknowledgementTimes.forEach(window::recordAcknowledgement);
+      acknowledgementTimes.clear();
+    }
+    assertEquals(megabitsPerSecond < 5, window.isSlow());
   }
 }

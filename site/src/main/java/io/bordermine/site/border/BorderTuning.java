@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The size and time thresholds of a site's counts. No value changes a reply, except that {@code
- * maxExplicitCandidates} causes refusals.
+ * maxExplicitCandidates} causes refusals, and {@code minJoinCodedChanges} selects an encoding.
  *
  * @param minCheckpointBaskets a smaller window is recounted after a restart
  * @param minCheckpointInterval between two checkpoints of one plan
@@ -18,6 +18,8 @@ import java.util.random.RandomGenerator;
  * @param timeSlice how long a scan runs before another of its class gets a turn
  * @param smallPlanItemsets scans for fewer itemsets all take about the time of reading the baskets
  * @param smallBatchBaskets smaller batches share a segment with their neighbours
+ * @param minJoinCodedChanges fewer changed counts take at most 0.2 s even on a slow link, which
+ *     does not repay the leader's decoding
  */
 public record BorderTuning(
     long minCheckpointBaskets,
@@ -30,7 +32,8 @@ public record BorderTuning(
     Duration standbyInterval,
     Duration timeSlice,
     long smallPlanItemsets,
-    int smallBatchBaskets) {
+    int smallBatchBaskets,
+    int minJoinCodedChanges) {
   public static final BorderTuning DEFAULT =
       new BorderTuning(
           250_000,
@@ -43,7 +46,8 @@ public record BorderTuning(
           Duration.ofSeconds(10),
           Duration.ofMillis(250),
           2_000,
-          256);
+          256,
+          80_000);
 
   /** Returns thresholds that a simulation with a few hundred baskets reaches. */
   public static BorderTuning drawRandom(RandomGenerator random) {
@@ -58,6 +62,7 @@ public record BorderTuning(
         Duration.ofMillis(100L << random.nextInt(8)),
         Duration.ofMillis(random.nextLong(251)),
         random.nextLong(1, 8),
-        1 << random.nextInt(9));
+        1 << random.nextInt(9),
+        1);
   }
 }

@@ -20,8 +20,12 @@ final class PlanOperations {
   private final CopyContext copy;
   private final PlanRegistry registry;
 
-  /** The reply to an advance, and the baskets in scope at its end. */
-  record Advance(Report report, long basketCount) {}
+  /** The reply to an advance, and the plan and the baskets in scope at its end. */
+  record Advance(Report report, Plan plan, long basketCount) {
+    Advance(Report report, LocalCounts counts) {
+      this(report, counts.getPlan(), counts.getBasketCount());
+    }
+  }
 
   /** A move of counts. It returns null if it needs a scan and {@code longRunning} is false. */
   private interface Move<T> {
@@ -50,7 +54,7 @@ final class PlanOperations {
                                   job,
                                   (longRunning, context) ->
                                       counts.refresh(from, to, longRunning, context))
-                              .thenApply(report -> new Advance(report, counts.getBasketCount()))));
+                              .thenApply(report -> new Advance(report, counts))));
         });
   }
 
@@ -140,7 +144,7 @@ final class PlanOperations {
                                           ? Report.EMPTY
                                           : counts.reportAdvance(earlier.orElse(null));
                                   earlier.ifPresent(LocalCounts::release);
-                                  return new Advance(report, counts.getBasketCount());
+                                  return new Advance(report, counts);
                                 }))),
         copy.getLoop());
   }

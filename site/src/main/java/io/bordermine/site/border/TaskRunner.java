@@ -1,6 +1,9 @@
 package io.bordermine.site.border;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.JoinCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
@@ -12,11 +15,15 @@ import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.border.PlanOperations.Advance;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** Computes replies, and owns all state that is derived from one log history. */
 final class TaskRunner {
+  /** Beyond this, the join codec saves a third, and takes the leader a large part of a second. */
+  private static final int MAX_JOIN_CODED_CHANGES = 2_000_000;
+
   final Window window;
   final MemoryBudget budget;
   final PlanRegistry registry;
@@ -28,6 +35,7 @@ final class TaskRunner {
   private final Lookups lookups;
   private final ScopeFilters filters;
   private final Forecasts forecasts;
+  private final BorderTuning tuning;
 
   TaskRunner(
       NodeRuntime runtime,
@@ -43,6 +51,7 @@ final class TaskRunner {
     operations = new PlanOperations(copy, registry);
     maintenance = new PlanMaintenance(copy, registry, operations);
     filters = shared.filters;
+    tuning = shared.tuning;
     memory = shared.memory;
     lookups = new Lookups(copy, registry);
     forecasts = new Forecasts(copy);
@@ -52,7 +61,7 @@ final class TaskRunner {
   /** Starts any task but a probe, on the event loop. The log must contain {@code range}. */
   CompletableFuture<Reply.Builder> runTask(Request request, SiteRange range, Job job) {
     return switch (request.getTaskCase()) {
-      case ADVANCE -> advancePlan(request.getAdvance(), range, job);
+      case ADVANCE -> advancePlan(request, range, job);
       case DRIFT ->
           new DriftReporter(operations)
               .reportDrift(request.getDrift(), range, job)
@@ -89,25 +98,43 @@ final class TaskRunner {
     };
   }
 
-  private CompletableFuture<Reply.Builder> advancePlan(AdvanceTask task, SiteRange range, Job job) {
+  private CompletableFuture<Reply.Builder> advancePlan(Request request, SiteRange range, Job job) {
+    AdvanceTask task = request.getAdvance();
     ProcessMemory.ReportPermit permit = memory.createReportPermit();
     return operations
         .advancePlan(
             task, Positions.decode(range.getFrom()), Positions.decode(range.getTo()), job, permit)
         .thenCompose(advance ->
-            job.submitPass(advance.report().size(), () -> encodeAdvance(task, advance, range)))
+            job.submitPass(advance.report().size(), () -> encodeAdvance(request, advance, range)))
         .whenComplete((_, _) -> permit.release());
   }
 
-  private Reply.Builder encodeAdvance(AdvanceTask task, Advance advance, SiteRange range) {
+  private Reply.Builder encodeAdvance(Request request, Advance advance, SiteRange range) {
+    AdvanceTask task = request.getAdvance();
     SiteRange.Builder replyRange = range.toBuilder().setBasketCount(advance.basketCount());
     Report forecast =
         task.getPrepareOnly() || task.getBaseVersion() == Plan.EMPTY.getVersion()
             ? null
             : forecasts.findExpiredForecast(range);
-    return forecast == null
-        ? encodeReport(advance.report(), replyRange.clearForecastId())
-        : encodeReport(advance.report().subtract(forecast), replyRange);
+    if (forecast != null) {
+      return encodeReport(advance.report().subtract(forecast), replyRange);
+    }
+    Report report = advance.report();
+    replyRange.clearForecastId();
+    Optional<ByteString> joinCoded =
+        request.getSlowLink()
+                && task.getAcceptsJoinCoding()
+                && report.counts().size() >= tuning.minJoinCodedChanges()
+                && report.counts().size() <= MAX_JOIN_CODED_CHANGES
+            ? JoinCodec.encode(advance.plan(), report.counts())
+            : Optional.empty();
+    return joinCoded
+        .map(counts ->
+            encodeReport(
+                    new Report(SparseVector.EMPTY, report.excesses(), report.itemExcesses()),
+                    replyRange)
+                .setJoinCodedCounts(counts))
+        .orElseGet(() -> encodeReport(report, replyRange));
   }
 
   private static Reply.Builder encodeReport(Report report, SiteRange.Builder range) {

@@ -115,7 +115,8 @@ final class TestCoordinator implements Connection.Handler {
         defaults.standbyInterval(),
         defaults.timeSlice(),
         defaults.smallPlanItemsets(),
-        smallBatchBaskets);
+        smallBatchBaskets,
+        defaults.minJoinCodedChanges());
   }
 
   void restartSite() {

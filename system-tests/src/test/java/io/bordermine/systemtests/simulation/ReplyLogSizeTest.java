@@ -57,7 +57,8 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
             period,
             period,
             2000,
-            1);
+            1,
+            80_000);
     EngineSettings engine =
         EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
             .withTuning(SimulatedTuning.createEngineTuning(100, segmentBytes));

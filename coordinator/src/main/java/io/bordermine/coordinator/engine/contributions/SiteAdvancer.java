@@ -13,7 +13,10 @@ import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.StoredForecast;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.protocol.JoinCodec;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +105,12 @@ public final class SiteAdvancer {
       @Nullable VerifiedPosition position,
       Optional<StoredForecast> forecast,
       long expectedBytes,
-      long startNanos) {}
+      long startNanos) {
+    Advance restartAt(long nanos) {
+      return new Advance(
+          call, isRefresh, isBulk, version, position, forecast, expectedBytes, nanos);
+    }
+  }
 
   public SiteAdvancer(
       EngineContext context,
@@ -380,6 +389,7 @@ public final class SiteAdvancer {
                 AdvanceTask.newBuilder()
                     .setBaseVersion(version.id())
                     .setPlanVersion(version.id())
+                    .setAcceptsJoinCoding(true)
                     .setAwaitsCommit(awaitsCommit)),
         getRefreshRouting(isBulk),
         new ReplyHandler());
@@ -445,6 +455,10 @@ public final class SiteAdvancer {
     @Override
     public void onReply(Reply reply, List<Site> sites) {
       Site site = sites.getFirst();
+      if (!reply.getJoinCodedCounts().isEmpty()) {
+        transcodeReply(site, reply);
+        return;
+      }
       Advance advance = requireNonNull(removeAdvance(site));
       SiteState from = counts.getContribution(site).getSummedState();
       Optional.ofNullable(advance.position())
@@ -460,6 +474,28 @@ public final class SiteAdvancer {
                       advance.forecast(),
                       advance.expectedBytes()),
               () -> updateSite(site));
+    }
+
+    /** The log's readers have no plan, so it stores the counts in their usual encoding. */
+    private void transcodeReply(Site site, Reply reply) {
+      // A long poll that stayed one would start the timeouts of its finished call.
+      Advance advance = requireNonNull(removeAdvance(site)).restartAt(context.nanoTime());
+      advances.put(site, advance);
+      Plan tree = counts.getPlan().getPlan();
+      context.continueWith(
+          CompletableFuture.supplyAsync(
+              () ->
+                  VectorCodec.encode(
+                      JoinCodec.decode(tree, advance.version().size(), reply.getJoinCodedCounts())),
+              counts.getExecutor()),
+          transcoded -> {
+            if (advance.equals(advances.get(site))) {
+              onReply(
+                  reply.toBuilder().clearJoinCodedCounts().setCounts(transcoded).build(),
+                  List.of(site));
+            }
+          },
+          counts::failSums);
     }
 
     @Override

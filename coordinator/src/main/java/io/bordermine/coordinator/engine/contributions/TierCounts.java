@@ -195,6 +195,11 @@ public final class TierCounts {
     return queue.getFailure();
   }
 
+  /** Invalidates the sums, as any malformed reply does. */
+  void failSums(Throwable cause) {
+    queue.fail(cause);
+  }
+
   public void close() {
     queue.fail(new CancellationException("the tier has been discarded"));
   }
