@@ -851,7 +851,9 @@ components:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [minCount, laggingSites, unreachableSites]
       properties:
-        basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if a date range makes basketCount uncertain}
+        basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if the scope makes basketCount uncertain}
+        untaggedBasketCount: {type: integer, format: int64, description: The baskets that lack a tag of the scope}
+        untaggedBasketCountBounds: {$ref: "#/components/schemas/Interval"}
         converged: {type: boolean, description: Only in an approximate answer}
         unlistedUpperBound: {type: integer, format: int64, description: Only in an approximate answer}
         progress: {$ref: "#/components/schemas/Progress", description: Only in an answer that does not end its stream}
@@ -947,7 +949,9 @@ components:
         laggingSites: {type: array, items: {type: string}}
         unreachableSites: {type: array, items: {type: string}}
         siteBasketCounts: {$ref: "#/components/schemas/CountsBySite"}
-        basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if a date range makes basketCount uncertain}
+        basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if the scope makes basketCount uncertain}
+        untaggedBasketCount: {type: integer, format: int64, description: The baskets that lack a tag of the scope}
+        untaggedBasketCountBounds: {$ref: "#/components/schemas/Interval"}
         siteBasketCountBounds:
           description: The sites whose basket count is uncertain
           type: object
@@ -998,6 +1002,8 @@ components:
         siteGroup: {type: string}
         fromDate: {type: string, format: date}
         toDate: {type: string, format: date}
+        weekdays: {type: array, minItems: 1, items: {enum: [mon, tue, wed, thu, fri, sat, sun]}}
+        tags: {type: object, maxProperties: 16, additionalProperties: {type: array, minItems: 1, items: {type: string}}}
         level: {type: string}
     SiteGroup:
       type: object
@@ -1235,8 +1241,10 @@ components:
         contentHash: {type: string, description: Only with dryRun}
     Receipt:
       type: object
-      required: [id, items]
+      required: [items]
+      anyOf: [{required: [id]}, {required: [tags]}]
       properties:
+        tags: {type: object, maxProperties: 16, additionalProperties: {type: [string, integer, boolean, "null"]}}
         id: {type: [string, integer, array], items: {type: [string, integer]}}
         items: {type: array, items: {type: string}}
     LogEntry:

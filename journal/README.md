@@ -74,6 +74,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Paging a sorted result](decisions/sorted-pages.md)
 - [Speculation: one scan instead of eleven](decisions/speculation.md)
 - [Caps as a function of the count](decisions/stateless-caps.md)
+- [Weekdays, tags and hours](decisions/tags.md)
 - [One queue of test classes](decisions/test-queue.md)
 - [Test reliability](decisions/test-reliability.md)
 - [Heap limits for a step and for the replay of stored tiers](decisions/tier-memory-limits.md)

@@ -103,6 +103,14 @@ function listFacts(answer, elapsedMs) {
     ...(base && { Baseline: describeScope({ ...base.scope, level: undefined }, base.cut) }),
     [item ? "Other items" : "Itemsets"]: formatCount(answer.itemsetCount),
     Baskets: formatSides((side) => formatInterval(readBasketInterval(side), COUNT)),
+    ...([answer, base].some((side) => side?.untaggedBasketCount !== undefined) && {
+      "Without the tags": formatSides((side) =>
+        formatInterval(
+          readCountInterval(side.untaggedBasketCountBounds ?? side.untaggedBasketCount ?? 0),
+          COUNT,
+        ),
+      ),
+    }),
     ...(itemBasketCount !== undefined && {
       [`With ${item}`]: formatInterval(readCountInterval(itemBasketCount), COUNT),
     }),

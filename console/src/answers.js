@@ -8,6 +8,8 @@ import { hasErrorCode } from "./errors.js";
  * @typedef {object} ScopeFields
  * @property {import("./scope.js").Scope} [scope]
  * @property {Record<string, number>} cut
+ * @property {number} [untaggedBasketCount]
+ * @property {{lowerBound: number, upperBound: number}} [untaggedBasketCountBounds]
  * @property {number | null} [cutAgeMs]
  * @property {number} basketCount
  * @property {{lowerBound: number, upperBound: number}} [basketCountBounds]

@@ -11,8 +11,10 @@ import { getValue } from "./state.js";
 
 /** @param {string} viewName @param {import("./answers.js").Answer} answer @param {string} status @param {string} format */
 function createFileName(viewName, answer, status, format) {
-  const { siteGroup, level, fromDate, toDate } = answer.scope ?? {};
-  const subject = answer.name ? [answer.name] : [answer.item, siteGroup, level, fromDate, toDate];
+  const { siteGroup, level, fromDate, toDate, weekdays = [], tags = {} } = answer.scope ?? {};
+  const subject = answer.name
+    ? [answer.name]
+    : [answer.item, siteGroup, level, fromDate, toDate, ...weekdays, ...Object.keys(tags)];
   const stem = [viewName, ...subject, status].filter(Boolean).join("-");
   return `${stem}.${format === "excel" ? "csv" : format}`;
 }

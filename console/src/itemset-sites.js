@@ -7,6 +7,7 @@ import { renderFigure } from "./chart.js";
 import { createDefinitions, getElement } from "./dom.js";
 import { compareNames, COUNT, formatCount, formatItems, PERCENT } from "./format.js";
 import { computeSupport, formatInterval, readCountInterval } from "./interval.js";
+import { limitsBaskets } from "./scope.js";
 import { drawSiteChart } from "./site-chart.js";
 import { setFields } from "./state.js";
 import { renderTable } from "./table.js";
@@ -92,9 +93,9 @@ function renderSites(rows, overallSupport) {
 /** @param {CountFields & import("./answers.js").Coverage} counts @param {import("./scope.js").Scope} scope */
 function renderCounts(counts, scope) {
   const [itemset] = counts.itemsets;
-  // Only a site itself knows how many of its baskets are in a date range.
-  const uncertainSites =
-    scope.fromDate || scope.toDate ? [counts.unreachableSites, counts.laggingSites].flat() : [];
+  const uncertainSites = limitsBaskets(scope)
+    ? [counts.unreachableSites, counts.laggingSites].flat()
+    : [];
   const rows = Object.entries(counts.siteBasketCounts).map(([site, lower]) => {
     const count = readCountInterval(itemset.siteCounts[site]);
     const baskets = { lower, upper: uncertainSites.includes(site) ? Infinity : lower };

@@ -29,6 +29,7 @@ export const LABELS = {
   sites: "Sites",
   fromDate: "First day",
   toDate: "Last day",
+  weekdays: "Weekdays",
   level: "Count by",
   baseScope: "Baseline",
 };

@@ -87,7 +87,7 @@ export function readQuestion() {
   }
   const baseScope = readScope("base.");
   if (JSON.stringify(baseScope) === JSON.stringify(query.scope)) {
-    throw new InputError("Choose other sites or dates for the baseline.");
+    throw new InputError("Choose other sites, dates or tags for the baseline.");
   }
   return { ...query, baseScope };
 }

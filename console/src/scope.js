@@ -1,14 +1,22 @@
-/** The controls for sites, dates and the catalog level, and for a comparison's baseline. */
+/** The controls for sites, dates, tags and the catalog level, and for a comparison's baseline. */
 import { directory } from "./directory.js";
 import { createElement } from "./dom.js";
 import { InputError } from "./errors.js";
 import { formatCount, formatNames, formatQuantity } from "./format.js";
 import { LABELS } from "./labels.js";
 import { getDefaults, getField, getList, getValue, writeFields } from "./state.js";
+import { describeTags, parseTags } from "./tags.js";
 
-/** @typedef {{sites?: string[], siteGroup?: string, fromDate?: string, toDate?: string, level?: string}} Scope */
+/** @typedef {{sites?: string[], siteGroup?: string, fromDate?: string, toDate?: string, weekdays?: string[], tags?: import("./tags.js").Tags, level?: string}} Scope */
 
-export const BASELINE_FIELDS = ["base.sites", "base.siteGroup", "base.fromDate", "base.toDate"];
+const CONDITION_FIELDS = ["weekdays", "hours", "tags"];
+export const BASELINE_FIELDS = [
+  "sites",
+  "siteGroup",
+  "fromDate",
+  "toDate",
+  ...CONDITION_FIELDS,
+].map((name) => `base.${name}`);
 const DAY_MS = 86_400_000;
 const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone: "UTC" });
 
@@ -38,8 +46,15 @@ export function readScope(prefix = "") {
     siteGroup: getValue(`${prefix}siteGroup`) || undefined,
     fromDate,
     toDate,
+    weekdays: getValue(`${prefix}weekdays`).match(/[^\s,]+/g) ?? undefined,
+    tags: parseTags(getValue(`${prefix}tags`), getValue(`${prefix}hours`)),
     level: getValue("level") || undefined,
   };
+}
+
+/** Only a site itself knows how many of its baskets such a scope selects. @param {Scope} scope */
+export function limitsBaskets({ fromDate, toDate, weekdays, tags }) {
+  return Boolean(fromDate || toDate || weekdays || tags);
 }
 
 /** Returns the definitions on which the meaning of `scope` depends. @param {Scope} scope */
@@ -79,7 +94,8 @@ function describeSites({ sites, siteGroup }, cut) {
 /** @param {Scope} scope @param {object} [cut] has a key for each counted site */
 export function describeScope(scope = {}, cut) {
   const level = scope.level ? `, by ${scope.level}` : "";
-  return `${describeSites(scope, cut)}, ${describeDates(scope)}${level}`;
+  const conditions = [scope.weekdays?.join(" and ") ?? [], describeTags(scope.tags)].flat();
+  return [describeSites(scope, cut), describeDates(scope), ...conditions].join(", ") + level;
 }
 
 /** @param {number} milliseconds since the epoch */
@@ -117,7 +133,8 @@ export function selectDefaultBaseline() {
   if (!isBaselineDerived() && isSet("baseline", ...BASELINE_FIELDS)) return;
   writeFields({ baseline: "auto" });
   const original = readPeriod();
-  if (isSet("fromDate") || !isSet("sites", "siteGroup")) selectPreviousPeriod();
+  if (isSet("fromDate") || !isSet("sites", "siteGroup", ...CONDITION_FIELDS))
+    selectPreviousPeriod();
   closedPeriod = { original, closed: readPeriod() };
 }
 
@@ -131,16 +148,20 @@ export function removeDefaultBaseline() {
 }
 
 /**
- * Unless it was edited, the baseline is a function of the scope: the same sites in the preceding
- * period or, without a first day, the whole chain.
+ * Unless it was edited, the baseline is a function of the scope: the same selection in the preceding
+ * period or, without a first day, all baskets of the chain.
  */
 export function deriveBaseline() {
   if (!isBaselineDerived()) return;
   const [first, last] = [Date.parse(getValue("fromDate")), getLastDay()];
   const hasPeriod = first <= last && getField("fromDate").validity.valid;
   writeFields({
-    "base.sites": hasPeriod ? getValue("sites") : "",
-    "base.siteGroup": hasPeriod ? getValue("siteGroup") : "",
+    ...Object.fromEntries(
+      ["sites", "siteGroup", ...CONDITION_FIELDS].map((name) => [
+        `base.${name}`,
+        hasPeriod ? getValue(name) : "",
+      ]),
+    ),
     "base.fromDate": hasPeriod ? formatIsoDate(first - DAY_MS - (last - first)) : "",
     "base.toDate": hasPeriod ? formatIsoDate(first - DAY_MS) : getValue("toDate"),
   });

@@ -22,6 +22,7 @@ from bordermine.records import (
     decode_names,
     encode_options,
     parse_basket_count_bounds,
+    parse_untagged_count,
     to_snake_case,
 )
 from bordermine.spellings import check_saved_spellings, resolve_fields
@@ -55,6 +56,7 @@ class ComparisonBase:
     unreachable_sites: list[str] = field(default_factory=list)
     unlisted_upper_bound: int | None = None
     basket_count_bounds: Interval | None = None
+    untagged_basket_count: int | Interval | None = None
 
 
 @dataclass(frozen=True)
@@ -83,8 +85,10 @@ class Answer:
     #: The ``type`` of rows and the options that a saved result was saved with. They are the
     #: defaults of the method that fetches that type.
     view: dict[str, Any] = field(default_factory=dict)
-    #: Only if a date range makes ``basket_count`` uncertain.
+    #: Only if the scope's dates or tags make ``basket_count`` uncertain.
     basket_count_bounds: Interval | None = None
+    #: With tags, the baskets on the sites and dates in scope that lack one of them.
+    untagged_basket_count: int | Interval | None = None
     #: Whether the rows of a comparison or of substitutes have bounds in place of counts.
     has_intervals: bool = False
     #: The values of a level that a filtered category contains in part, and their categories.
@@ -225,6 +229,7 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         view=decode_names(line.get("view", {})),
         progress=parse_progress(line),
         basket_count_bounds=parse_basket_count_bounds(line),
+        untagged_basket_count=parse_untagged_count(line),
         has_intervals=line.get("hasIntervals", False),
         stage_millis=line.get("stageMillis", {}),
         mixed_values=line.get("mixedValues", {}),
@@ -249,6 +254,7 @@ def _parse_base(fields: dict[str, Any]) -> ComparisonBase:
         fields["unreachableSites"],
         fields.get("unlistedUpperBound"),
         parse_basket_count_bounds(fields),
+        parse_untagged_count(fields),
     )
 
 

@@ -34,6 +34,7 @@ from bordermine.records import (
     encode_options,
     parse_basket_count_bounds,
     parse_count,
+    parse_untagged_count,
 )
 from bordermine.spellings import (
     check_watched_spellings,
@@ -191,6 +192,7 @@ class Client(LoadingClient, DocumentClient):
             ),
             lagging_sites=reply["laggingSites"],
             unreachable_sites=reply["unreachableSites"],
+            untagged_basket_count=parse_untagged_count(reply),
         )
 
     def watch_itemsets(self, **options: Unpack[WatchOptions]) -> Generator[Change, None, None]:

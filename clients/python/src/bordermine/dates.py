@@ -62,20 +62,21 @@ def read_business_dates(
     sites: Sequence[str],
     ids: Sequence[str],
     day_rules: Mapping[str, DayRule],
-) -> list[datetime.date]:
-    """Return the date of each cell's time under the day rule of its row's site."""
+) -> tuple[list[datetime.date], list[datetime.datetime]]:
+    """Return the date of each cell's time under the day rule of its row's site, and that time."""
 
     def check_time(value: datetime.date) -> datetime.datetime:
         if isinstance(value, datetime.datetime):
             return value
         raise create_input_error(f"{value} in time_column {name!r} has no time; pass date_column")
 
-    dates = []
+    dates, local_times = [], []
     # Whether the first line of a receipt near the midnight before a date was before it.
     crossings: dict[tuple[str, str, datetime.date], bool] = {}
     for site, text, time in zip(sites, ids, _convert_cells(frame, name, check_time), strict=True):
         rule = day_rules[site]
         local_time = rule.convert_time(time)
+        local_times.append(local_time.replace(tzinfo=None))
         date, time_of_day = local_time.date(), local_time.time()
         dates.append(date - _DAY if time_of_day < (rule.day_start or datetime.time()) else date)
         if rule.day_start is None and not _EARLY_END < time_of_day < _LATE_START:
@@ -86,7 +87,7 @@ def read_business_dates(
                     " day_start=datetime.time(4) to keep them on the earlier date, or"
                     " day_start=datetime.time(0) if they are two receipts"
                 )
-    return dates
+    return dates, local_times
 
 
 def _convert_cells(

@@ -39,7 +39,8 @@ from bordermine.receipts import (
     check_no_partition_index,
     read_receipts,
 )
-from bordermine.records import LogEntry, WriteReply, decode_names
+from bordermine.records import Item, LogEntry, WriteReply, decode_names
+from bordermine.tags import format_tags
 from bordermine.transport import NodeGroup
 
 # A site's refusal names the options of the command line.
@@ -80,7 +81,7 @@ class LoadingClient:
         """Insert a frame with one row per item, in any row order. Return a reply for each batch.
 
         A receipt is the rows with equal site, date and ``basket_column``. A stored one is skipped
-        if it has the same items, and is refused otherwise. With ``replace`` it is replaced, or
+        if it is equal, tags included, and is refused otherwise. With ``replace`` it is replaced, or
         voided if its quantities sum to zero. With ``replace_dates``, the frame becomes the whole
         content of its sites on ``date``, or from ``from_date`` to ``to_date``.
         """
@@ -119,6 +120,7 @@ class LoadingClient:
         batch_id: str | None = None,
         replace_dates: bool = False,
         additional: bool = False,
+        tags: Mapping[str, Item] | None = None,
         quantity_matrix: bool = False,
         null_value: str | None = None,
         allow_float_codes: bool = False,
@@ -128,6 +130,7 @@ class LoadingClient:
 
         The baskets are the whole content of ``site`` on ``date``, and with ``replace_dates`` they
         replace another. With ``source`` or ``batch_id``, they are added to it under that key.
+        Each basket gets all of ``tags``.
         """
         has_key = source is not None or batch_id is not None
         if additional and (replace_dates or not has_key):
@@ -146,7 +149,8 @@ class LoadingClient:
             "source": source,
             "additional": additional,
         }
-        table = Table({(site, None): [Basket(None, items) for items in rows if items]})
+        basket_tags = format_tags(tags)
+        table = Table({(site, None): [Basket(None, row, tags=basket_tags) for row in rows if row]})
         return self._load_table(table, site, _parse_bounds(date, None, None), parameters, batch_id)
 
     @convert_errors()

@@ -136,15 +136,17 @@ def encode_batches(baskets: Iterable[Basket]) -> Iterator[bytes]:
     encode = json.JSONEncoder(separators=(",", ":")).encode
     lines: list[str] = []
     size = 0
-    for receipt_id, items, _ in baskets:
+    for receipt_id, items, _, tags in baskets:
         if not items and receipt_id is None:
             continue
         if size >= _BATCH_BYTES:
             yield "".join(lines).encode()
             lines, size = [], 0
-        lines.append(
-            encode(items if receipt_id is None else {"id": receipt_id, "items": items}) + "\n"
-        )
+        fields: dict[str, Any] = {} if receipt_id is None else {"id": receipt_id}
+        fields["items"] = items
+        if tags:
+            fields["tags"] = tags
+        lines.append(encode(fields if len(fields) > 1 else items) + "\n")
         size += len(lines[-1])
     if lines:
         yield "".join(lines).encode()

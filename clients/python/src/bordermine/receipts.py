@@ -27,6 +27,7 @@ from bordermine.cells import (
 from bordermine.dates import DayRule, read_business_dates, read_dates
 from bordermine.errors import create_input_error
 from bordermine.ids import BasketColumns, check_distinct_ids, map_id_columns, read_ids
+from bordermine.tags import HOUR_TAG, TagColumns, Tags, check_agreement, map_tag_columns, read_tags
 
 _NO_COLUMN = "none"
 # The names under which `ingest` gives a column its role.
@@ -59,6 +60,7 @@ class ReceiptOptions(TypedDict, total=False):
     site_column: str | None
     date_column: str | None
     time_column: str | None
+    tag_column: TagColumns | None
     quantity_column: str | None
     sales_sign: Literal["positive", "negative"] | None
     ignore_columns: Sequence[str]
@@ -75,6 +77,7 @@ class Basket(NamedTuple):
     id: str | None
     items: list[str]
     has_returns: bool = False
+    tags: Tags | None = None
 
 
 @dataclass(frozen=True)
@@ -112,11 +115,12 @@ def read_receipts(
     _check_not_labels(ids)
     day_rules: Mapping[str, DayRule] = {}
     dates: Sequence[datetime.date | None] = [None] * len(frame)
+    times: Sequence[datetime.datetime] = ()
     if "date_column" in roles:
         dates = read_dates(frame, roles["date_column"])
     elif "time_column" in roles:
         day_rules = fetch_day_rules(set(sites))
-        dates = read_business_dates(frame, roles["time_column"], sites, ids, day_rules)
+        dates, times = read_business_dates(frame, roles["time_column"], sites, ids, day_rules)
 
     quantities = _read_quantities(frame, roles.get("quantity_column"), rows)
     sums: dict[Partition, dict[str, dict[str, int]]] = defaultdict(lambda: defaultdict(dict))
@@ -128,10 +132,38 @@ def read_receipts(
     if options.get("item_separator") is None and not _has_lists(get_column(frame, item_column)):
         _check_not_joined(set().union(*receipts), 1 < len(receipts) == len(frame))
     sign = _get_sales_sign(receipts, options.get("sales_sign"))
-    partitions = {key: _create_baskets(key, sums[key], sign) for key in sums}
+    keys = zip(zip(sites, dates, strict=True), ids, strict=True)
+    tags = _group_tags(frame, keys, rows, times, options)
+    partitions = {key: _create_baskets(key, sums[key], sign, tags[key]) for key in sums}
     return Table(
         {key: baskets for key, baskets in partitions.items() if baskets}, fields, day_rules
     )
+
+
+def _group_tags(
+    frame: pd.DataFrame,
+    keys: Iterable[tuple[Partition, str]],
+    rows: Sequence[Collection[str]],
+    times: Sequence[datetime.datetime],
+    options: ReceiptOptions,
+) -> Mapping[Partition, Mapping[str, Tags]]:
+    """Return the tags of each receipt, from its rows with an item. The earliest gives the hour."""
+    tags: dict[Partition, dict[str, Tags]] = defaultdict(dict)
+    columns = map_tag_columns(options.get("tag_column"))
+    if not columns and not times:
+        return tags
+    row_tags = read_tags(
+        frame, columns, options.get("null_value"), options.get("allow_float_codes", False)
+    )
+    first_times: dict[tuple[Partition, str], datetime.datetime] = {}
+    for index, key in compress(enumerate(keys), rows):
+        partition, text = key
+        check_agreement(tags[partition].setdefault(text, row_tags[index]), row_tags[index], text)
+        if times and HOUR_TAG not in columns:
+            first_times[key] = min(first_times.get(key, times[index]), times[index])
+    for (partition, text), time in first_times.items():
+        tags[partition][text] = {HOUR_TAG: str(time.hour), **tags[partition][text]}
+    return tags
 
 
 def _check_index_names(index: "pd.Index[Any]") -> None:
@@ -349,7 +381,10 @@ def _get_sales_sign(receipts: Iterable[Mapping[str, int]], sales_sign: str | Non
 
 
 def _create_baskets(
-    partition: Partition, sums: Mapping[str, Mapping[str, int]], sales_sign: int
+    partition: Partition,
+    sums: Mapping[str, Mapping[str, int]],
+    sales_sign: int,
+    tags: Mapping[str, Tags],
 ) -> list[Basket]:
     check_distinct_ids(sums)
     baskets = []
@@ -358,7 +393,7 @@ def _create_baskets(
         has_returns = len(items) < len(totals) and min(t * sales_sign for t in totals.values()) < 0
         # Returns alone are a part of a receipt, which a void would remove as a whole.
         if items or not has_returns:
-            baskets.append(Basket(text, items, has_returns))
+            baskets.append(Basket(text, items, has_returns, tags.get(text) if items else None))
     if skipped_count := len(sums) - len(baskets):
         _logger.warning("site %s, %s: %d returns skipped", *partition, skipped_count)
     return baskets

@@ -46,6 +46,8 @@ class Scope(TypedDict, total=False):
     site_group: str
     from_date: datetime.date | str
     to_date: datetime.date | str
+    weekdays: Iterable[str]
+    tags: Mapping[str, Item | Iterable[Item]]
     level: str
 
 
@@ -118,6 +120,7 @@ _LIST_OPTIONS = frozenset(
         "antecedent",
         "consequent",
         "sites",
+        "weekdays",
     ]
 )
 
@@ -131,7 +134,9 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
         if value is None:
             continue
         if name in _LIST_OPTIONS:
-            fields[field] = format_named_items(name, [value] if isinstance(value, Item) else value)
+            fields[field] = _format_list(name, value)
+        elif name == "tags" and isinstance(value, Mapping):
+            fields[field] = {tag: _format_list(tag, values) for tag, values in value.items()}
         elif isinstance(value, Mapping):
             fields[field] = encode_options(value)
         elif isinstance(value, datetime.date):
@@ -148,6 +153,10 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
             # The shortest decimal form of a float is the literal that the caller wrote.
             fields[field] = str(value)
     return fields
+
+
+def _format_list(name: str, value: Any) -> list[str]:
+    return format_named_items(name, [value] if isinstance(value, Item) else value)
 
 
 def decode_names(fields: Mapping[str, Any]) -> dict[str, Any]:
@@ -208,6 +217,11 @@ def parse_basket_count_bounds(line: Mapping[str, Any]) -> Interval | None:
     return Interval(bounds["lowerBound"], bounds["upperBound"]) if bounds else None
 
 
+def parse_untagged_count(line: Mapping[str, Any]) -> int | Interval | None:
+    count = line.get("untaggedBasketCountBounds", line.get("untaggedBasketCount"))
+    return None if count is None else parse_count(count)
+
+
 def parse_count(value: int | Mapping[str, Any]) -> int | Interval:
     """Convert a number, an object with ``count``, or an object with bounds."""
     if isinstance(value, int):
@@ -246,3 +260,4 @@ class ItemsetCounts:
     site_counts: pd.DataFrame
     lagging_sites: list[str]
     unreachable_sites: list[str]
+    untagged_basket_count: int | Interval | None = None

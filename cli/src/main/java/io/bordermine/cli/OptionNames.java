@@ -16,7 +16,7 @@ final class OptionNames {
             | timeoutMs \\s (?<millis>\\d+)
             | (?<field> min(?:Support|Count|Length|Confidence|Lift|Leverage|Conviction)
                 | max(?:Antecedent|Consequent)?Length
-                | maxLift | maxPValue | siteGroup | fromDate | toDate | excludeCategory | ^level | ^sites
+                | maxLift | maxPValue | siteGroup | fromDate | toDate | excludeCategory | ^level | ^sites | ^weekdays
                 | topK | allowLag | includeCategory | resumeToken | ^kind) (?![^\\s,;]))
           """,
           Pattern.COMMENTS);

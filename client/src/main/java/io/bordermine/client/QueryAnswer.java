@@ -10,9 +10,11 @@ import tools.jackson.databind.JsonNode;
  * One approximate or exact line of a query stream. Numbers that the line lacks are 0.
  *
  * @param basketCountBounds contain the true basket count, which differs from {@code basketCount}
- *     only in an approximate answer of a date range
+ *     only in an approximate answer of a scope with dates or tags
  * @param mixedValues the values of a level that a filtered category contains in part, each with the
  *     category that it counts as
+ * @param untaggedBasketCount the baskets on the sites and dates in scope that lack one of its tags
+ * @param untaggedBasketCountBounds contain that number, if the tags of a site are unknown
  */
 public record QueryAnswer(
     String status,
@@ -29,10 +31,15 @@ public record QueryAnswer(
     long catalogVersion,
     Map<String, Double> stageMillis,
     CountInterval basketCountBounds,
-    Map<String, String> mixedValues) {
+    Map<String, String> mixedValues,
+    long untaggedBasketCount,
+    CountInterval untaggedBasketCountBounds) {
   public QueryAnswer {
     basketCountBounds =
         Objects.requireNonNullElse(basketCountBounds, CountInterval.ofCount(basketCount));
+    untaggedBasketCountBounds =
+        Objects.requireNonNullElse(
+            untaggedBasketCountBounds, CountInterval.ofCount(untaggedBasketCount));
     stageMillis = Objects.requireNonNullElse(stageMillis, Map.of());
     mixedValues = Objects.requireNonNullElse(mixedValues, Map.of());
   }
@@ -66,7 +73,9 @@ public record QueryAnswer(
         catalogVersion,
         Map.of(),
         CountInterval.ofCount(basketCount),
-        Map.of());
+        Map.of(),
+        0,
+        CountInterval.ofCount(0));
   }
 
   public static QueryAnswer parseJson(JsonNode line) {

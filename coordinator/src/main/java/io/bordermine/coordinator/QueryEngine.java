@@ -63,19 +63,10 @@ public interface QueryEngine {
   }
 
   /**
-   * Returns the window of every member, without a scan. It waits only for the sites of {@code
-   * scope} that are neither slow nor unreachable, and asks for their dates if it limits dates.
-   *
-   * @param known an earlier result, whose dates need not be sent again
+   * Returns the window of every member, without a scan of items. It waits only for the sites of the
+   * scope that are neither slow nor unreachable.
    */
-  CompletableFuture<Map<String, SiteWindow>> describeWindows(
-      Scope scope, Map<String, SiteWindow> known, Duration timeout);
-
-  /** Returns the windows of the sites of {@code cut} there, with no dates of another position. */
-  default CompletableFuture<Map<String, SiteWindow>> describeWindows(
-      Scope scope, AnsweredCut cut, Map<String, SiteWindow> known, Duration timeout) {
-    return describeWindows(scope, known, timeout);
-  }
+  CompletableFuture<Map<String, SiteWindow>> describeWindows(WindowRequest request);
 
   /** Estimates, without asking a site, a support at which a query has {@code rows}. */
   default CompletableFuture<Optional<Double>> estimateSupport(
@@ -239,6 +230,24 @@ public interface QueryEngine {
       this(itemsets, allowLag, timeout, scope, cut, false);
     }
   }
+
+  /**
+   * A request for the sizes of the windows.
+   *
+   * @param needsDates whether to ask the sites of {@code scope} for their dates and tags
+   * @param tagNames sorted
+   * @param cut null for the current windows; otherwise only its sites are described, with no dates
+   *     of another position
+   * @param known an earlier result for the same {@code tagNames}, whose dates need not be sent
+   *     again
+   */
+  record WindowRequest(
+      Scope scope,
+      boolean needsDates,
+      List<String> tagNames,
+      @Nullable AnsweredCut cut,
+      Map<String, SiteWindow> known,
+      Duration timeout) {}
 
   /**
    * The cut of an earlier answer.

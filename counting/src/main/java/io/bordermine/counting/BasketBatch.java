@@ -1,5 +1,8 @@
 package io.bordermine.counting;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
 /**
  * Parsed baskets with their own dictionary. The arrays are shared and must not be modified.
  *
@@ -8,7 +11,11 @@ package io.bordermine.counting;
  *     items[offsets[b + 1]]}
  * @param items codes in any order; a basket has at least one code and repeats none
  */
-public record BasketBatch(PackedNames packedNames, int[] offsets, int[] items) {
+public record BasketBatch(PackedNames packedNames, int[] offsets, int[] items, BasketTags tags) {
+  public BasketBatch(PackedNames packedNames, int[] offsets, int[] items) {
+    this(packedNames, offsets, items, BasketTags.NONE);
+  }
+
   public BasketBatch(String[] itemNames, int[] offsets, int[] items) {
     this(PackedNames.of(itemNames), offsets, items);
   }
@@ -20,5 +27,34 @@ public record BasketBatch(PackedNames packedNames, int[] offsets, int[] items) {
 
   public int getBasketCount() {
     return offsets.length - 1;
+  }
+
+  public BasketBatch withTags(BasketTags newTags) {
+    return new BasketBatch(packedNames, offsets, items, newTags);
+  }
+
+  /** Returns the baskets with {@code indexes}, and only their names. */
+  public BasketBatch selectBaskets(int[] indexes) {
+    int[] newOffsets = new int[indexes.length + 1];
+    IntArrayList newItems = new IntArrayList();
+    IntArrayList usedCodes = new IntArrayList();
+    int[] newCodes = new int[packedNames.size()];
+    Arrays.fill(newCodes, -1);
+    for (int basket = 0; basket < indexes.length; basket++) {
+      for (int index = offsets[indexes[basket]]; index < offsets[indexes[basket] + 1]; index++) {
+        int code = items[index];
+        if (newCodes[code] < 0) {
+          newCodes[code] = usedCodes.size();
+          usedCodes.add(code);
+        }
+        newItems.add(newCodes[code]);
+      }
+      newOffsets[basket + 1] = newItems.size();
+    }
+    return new BasketBatch(
+        packedNames.selectNames(usedCodes.toIntArray()),
+        newOffsets,
+        newItems.toIntArray(),
+        tags.selectBaskets(indexes));
   }
 }

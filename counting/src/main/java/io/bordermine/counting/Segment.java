@@ -49,6 +49,7 @@ public final class Segment {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
   private int basketCount;
+  private BasketTags tags = BasketTags.NONE;
 
   /** The dictionary in which this segment holds references to its codes. */
   private @Nullable ItemDictionary codeOwner;
@@ -82,6 +83,7 @@ public final class Segment {
   public static Segment encode(BasketBatch batch, int[] codes) {
     int[] offsets = batch.offsets();
     Segment segment = new Segment(offsets[batch.getBasketCount()]);
+    segment.tags = batch.tags();
     PageBuffer buffer = new PageBuffer();
     for (int first = 0, end = 0; first < batch.getBasketCount(); first = end) {
       int entryCount = 0;
@@ -153,33 +155,32 @@ public final class Segment {
     return sample;
   }
 
-  /** Returns a new segment with the baskets of {@code segments}, in their order. */
-  public static Segment merge(List<Segment> segments, ItemDictionary dictionary) {
+  /**
+   * Returns a new segment with the baskets of {@code segments}, in their order, or null if a tag
+   * has more values than a segment can hold.
+   */
+  public static @Nullable Segment merge(List<Segment> segments, ItemDictionary dictionary) {
+    BasketTags tags = BasketTags.concatenate(segments);
+    if (tags == null) {
+      return null;
+    }
     List<Page> pages = listPages(segments);
     SegmentWriter writer = new SegmentWriter(countEntries(pages));
     PageBuffer input = new PageBuffer();
     pages.forEach(
         page -> writer.addBaskets(input.readPage(page), 0, page.entryCount(), page.basketCount()));
-    return writer.finishSegment().retainCodes(dictionary);
+    Segment merged = writer.finishSegment();
+    merged.tags = tags;
+    return merged.retainCodes(dictionary);
   }
 
   /** Returns a new segment of the baskets with {@code indexes}. */
   public Segment copyBaskets(BitSet indexes, ItemDictionary dictionary) {
     SegmentWriter writer = new SegmentWriter(indexes.cardinality());
-    PageBuffer input = new PageBuffer();
-    int first = 0;
-    for (Page page : listPages(List.of(this))) {
-      BitSet selected = indexes.get(first, first + page.basketCount());
-      first += page.basketCount();
-      if (!selected.isEmpty()) {
-        int[] entries = input.readPage(page);
-        int[] starts = new int[page.basketCount() + 1 + Primitives.PADDING];
-        Primitives.getInstance().findSeparators(entries, page.entryCount(), starts);
-        selected.stream()
-            .forEach(basket -> writer.addBaskets(entries, starts[basket], starts[basket + 1], 1));
-      }
-    }
-    return writer.finishSegment().retainCodes(dictionary);
+    new BasketCopier().copyBaskets(this, indexes, _ -> writer);
+    Segment copy = writer.finishSegment();
+    copy.tags = tags.isEmpty() ? tags : tags.selectBaskets(indexes.stream().toArray());
+    return copy.retainCodes(dictionary);
   }
 
   /** Returns a segment of {@code basketCount} baskets without items. */
@@ -246,9 +247,14 @@ public final class Segment {
     return basketCount;
   }
 
-  /** Returns the size of the off-heap memory. */
+  /** Returns none for a sample, and for the segments that a filter derives. */
+  public BasketTags getTags() {
+    return tags;
+  }
+
+  /** Returns the size of the off-heap memory and the tags. */
   public long getByteSize() {
-    return pages.stream().mapToLong(page -> page.memory().byteSize()).sum();
+    return tags.getByteSize() + pages.stream().mapToLong(page -> page.memory().byteSize()).sum();
   }
 
   /** Adds a reference, which a call of {@link #release} must remove. */

@@ -1,5 +1,6 @@
 package io.bordermine.counting;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,7 +19,7 @@ class ItemDictionaryTest {
     List<Segment> window = new ArrayList<>();
     for (int batch = 0; batch < 20; batch++) {
       Segment segment = encodeBatch(batch);
-      window.add(Segment.merge(List.of(segment), dictionary));
+      window.add(requireNonNull(Segment.merge(List.of(segment), dictionary)));
       segment.release();
       if (window.size() > WINDOW_BATCHES) {
         window.removeFirst().release();

@@ -18,6 +18,8 @@ public enum ColumnRole {
   TIME("(?!)"),
   /** A column that may have its value only in the first row of a basket. */
   FILL("(?!)"),
+  /** A column whose value belongs to the whole basket. It may have another role too. */
+  TAG("(?!)"),
   IGNORE("(?!)");
 
   private final Pattern usualNames;

@@ -133,6 +133,11 @@ public record InputSettings(
     return columns.containsKey(role);
   }
 
+  public boolean ignoresColumn(String name) {
+    return columns.getOrDefault(ColumnRole.IGNORE, List.of()).stream()
+        .anyMatch(names -> names.equals(name) || List.of(names.split(",", -1)).contains(name));
+  }
+
   /**
    * How to read the date or time column.
    *

@@ -44,7 +44,12 @@ class ScopeCodecTest {
         BasketPredicate.ofDates(LocalDate.of(2027, 1, 4), LocalDate.of(2027, 1, 10));
     Set<DayOfWeek> weekend = Set.of(DayOfWeek.SATURDAY, DayOfWeek.SUNDAY);
     for (BasketPredicate predicate :
-        List.of(week, week.withWeekdays(weekend), BasketPredicate.ALL.withWeekdays(weekend))) {
+        List.of(
+            week,
+            week.withWeekdays(weekend),
+            BasketPredicate.ALL.withWeekdays(weekend),
+            BasketPredicate.ALL.withTags(
+                Map.of("segment", List.of("new", "é"), "hour", List.of("7"))))) {
       PlanScope scope = new PlanScope(predicate, null).withRequiredItems(List.of("tea"));
       assertEquals(scope, ScopeCodec.decode(ScopeCodec.encode(scope)));
     }

@@ -7,6 +7,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.bordermine.core.plan.BasketPredicate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,9 @@ final class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(toPackages(crossSiteModules))
+        .and()
+        // It is a condition of a query, and holds no basket.
+        .doNotBelongToAnyOf(BasketPredicate.class)
         .should()
         .haveSimpleNameContaining("Basket")
         .check(CLASSES);

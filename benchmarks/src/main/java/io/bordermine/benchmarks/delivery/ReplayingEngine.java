@@ -18,7 +18,6 @@ import io.bordermine.runtime.Cancellable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -151,8 +150,7 @@ final class ReplayingEngine implements QueryEngine {
   }
 
   @Override
-  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
-      Scope scope, Map<String, SiteWindow> known, Duration timeout) {
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(WindowRequest request) {
     throw new UnsupportedOperationException();
   }
 

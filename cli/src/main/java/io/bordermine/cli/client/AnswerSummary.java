@@ -1,6 +1,7 @@
 package io.bordermine.cli.client;
 
 import io.bordermine.client.QueryAnswer;
+import io.bordermine.core.CountInterval;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class AnswerSummary {
                 answer.basketCount(),
                 formatCut(answer.cut().entrySet()))
         + (answer.isExact() ? "" : "; unlisted counts are at most " + answer.unlistedUpperBound())
+        + formatUntagged(answer.untaggedBasketCountBounds())
         + formatSites("lagging", answer.laggingSites())
         + formatSites("unreachable", answer.unreachableSites())
         + (answer.isExact()
@@ -53,13 +55,28 @@ final class AnswerSummary {
                 " ", "cut ", omittedCount > 0 ? " and " + omittedCount + " more sites" : ""));
   }
 
-  /** Names the sites that a count reply or a watch line lacks. */
+  private static String formatUntagged(CountInterval count) {
+    return count.upperBound() == 0
+        ? ""
+        : "; "
+            + (count.computeWidth() == 0 ? "" : count.lowerBound() + "..")
+            + count.upperBound()
+            + " baskets lack a tag of the scope";
+  }
+
+  /** Names the untagged baskets and the sites that a count reply or a watch line lacks. */
   static String formatMissingSites(JsonNode reply) {
-    return Stream.of("lagging", "unreachable")
-        .map(label ->
-            formatSites(
-                label, reply.path(label + "Sites").valueStream().map(JsonNode::asString).toList()))
-        .collect(Collectors.joining());
+    List<JsonNode> untagged =
+        getBounds(
+            reply.optional("untaggedBasketCountBounds").orElse(reply.path("untaggedBasketCount")));
+    return formatUntagged(
+            new CountInterval(untagged.getFirst().asLong(0), untagged.getLast().asLong(0)))
+        + Stream.of("lagging", "unreachable")
+            .map(label ->
+                formatSites(
+                    label,
+                    reply.path(label + "Sites").valueStream().map(JsonNode::asString).toList()))
+            .collect(Collectors.joining());
   }
 
   /** Returns a number, an object's {@code count}, or else the object's two bounds. */

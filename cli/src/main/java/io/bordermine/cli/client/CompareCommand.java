@@ -3,9 +3,11 @@ package io.bordermine.cli.client;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.SortOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Prints the counts of each itemset that is frequent in either of two scopes.",
-      "The base scope has the other's sites, dates and level, unless a --base option replaces them."
+      "The base scope has each field of the other, unless a --base option replaces it."
     })
 public final class CompareCommand implements Runnable {
   @Mixin private SelectionOptions selection;
@@ -53,6 +55,26 @@ public final class CompareCommand implements Runnable {
 
   @Option(names = "--base-all-dates", description = "Compare with the whole window.")
   private boolean allDates;
+
+  @Option(
+      names = "--base-weekdays",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "DAY",
+      description = "Compare with these days.")
+  private @Nullable List<String> weekdays;
+
+  @Option(
+      names = "--base-tag",
+      paramLabel = "NAME=A,B",
+      description = "Compare with these values of the tag. Repeatable.")
+  private List<String> tags = new ArrayList<>();
+
+  @Option(names = "--base-hours", paramLabel = "RANGES", description = "Compare with these hours.")
+  private @Nullable String hours;
+
+  @Option(names = "--base-all-tags", description = "Drop the scope's tags and hours from the base.")
+  private boolean allTags;
 
   @Option(
       names = "--sort",
@@ -98,7 +120,15 @@ public final class CompareCommand implements Runnable {
     if (allDates || fromDate != null || toDate != null) {
       fields.keySet().removeAll(Set.of("fromDate", "toDate"));
     }
-    fields.putAll(ScopeOptions.createFields(sites, siteGroup, fromDate, toDate, null));
+    if (allDates) {
+      fields.remove("weekdays");
+    }
+    Map<String, List<String>> baseTags =
+        allTags ? new TreeMap<>() : selection.getScope().parseTags();
+    baseTags.putAll(ScopeOptions.parseTags("--base-", tags, hours));
+    fields.remove("tags");
+    fields.putAll(
+        ScopeOptions.createFields(sites, siteGroup, fromDate, toDate, weekdays, baseTags));
     return fields;
   }
 }

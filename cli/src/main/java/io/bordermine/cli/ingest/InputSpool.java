@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketTags;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.PackedNames;
+import io.bordermine.counting.TagDictionary;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.SpillFile;
 import io.bordermine.site.batch.BasketHashes;
@@ -22,6 +24,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -31,6 +34,9 @@ final class InputSpool implements Closeable {
   private static final int MAX_BASKET_COUNT = 2_000_000_000;
   private static final byte[] ID_FIELD = "{\"id\"".getBytes(UTF_8);
   private static final byte[] ITEMS_FIELD = ",\"items\":".getBytes(UTF_8);
+  private static final byte[] FIRST_ITEMS_FIELD = "{\"items\":".getBytes(UTF_8);
+  private static final byte[] TAGS_FIELD = "],\"tags\":".getBytes(UTF_8);
+  private static final byte[] TAGS_END = "}}\n".getBytes(UTF_8);
   private static final byte[] ARRAY_END = "]\n".getBytes(UTF_8);
   private static final byte[] OBJECT_END = "]}\n".getBytes(UTF_8);
   private static final byte[] VOID_END = "[]}\n".getBytes(UTF_8);
@@ -44,6 +50,7 @@ final class InputSpool implements Closeable {
       ByteBuffer.allocate(4096 * SpooledInput.COLUMN_COUNT * Long.BYTES);
   private final BitSet voids = new BitSet();
   private final BitSet exchanges = new BitSet();
+  private final TagDictionary tagLimits = new TagDictionary();
   private final boolean writesIds;
 
   private byte[] buffer = new byte[0];
@@ -74,7 +81,8 @@ final class InputSpool implements Closeable {
     BatchLimits.INGESTION.checkNewItem(findMaxLength(batch.packedNames()), 1);
     BasketHashes hashes = BasketHashes.of(new BatchContent(batch, chunk.basketIds()));
     PackedNames ids = writesIds && chunk.basketIds() != null ? escapeIds(chunk.basketIds()) : null;
-    if (ids != null || !isPlainText(batch.packedNames())) {
+    List<byte[][]> tagFields = batch.tags().columns().stream().map(this::encodeTagFields).toList();
+    if (ids != null || !tagFields.isEmpty() || !isPlainText(batch.packedNames())) {
       firstJsonBasket = Math.min(firstJsonBasket, basketCount);
     }
     boolean json = basketCount >= firstJsonBasket;
@@ -82,7 +90,7 @@ final class InputSpool implements Closeable {
     chunk.basketsWithReturns().stream().forEach(basket -> exchanges.set(basketCount + basket));
     for (int basket = 0; basket < batch.getBasketCount(); basket++) {
       if (json) {
-        appendJsonLine(batch, names, ids, basket);
+        appendJsonLine(batch, names, ids, tagFields, basket);
       } else {
         appendTextLine(batch, basket);
       }
@@ -151,15 +159,51 @@ final class InputSpool implements Closeable {
   }
 
   private void appendJsonLine(
-      BasketBatch batch, PackedNames names, @Nullable PackedNames ids, int basket) {
+      BasketBatch batch,
+      PackedNames names,
+      @Nullable PackedNames ids,
+      List<byte[][]> tagFields,
+      int basket) {
+    List<BasketTags.Column> tags = batch.tags().columns();
+    boolean hasTags = false;
+    for (BasketTags.Column column : tags) {
+      hasTags |= column.getCode(basket) != 0;
+    }
     if (ids != null) {
       appendId(ids, basket);
+    } else if (hasTags) {
+      appendBytes(FIRST_ITEMS_FIELD);
     }
     int start = batch.offsets()[basket];
     for (int index = start; index < batch.offsets()[basket + 1]; index++) {
       appendString(index == start ? '[' : ',', names, batch.items()[index]);
     }
-    appendBytes(ids == null ? ARRAY_END : OBJECT_END);
+    if (!hasTags) {
+      appendBytes(ids == null ? ARRAY_END : OBJECT_END);
+      return;
+    }
+    appendBytes(TAGS_FIELD);
+    int objectStart = bufferSize;
+    for (int tag = 0; tag < tags.size(); tag++) {
+      appendBytes(tagFields.get(tag)[tags.get(tag).getCode(basket)]);
+    }
+    buffer[objectStart] = '{';
+    appendBytes(TAGS_END);
+  }
+
+  /**
+   * Returns the JSON field of each code after a comma, and checks the limits of the whole input.
+   */
+  private byte[][] encodeTagFields(BasketTags.Column column) {
+    byte[][] fields = new byte[column.values().size() + 1][0];
+    for (int code = 1; code < fields.length; code++) {
+      tagLimits.encodeValue(column.name(), column.getValue(code));
+      fields[code] =
+          ",\"%s\":\"%s\""
+              .formatted(column.name(), escapeText(column.getValue(code)))
+              .getBytes(UTF_8);
+    }
+    return fields;
   }
 
   private void appendId(PackedNames ids, int index) {

@@ -27,7 +27,8 @@ final class LoadOptions {
 
   @Option(
       names = "--replace",
-      description = "Replace loaded receipts that have other items, and void those that have none.")
+      description =
+          "Replace loaded receipts that have other items or tags, and void those that have none.")
   boolean replace;
 
   @Option(

@@ -68,8 +68,14 @@ public final class InputOptions {
       names = "--time-column",
       paramLabel = "NAME",
       description =
-          "Column with the time of the sale, or two such as Date,Time. The time zone and day start give its date.")
+          "Column with the time of the sale, or two such as Date,Time. The time zone and day start give its date and the tag hour.")
   private @Nullable String timeColumn;
+
+  @Option(
+      names = "--tag-column",
+      paramLabel = "[TAG=]NAME",
+      description = "Column with a tag of the basket, such as a customer segment. Repeatable.")
+  private @Nullable List<String> tagColumns;
 
   @Option(
       names = "--date-order",
@@ -248,6 +254,7 @@ public final class InputOptions {
     Map<ColumnRole, List<String>> columns = new HashMap<>();
     columns.put(ColumnRole.TIME, hasTimeColumn() ? Stream.ofNullable(timeColumn).toList() : null);
     columns.put(ColumnRole.FILL, fillColumns);
+    columns.put(ColumnRole.TAG, tagColumns);
     columns.put(ColumnRole.BASKET, basketColumns);
     columns.put(ColumnRole.ITEM, itemColumns);
     columns.put(ColumnRole.IGNORE, ignoredColumns);

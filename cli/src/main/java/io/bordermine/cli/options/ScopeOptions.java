@@ -4,16 +4,25 @@ import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.core.plan.TagRules;
+import io.bordermine.core.plan.Weekdays;
+import io.bordermine.formats.CellValues;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which baskets a command counts, and at which catalog level. */
 public final class ScopeOptions {
+  /** A backslash makes a comma a part of a value. */
+  private static final Pattern VALUE_SEPARATOR = Pattern.compile("(?<!\\\\),");
+
   @Option(
       names = "--sites",
       split = "\\s*,\\s*",
@@ -38,6 +47,26 @@ public final class ScopeOptions {
   private @Nullable String toDate;
 
   @Option(
+      names = "--weekdays",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "DAY",
+      description = "Only these days, such as sat,sun.")
+  private @Nullable List<String> weekdays;
+
+  @Option(
+      names = "--tag",
+      paramLabel = "NAME=A,B",
+      description = "Only baskets with one of these values of the tag. Repeatable.")
+  private List<String> tags = new ArrayList<>();
+
+  @Option(
+      names = "--hours",
+      paramLabel = "RANGES",
+      description = "Only baskets of these hours, such as 6-8 for 06:00 to 08:59.")
+  private @Nullable String hours;
+
+  @Option(
       names = "--level",
       paramLabel = "NAME",
       description = "Replace each item by its value at this catalog level, such as category.")
@@ -45,7 +74,37 @@ public final class ScopeOptions {
 
   /** Returns a mutable map of the fields of the API's {@code scope}. */
   public Map<String, Object> toFields() {
-    return createFields(sites, siteGroup, fromDate, toDate, level);
+    Map<String, Object> fields =
+        createFields(sites, siteGroup, fromDate, toDate, weekdays, parseTags());
+    if (level != null) {
+      fields.put("level", level);
+    }
+    return fields;
+  }
+
+  public Map<String, List<String>> parseTags() {
+    return parseTags("--", tags, hours);
+  }
+
+  /** Parses the options {@code tag} and {@code hours} that start with {@code prefix}. */
+  public static Map<String, List<String>> parseTags(
+      String prefix, List<String> tags, @Nullable String hours) {
+    Map<String, List<String>> valuesByName = new TreeMap<>();
+    for (String tag : tags) {
+      String[] parts = tag.split("=", 2);
+      Validation.checkArgument(
+          parts.length == 2, "%stag is '%.100s', expected NAME=VALUE,VALUE".formatted(prefix, tag));
+      for (String value : VALUE_SEPARATOR.split(parts[1], -1)) {
+        valuesByName
+            .computeIfAbsent(parts[0].strip(), _ -> new ArrayList<>())
+            .add(CellValues.normalizeText(value.replace("\\,", ",")));
+      }
+    }
+    if (hours != null
+        && valuesByName.put(TagRules.HOUR, TagRules.parseHours(prefix + "hours", hours)) != null) {
+      throw Validation.createError("pass only one of %shours and %<stag hour".formatted(prefix));
+    }
+    return valuesByName;
   }
 
   public @Nullable List<String> getSites() {
@@ -56,12 +115,16 @@ public final class ScopeOptions {
     return level;
   }
 
-  /** Returns the dates and the level. */
+  /** Returns all but the sites. */
   public PlanScope toPlanScope(ItemCatalog catalog) {
     LocalDate first = Validation.parseDate("fromDate", fromDate);
     LocalDate last = Validation.parseDate("toDate", toDate);
     Validation.checkDateRange(first, last);
-    return catalog.createScope(BasketPredicate.ofDates(first, last), level);
+    return catalog.createScope(
+        BasketPredicate.ofDates(first, last)
+            .withWeekdays(Weekdays.parseDays(weekdays))
+            .withTags(parseTags()),
+        level);
   }
 
   public static Map<String, Object> createFields(
@@ -69,13 +132,15 @@ public final class ScopeOptions {
       @Nullable String siteGroup,
       @Nullable String fromDate,
       @Nullable String toDate,
-      @Nullable String level) {
+      @Nullable List<String> weekdays,
+      Map<String, List<String>> tags) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("sites", sites);
     fields.put("siteGroup", siteGroup);
     fields.put("fromDate", fromDate);
     fields.put("toDate", toDate);
-    fields.put("level", level);
+    fields.put("weekdays", weekdays);
+    fields.put("tags", tags.isEmpty() ? null : tags);
     fields.values().removeIf(Objects::isNull);
     return fields;
   }

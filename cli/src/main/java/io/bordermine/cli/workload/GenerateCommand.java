@@ -3,8 +3,10 @@ package io.bordermine.cli.workload;
 import static io.bordermine.core.Validation.checkRange;
 
 import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.generator.GeneratedTags;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -57,6 +59,12 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Write one file SITE.dat for each site instead of stdout.")
   private @Nullable Path outputDirectory;
 
+  @Option(
+      names = "--tags",
+      description =
+          "Write NDJSON with the tags hour and segment, to SITE.ndjson with --output-dir.")
+  private boolean tags;
+
   @Override
   public Integer call() throws IOException {
     Chain chain = new Chain(model, seed, siteCount, basketCount);
@@ -78,7 +86,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
     Files.createDirectories(outputDirectory);
     for (int site = firstSite; site < endSite; site++) {
-      Path file = outputDirectory.resolve(Chain.formatSiteId(site) + ".dat");
+      Path file = outputDirectory.resolve(Chain.formatSiteId(site) + (tags ? ".ndjson" : ".dat"));
       try (OutputStream output = Files.newOutputStream(file)) {
         writeSite(chain, site, output);
       }
@@ -92,7 +100,8 @@ public final class GenerateCommand implements Callable<Integer> {
             ? chain.splitHistory(site, 0)
             : List.of(BatchKey.createRegular(site, interval, 1));
     for (BatchKey key : keys) {
-      output.write(chain.generateBatch(key).toFimiText());
+      Baskets baskets = chain.generateBatch(key);
+      output.write(tags ? GeneratedTags.encodeNdjson(key, baskets) : baskets.toFimiText());
     }
   }
 }

@@ -211,21 +211,13 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
   }
 
   @Override
-  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
-      Scope scope, Map<String, SiteWindow> known, Duration timeout) {
-    return describeWindows(scope, null, known, timeout);
-  }
-
-  @Override
-  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
-      Scope scope, @Nullable AnsweredCut cut, Map<String, SiteWindow> known, Duration timeout) {
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(WindowRequest windows) {
     CompletableFuture<Map<String, SiteWindow>> future = new CompletableFuture<>();
     return submitFor(
         future,
-        timeout,
+        windows.timeout(),
         _ -> {},
-        (sources, request) ->
-            new WindowExecution(sources, request, scope, cut, known, future::complete));
+        (sources, request) -> new WindowExecution(sources, request, windows, future::complete));
   }
 
   /** Submits a request that completes {@code future}, and that ends if that is cancelled. */

@@ -314,8 +314,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Map<String, SiteWindow>> describeWindows(
-      Scope scope, Map<String, SiteWindow> known, Duration timeout) {
+  public CompletableFuture<Map<String, SiteWindow>> describeWindows(WindowRequest request) {
     return CompletableFuture.completedFuture(onWindows.apply(createWindows(countsByDay)));
   }
 

@@ -99,6 +99,15 @@ class ScopeDisclosureTest {
   }
 
   @Test
+  void deniesWeekdaysThatDivideAPeriod() throws Exception {
+    // Site b has one basket on Friday, 1970-01-02.
+    assertDenied("{'weekdays': ['fri']}", "weekdays would let an analyst token isolate");
+    assertEquals(200, sendRequest("/v1/queries", "{'weekdays': ['fri', 'sat']}").statusCode());
+    assertEquals(
+        200, sendRequest("/v1/queries", "{'weekdays': ['fri'], 'sites': ['a']}").statusCode());
+  }
+
+  @Test
   void deniesAScopeThatSeparatesASmallSite() throws Exception {
     api.countsByDay = Map.of("a", Map.of(0, 50L), "b", Map.of(0, 1L), "c", Map.of(0, 90L));
     assertDenied("{'sites': ['a', 'c']}", "[a, b]");

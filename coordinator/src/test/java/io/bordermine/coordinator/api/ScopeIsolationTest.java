@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,118 @@ class ScopeIsolationTest {
 
   @Test
   void noCombinationOfPermittedScopesCoversFewerThanTheMinimum() {
+    assertNoIsolation(ScopeIsolationTest::listPermittedScopes);
+  }
+
+  /** The four cells of a site are the values of a tag, pairs of two tags, or a tag on two days. */
+  @Test
+  void noCombinationOfPermittedTagsSitesAndDatesCoversFewerThanTheMinimum() {
+    assertNoIsolation(sizes ->
+        listPermittedTagScopes(sizes, 1, List.of(Map.of("a", List.of("0", "1", "2", "")))));
+    List<String> first = List.of("0", "0", "1", "1");
+    assertNoIsolation(sizes ->
+        listPermittedTagScopes(
+            sizes,
+            1,
+            List.of(Map.of("a", first), Map.of("a", first, "b", List.of("0", "1", "0", "1")))));
+    assertNoIsolation(sizes -> listPermittedTagScopes(sizes, 2, List.of(Map.of("a", first))));
+    assertNoIsolation(sizes ->
+        listPermittedTagScopes(sizes, 2, List.of(Map.of("a", List.of("0", "1", "1", "2")))));
+  }
+
+  @Test
+  void smallCellsAtSomeSitesRefuseNoTag() {
+    long[] sizes = {9, 9, 1, 0, 1, 1, 1, 9, 2, 9, 1, 9};
+    assertEquals(
+        7 + 15,
+        listPermittedTagScopes(sizes, 1, List.of(Map.of("a", List.of("0", "1", "2", "3")))).size());
+  }
+
+  /**
+   * Each of {@code layouts} names the tags of some scopes, with their values in each cell of a
+   * site. The day of a cell is its index modulo {@code dayCount}.
+   */
+  private static List<long[]> listPermittedTagScopes(
+      long[] sizes, int dayCount, List<Map<String, List<String>>> layouts) {
+    List<long[]> permitted = new ArrayList<>();
+    for (long days = 1; days < 1 << dayCount; days++) {
+      BasketPredicate dates = selectWeekdays(days);
+      IntPredicate hasDate = cell -> dates.includesDay(cell % dayCount);
+      for (long sites = 1; sites < 1 << SITE_COUNT; sites++) {
+        BitSet selected = BitSet.valueOf(new long[] {sites});
+        var scope =
+            new QueryEngine.Scope(
+                selected.stream().mapToObj(site -> "s" + site).collect(Collectors.toSet()),
+                new PlanScope(dates, null));
+        if (isPermitted(scope, createTagWindows(sizes, dayCount, Map.of()))) {
+          permitted.add(selectCells(sizes, hasDate.and(cell -> selected.get(cell / DAY_COUNT))));
+        }
+      }
+      for (Map<String, List<String>> layout : layouts) {
+        for (long cells = 1; cells < 1 << DAY_COUNT; cells++) {
+          BitSet selected = BitSet.valueOf(new long[] {cells});
+          Map<String, List<String>> tags = new TreeMap<>();
+          layout.forEach(
+              (name, values) -> tags.put(name, selected.stream().mapToObj(values::get).toList()));
+          if (tags.values().stream().noneMatch(values -> values.contains(""))
+              && isPermitted(
+                  new QueryEngine.Scope(Set.of(), new PlanScope(dates.withTags(tags), null)),
+                  createTagWindows(sizes, dayCount, layout))) {
+            permitted.add(
+                selectCells(
+                    sizes,
+                    hasDate.and(cell ->
+                        tags.entrySet().stream()
+                            .allMatch(tag ->
+                                tag.getValue()
+                                    .contains(
+                                        requireNonNull(layout.get(tag.getKey()))
+                                            .get(cell % DAY_COUNT))))));
+          }
+        }
+      }
+    }
+    return permitted;
+  }
+
+  private static long[] selectCells(long[] sizes, IntPredicate selected) {
+    return IntStream.range(0, sizes.length)
+        .mapToLong(cell -> selected.test(cell) ? Long.signum(sizes[cell]) : 0)
+        .toArray();
+  }
+
+  private static Map<String, SiteWindow> createTagWindows(
+      long[] sizes, int dayCount, Map<String, List<String>> layout) {
+    Map<String, SiteWindow> windows = new TreeMap<>();
+    for (int site = 0; site < SITE_COUNT; site++) {
+      Map<Integer, Long> countsByDay = new TreeMap<>();
+      List<SiteWindow.Cell> cells = new ArrayList<>();
+      for (int cell = 0; cell < DAY_COUNT; cell++) {
+        int index = cell;
+        long size = sizes[site * DAY_COUNT + cell];
+        if (size > 0) {
+          countsByDay.merge(cell % dayCount, size, Long::sum);
+          cells.add(
+              new SiteWindow.Cell(
+                  new TreeMap<>(layout).values().stream().map(values -> values.get(index)).toList(),
+                  new int[] {cell % dayCount},
+                  new int[] {(int) size}));
+        }
+      }
+      windows.put(
+          "s" + site,
+          new SiteWindow(
+              countsByDay.values().stream().mapToLong(Long::longValue).sum(),
+              new SiteWindow.DateCounts(
+                  SitePosition.ORIGIN,
+                  countsByDay,
+                  new SiteWindow.TagCounts(Map.of(), Map.of(), cells, false)),
+              true));
+    }
+    return windows;
+  }
+
+  private static void assertNoIsolation(Function<long[], List<long[]>> permittedScopes) {
     var random = new SplittableRandom(1);
     for (int chain = 0; chain < 1000; chain++) {
       long[] sizes =
@@ -42,7 +157,7 @@ class ScopeIsolationTest {
               .ints(SITE_COUNT * DAY_COUNT, 0, DAY_SIZES.length)
               .mapToLong(index -> DAY_SIZES[index])
               .toArray();
-      List<long[]> scopes = listPermittedScopes(sizes);
+      List<long[]> scopes = permittedScopes.apply(sizes);
       int rank = computeRank(scopes, 0);
       for (int cells = 1; cells < 1 << sizes.length; cells++) {
         int mask = cells;
@@ -122,7 +237,8 @@ class ScopeIsolationTest {
           }
         }
         if (isPermitted(
-            new QueryEngine.Scope(names, new PlanScope(predicate, null)), countsByDay)) {
+            new QueryEngine.Scope(names, new PlanScope(predicate, null)),
+            ApiFixture.createWindows(countsByDay))) {
           permitted.add(vector);
         }
       }
@@ -152,9 +268,8 @@ class ScopeIsolationTest {
             .collect(Collectors.toSet()));
   }
 
-  private static boolean isPermitted(
-      QueryEngine.Scope scope, Map<String, Map<Integer, Long>> countsByDay) {
-    var isolation = new ScopeIsolation(scope, ApiFixture.createWindows(countsByDay), MIN_COUNT);
+  private static boolean isPermitted(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
+    var isolation = new ScopeIsolation(scope, windows, MIN_COUNT);
     try {
       isolation.checkScope();
       return isolation.countBaskets() >= MIN_COUNT;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.CellValues;
@@ -14,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ public final class ChunkBuilder {
   private final ByteArrayOutputStream idBytes = new ByteArrayOutputStream();
   private final IntArrayList idOffsets = IntArrayList.of(0);
   private BitSet basketsWithReturns = new BitSet();
+  private BasketTagsBuilder chunkTags = new BasketTagsBuilder();
+  private List<String> basketTags = List.of();
   private @Nullable String nullValue;
   private @Nullable Character itemSeparator;
   private @Nullable ItemFormatting itemFormatting = ItemFormatting.REMOVE;
@@ -79,6 +83,11 @@ public final class ChunkBuilder {
     }
   }
 
+  /** Sets the tags of the following baskets: each name followed by its value. */
+  public void setTags(List<String> tags) {
+    basketTags = tags;
+  }
+
   /** Adds an item to the current basket, unless {@code name} is empty. */
   public void addItem(String name) {
     if (!name.isEmpty() && !name.equals(nullValue)) {
@@ -101,7 +110,13 @@ public final class ChunkBuilder {
   }
 
   public void endBasket() {
+    int basket = builder.getBasketCount();
     builder.endBasket();
+    for (int index = 0;
+        index < basketTags.size() && builder.getBasketCount() > basket;
+        index += 2) {
+      chunkTags.addTag(basket, basketTags.get(index), basketTags.get(index + 1));
+    }
     if (builder.getItemCount() >= CHUNK_ITEM_COUNT) {
       flush();
     }
@@ -137,7 +152,10 @@ public final class ChunkBuilder {
           idOffsets.size() == 1
               ? null
               : new PackedNames(idBytes.toByteArray(), idOffsets.toIntArray());
-      consumer.accept(new BasketChunk(site, date, builder.build(), ids, basketsWithReturns));
+      consumer.accept(
+          new BasketChunk(
+              site, date, chunkTags.tagBaskets(builder.build()), ids, basketsWithReturns));
+      chunkTags = new BasketTagsBuilder();
       basketsWithReturns = new BitSet();
       idBytes.reset();
       idOffsets.size(1);

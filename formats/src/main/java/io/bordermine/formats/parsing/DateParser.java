@@ -61,6 +61,12 @@ public final class DateParser {
           "d [MMMM][MMM] [uuuu][uu]",
           "[MMMM][MMM] d [uuuu][uu]",
           "uuuu [MMMM][MMM] d");
+
+  /** Above the {@link #getSaleTime} of any cell with a time. */
+  public static final int NO_SALE_TIME = Integer.MAX_VALUE;
+
+  private static final int HOURS_PER_DAY = 24;
+  private static final int SECONDS_PER_DAY = 86_400;
   private static final Map<DateOrder, DateTimeFormatter> ORDER_FORMATS =
       Map.of(
           DateOrder.DMY,
@@ -86,6 +92,7 @@ public final class DateParser {
   private final List<Map<DateOrder, LocalDate>> candidatesByCode =
       new ArrayList<>(List.of(Map.of()));
   private @Nullable LocalTime lastTime;
+  private int saleTime = NO_SALE_TIME;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
   public DateParser(InputSettings inputSettings, LoadRules rules, boolean datesUsed) {
@@ -169,6 +176,33 @@ public final class DateParser {
     return lastTime;
   }
 
+  /**
+   * Returns the local time of the last cell of {@code --time-column}, as a number that ascends
+   * through a business date, or {@link #NO_SALE_TIME}.
+   */
+  public int getSaleTime() {
+    return saleTime;
+  }
+
+  public static int getHour(int saleTime) {
+    return saleTime % HOURS_PER_DAY;
+  }
+
+  private void setSaleTime(LocalTime time, DayRule rule, String text) {
+    if (statedRole != ColumnRole.TIME || !datesUsed) {
+      return;
+    }
+    // Daylight saving time may apply to only some of the dates that a cell can mean.
+    if (saleTime != NO_SALE_TIME && getHour(saleTime) != time.getHour()) {
+      throw new InputException(
+          "the local hour of '%s' depends on the order of day and month; pass --date-order dmy, mdy or ymd"
+              .formatted(text));
+    }
+    int seconds =
+        Math.floorMod(time.toSecondOfDay() - rule.dayStart().toSecondOfDay(), SECONDS_PER_DAY);
+    saleTime = seconds * HOURS_PER_DAY + time.getHour();
+  }
+
   /** Returns the dates that {@code code} can mean, given the dates parsed so far. */
   public List<LocalDate> getPossibleDates(int code) {
     return getPossibleDates(candidatesByCode.get(code));
@@ -213,6 +247,7 @@ public final class DateParser {
 
   private Map<DateOrder, LocalDate> parseCell(String text, String site) {
     lastTime = null;
+    saleTime = NO_SALE_TIME;
     if (statedFormat != null) {
       TemporalAccessor fields = statedFormat.parse(text);
       return applyDayRule(createCandidates(LocalDate.from(fields)), fields, text, site);
@@ -222,7 +257,8 @@ public final class DateParser {
       LocalDateTime time =
           SPREADSHEET_EPOCH
               .atStartOfDay()
-              .plusSeconds(Math.round(Double.parseDouble(text.replace(',', '.')) * 86_400));
+              .plusSeconds(
+                  Math.round(Double.parseDouble(text.replace(',', '.')) * SECONDS_PER_DAY));
       boolean hasTime = statedRole == ColumnRole.TIME || !CellValues.isNumber(text);
       return applyDayRule(
           createCandidates(time.toLocalDate()), hasTime ? time : time.toLocalDate(), text, site);
@@ -282,6 +318,7 @@ public final class DateParser {
     ZoneId sourceZone = findSourceZone(fields, text, rule);
     if (sourceZone == null && rule.startsAtMidnight()) {
       lastTime = time;
+      setSaleTime(time, rule, text);
       return candidates;
     }
     if (statedRole == null) {
@@ -294,6 +331,9 @@ public final class DateParser {
         local = local.atZone(sourceZone).withZoneSameInstant(rule.zone()).toLocalDateTime();
       }
       lastTime = rule.startsAtMidnight() ? local.toLocalTime() : null;
+      if (possibleOrders.contains(candidate.getKey())) {
+        setSaleTime(local.toLocalTime(), rule, text);
+      }
       boolean beforeStart = local.toLocalTime().isBefore(rule.dayStart());
       moved.put(candidate.getKey(), local.toLocalDate().minusDays(beforeStart ? 1 : 0));
     }

@@ -8,6 +8,7 @@ import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputFile;
+import io.bordermine.formats.InputSettings;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -44,8 +46,13 @@ public final class JsonLinesParser {
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(x)|.)");
 
+  private static final String TAGS_FIELD = "tags";
+
   private final JsonParser parser;
   private final boolean isFile;
+
+  /** The field {@code tags} of the current line. */
+  private final Map<String, String> tags = new TreeMap<>();
 
   private JsonLinesParser(JsonParser parser, boolean isFile) {
     this.parser = parser;
@@ -98,14 +105,21 @@ public final class JsonLinesParser {
     }
   }
 
-  /** Returns the field names of the objects in {@code head}, which may be truncated. */
-  public static List<String> readFieldNames(byte[] head) {
+  /**
+   * Returns the field names of the objects in {@code head}, which may be truncated. A field {@code
+   * tags} that has objects is no column, unless {@code settings} ignores it.
+   */
+  public static List<String> readFieldNames(byte[] head, InputSettings settings) {
     Set<String> names = new LinkedHashSet<>();
     try (JsonParser parser = FILE_FACTORY.createParser(ObjectReadContext.empty(), head)) {
       while (parser.nextToken() == JsonToken.START_OBJECT) {
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-          names.add(name);
-          parser.nextToken();
+          JsonToken token = parser.nextToken();
+          if (!name.equals(TAGS_FIELD)
+              || settings.ignoresColumn(name)
+              || (token != JsonToken.START_OBJECT && token != JsonToken.VALUE_NULL)) {
+            names.add(name);
+          }
           parser.skipChildren();
         }
       }
@@ -123,7 +137,8 @@ public final class JsonLinesParser {
     for (int column : table.getUsedColumns()) {
       columns.put(header.get(column), column);
     }
-    readLines(input, true, line -> table.addRow(line.readObject(columns, header, table)));
+    readLines(
+        input, true, line -> table.addRow(line.readObject(columns, header, table), line.tags));
   }
 
   private static void readLines(
@@ -166,11 +181,19 @@ public final class JsonLinesParser {
     }
     List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
     int fieldCount = 0;
+    tags.clear();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Integer column = columns.get(name);
       JsonToken token = parser.nextToken();
       fieldCount += column == null ? 0 : 1;
       int index = column == null ? header.indexOf(name) : column;
+      if (index < 0
+          && token == JsonToken.START_OBJECT
+          && name.equals(TAGS_FIELD)
+          && table.readsTagObjects()) {
+        readTags();
+        continue;
+      }
       boolean missing = isMissing();
       if (index < 0 && !missing) {
         table.checkIgnored(name);
@@ -195,6 +218,20 @@ public final class JsonLinesParser {
           "expected each of the fields " + new TreeSet<>(columns.keySet()) + " once");
     }
     return cells;
+  }
+
+  private void readTags() {
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      JsonToken token = parser.nextToken();
+      if (token.isStructStart()
+          || (token == JsonToken.VALUE_NUMBER_FLOAT && !isMissing())
+          || tags.put(name, isMissing() ? "" : CellValues.normalizeText(parser.getString()))
+              != null) {
+        throw new InputException(
+            "expected one JSON string, integer or Boolean as the value of the tag '%.100s'; pass --ignore-column tags to omit all tags"
+                .formatted(name));
+      }
+    }
   }
 
   private void readArray(Consumer<String> itemConsumer) {

@@ -2,6 +2,7 @@ package io.bordermine.formats.parsing;
 
 import io.bordermine.formats.schema.TableLayout;
 import java.util.List;
+import java.util.Map;
 
 /** Receives the rows of a table from the parser of its format. */
 public interface RowSink {
@@ -18,6 +19,9 @@ public interface RowSink {
 
   boolean isQuantityColumn(int column);
 
+  /** Returns false if the options ignore the field {@code tags} of a JSON line. */
+  boolean readsTagObjects();
+
   /** Rejects a field that is not in the header, unless the options ignore it. */
   void checkIgnored(String name);
 
@@ -25,5 +29,10 @@ public interface RowSink {
    * Adds a row whose cells are strings, empty if missing, or lists of strings. Returns false if the
    * row filter skips it.
    */
-  boolean addRow(List<?> cells);
+  default boolean addRow(List<?> cells) {
+    return addRow(cells, Map.of());
+  }
+
+  /** Also takes the {@code tags} object of a JSON line, sorted by name. */
+  boolean addRow(List<?> cells, Map<String, String> objectTags);
 }

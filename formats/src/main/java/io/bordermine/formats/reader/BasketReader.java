@@ -329,11 +329,11 @@ public final class BasketReader {
                 : "; footer rows skipped: " + settings.footerRows()));
   }
 
-  private static boolean hasColumns(InputFile file, FileLayout layout) {
+  private boolean hasColumns(InputFile file, FileLayout layout) {
     return switch (layout.format()) {
       case FIMI, BASKET_CSV -> false;
       case RECEIPT_CSV, PARQUET -> true;
-      case JSONL -> !JsonLinesParser.readFieldNames(file.getHead()).isEmpty();
+      case JSONL -> !JsonLinesParser.readFieldNames(file.getHead(), settings).isEmpty();
     };
   }
 
@@ -401,7 +401,7 @@ public final class BasketReader {
         yield tables.finishTable(table) + skippedRows;
       }
       case JSONL -> {
-        List<String> header = JsonLinesParser.readFieldNames(file.getHead());
+        List<String> header = JsonLinesParser.readFieldNames(file.getHead(), settings);
         if (header.isEmpty()) {
           JsonLinesParser.parseArrays(input, output);
           yield "";

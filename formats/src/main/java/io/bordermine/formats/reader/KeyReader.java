@@ -2,6 +2,7 @@ package io.bordermine.formats.reader;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.TextNormalization;
+import io.bordermine.core.plan.TagRules;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
@@ -44,6 +45,7 @@ final class KeyReader {
   private @Nullable String site;
   private @Nullable String dateText;
   private int dateCode = DateParser.NO_DATE;
+  private int saleTime = DateParser.NO_SALE_TIME;
 
   KeyReader(
       TableLayout layout,
@@ -77,6 +79,13 @@ final class KeyReader {
     }
     site = nextSite;
     grouper.selectBasket(dateCode, nextSite, basketId, flags);
+  }
+
+  /**
+   * Returns the {@link DateParser#getSaleTime} of the selected row, unless a column has the hour.
+   */
+  int getSaleTime() {
+    return layout.tagColumns().containsKey(TagRules.HOUR) ? DateParser.NO_SALE_TIME : saleTime;
   }
 
   /** Adds the flags of a skipped row to its basket. Such a row need not have a valid key. */
@@ -176,6 +185,7 @@ final class KeyReader {
     requireValue(cells.get(layout.dateColumn()), layout.dateColumn(), ColumnRole.DATE);
     DateParser parser = grouper.getDateParser();
     dateCode = parser.parseDate(text, nextSite);
+    saleTime = parser.getSaleTime();
     dateText = text;
     if (!sameSite
         && unassignedTimeColumn != null

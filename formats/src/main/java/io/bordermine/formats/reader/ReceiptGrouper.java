@@ -2,6 +2,7 @@ package io.bordermine.formats.reader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.bordermine.core.plan.TagRules;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.SalesSign;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ final class ReceiptGrouper implements Closeable {
 
   /** The approximate heap size of a basket with its id and its map entry. */
   private static final int BASKET_BYTES = 200;
+
+  private static final int TAG_TEXT_BYTES = 40;
+  private static final String TAG_SEPARATOR = "\u001F";
 
   private final InputSettings settings;
   private final LoadRules rules;
@@ -162,6 +167,13 @@ final class ReceiptGrouper implements Closeable {
     current.flags |= flags;
   }
 
+  /** Adds the result of {@link TagReader#readTags} and the time of a row with an item. */
+  void setTags(List<String> tags, int saleTime) {
+    Basket basket = Objects.requireNonNull(current);
+    bufferBytes += basket.tags == null ? (long) TAG_TEXT_BYTES * tags.size() : 0;
+    basket.mergeTags(tags, saleTime);
+  }
+
   void addItem(String name) {
     int code = itemCodes.getOrDefault(name, itemNames.size());
     if (code == itemNames.size()) {
@@ -239,13 +251,14 @@ final class ReceiptGrouper implements Closeable {
         emittedBasketCount += codes.isEmpty() ? 0 : 1;
         RowFilter.checkBasket(flags, basket.key.id, settings.rowFilter());
         if (RowFilter.isAccepted(flags)) {
-          emitBasket(basket.key, items, hasReturn, output, duplicateCheck);
+          emitBasket(basket, items, hasReturn, output, duplicateCheck);
         }
         flags = 0;
         codes.clear();
         items.clear();
       } else {
         checkSamePart(basket, runs.element().current.partIndex);
+        runs.element().current.mergeTags(basket.tags, basket.saleTime);
       }
     }
   }
@@ -264,17 +277,19 @@ final class ReceiptGrouper implements Closeable {
   }
 
   private void emitBasket(
-      Key key,
+      Basket basket,
       List<String> items,
       boolean hasReturn,
       ChunkBuilder output,
       @Nullable DuplicateReceiptCheck duplicateCheck) {
+    Key key = basket.key;
+    List<String> tags = basket.listTags();
     boolean hasIds = unnamedBasketCount == 0;
     boolean dated = key.dateCode != DateParser.NO_DATE;
     if (hasIds
         && duplicateCheck != null
         && !duplicateCheck.addReceipt(
-            key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items)) {
+            key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items, tags)) {
       return;
     }
     LocalDate date = dated ? getDateParser().resolveDate(key.dateCode) : null;
@@ -282,6 +297,7 @@ final class ReceiptGrouper implements Closeable {
       rules.checkDate(date);
     }
     output.selectPartition(key.site.isEmpty() ? null : key.site, date);
+    output.setTags(tags);
     items.forEach(output::addItem);
     if (hasIds && items.isEmpty()) {
       output.addEmptyReceipt(key.id, hasReturn);
@@ -336,9 +352,17 @@ final class ReceiptGrouper implements Closeable {
   private static void writeBasket(Basket basket, DataOutputStream output) throws IOException {
     byte[] site = basket.key.site.getBytes(UTF_8);
     byte[] id = basket.key.id.getBytes(UTF_8);
+    // A final separator tells an empty list from null.
+    byte[] tags =
+        (basket.tags == null ? "" : String.join(TAG_SEPARATOR, basket.tags) + TAG_SEPARATOR)
+            .getBytes(UTF_8);
     ByteBuffer record =
         ByteBuffer.allocate(
-            Long.BYTES + Integer.BYTES * (6 + basket.itemCount) + site.length + id.length);
+            Long.BYTES
+                + Integer.BYTES * (8 + basket.itemCount)
+                + site.length
+                + id.length
+                + tags.length);
     record
         .putInt(record.capacity() - Integer.BYTES)
         .putLong(basket.dateSortKey)
@@ -349,7 +373,10 @@ final class ReceiptGrouper implements Closeable {
         .putInt(id.length)
         .put(id)
         .putInt(basket.partIndex)
-        .putInt(basket.flags);
+        .putInt(basket.flags)
+        .putInt(tags.length)
+        .put(tags)
+        .putInt(basket.saleTime);
     record.asIntBuffer().put(basket.items, 0, basket.itemCount);
     output.write(record.array());
   }
@@ -361,11 +388,14 @@ final class ReceiptGrouper implements Closeable {
     Key key = new Key(record.getInt(), readString(record), readString(record));
     int partIndex = record.getInt();
     int flags = record.getInt();
+    String tags = readString(record);
+    int saleTime = record.getInt();
     int[] items = new int[record.remaining() / Integer.BYTES];
     record.asIntBuffer().get(items);
     Basket basket = new Basket(key, partIndex, items, items.length);
     basket.dateSortKey = dateSortKey;
     basket.flags = flags;
+    basket.mergeTags(tags.isEmpty() ? null : List.of(tags.split(TAG_SEPARATOR, 0)), saleTime);
     return basket;
   }
 
@@ -418,6 +448,12 @@ final class ReceiptGrouper implements Closeable {
     int flags;
     long dateSortKey;
 
+    /** Null until a row has an item. */
+    @Nullable List<String> tags;
+
+    /** The earliest of the rows. */
+    int saleTime = DateParser.NO_SALE_TIME;
+
     Basket(Key key, int partIndex, int[] items, int itemCount) {
       this.partIndex = partIndex;
       this.key = key;
@@ -425,6 +461,29 @@ final class ReceiptGrouper implements Closeable {
       idPrefix = packPrefix(key.id);
       this.items = items;
       this.itemCount = itemCount;
+    }
+
+    void mergeTags(@Nullable List<String> otherTags, int otherTime) {
+      saleTime = Math.min(saleTime, otherTime);
+      if (tags == null) {
+        tags = otherTags;
+      } else if (otherTags != null) {
+        TagReader.checkAgreement(tags, otherTags, key.id);
+      }
+    }
+
+    /** Adds the hour, unless the rows state that tag themselves. */
+    List<String> listTags() {
+      List<String> stated = Objects.requireNonNullElse(tags, List.of());
+      if (saleTime == DateParser.NO_SALE_TIME
+          || IntStream.range(0, stated.size() / 2)
+              .anyMatch(index -> stated.get(2 * index).equals(TagRules.HOUR))) {
+        return stated;
+      }
+      List<String> all = new ArrayList<>(stated);
+      all.add(TagRules.HOUR);
+      all.add(Integer.toString(DateParser.getHour(saleTime)));
+      return all;
     }
   }
 }

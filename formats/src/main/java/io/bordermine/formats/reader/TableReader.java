@@ -39,6 +39,7 @@ final class TableReader implements RowSink {
   private final KeyReader keys;
   private final RowFilter rowFilter;
   private final FillDown fillDown;
+  private final TagReader tags;
   private final boolean hasQuantities;
   private final @Nullable QuantityPosition quantityPosition;
   private final boolean grouped;
@@ -90,6 +91,7 @@ final class TableReader implements RowSink {
             layout, idColumns, settings, grouper, columnCheck.findTimeColumn().orElse(null));
     rowFilter = new RowFilter(layout, settings.rowFilter());
     fillDown = new FillDown(layout);
+    tags = new TagReader(layout, settings);
     QuantityPosition position = settings.quantities().position();
     quantityPosition = position == QuantityPosition.NONE ? null : position;
     hasQuantities =
@@ -100,6 +102,7 @@ final class TableReader implements RowSink {
         layout.basketColumns().length > 0
             || layout.siteColumn() >= 0
             || layout.dateColumn() >= 0
+            || !layout.tagColumns().isEmpty()
             || hasQuantities;
     int[] itemColumns = layout.itemColumns();
     purchaseCounts = new long[header.size()];
@@ -180,10 +183,13 @@ final class TableReader implements RowSink {
   }
 
   @Override
+  public boolean readsTagObjects() {
+    return !settings.ignoresColumn("tags");
+  }
+
+  @Override
   public void checkIgnored(String name) {
-    if (!columnCheck.areColumnsNamed()
-        && settings.columns().getOrDefault(ColumnRole.IGNORE, List.of()).stream()
-            .noneMatch(names -> names.equals(name) || List.of(names.split(",")).contains(name))) {
+    if (!columnCheck.areColumnsNamed() && !settings.ignoresColumn(name)) {
       throw new InputException(
           "the field '%s' is not in the first lines; add it to the first line, or pass --ignore-column '%1$s'"
               .formatted(name));
@@ -208,7 +214,7 @@ final class TableReader implements RowSink {
   }
 
   @Override
-  public boolean addRow(List<?> fileCells) {
+  public boolean addRow(List<?> fileCells, Map<String, String> objectTags) {
     List<?> cells =
         fillDown.fillRow(partitionValues.isEmpty() ? fileCells : appendPartition(fileCells));
     rowCount++;
@@ -233,6 +239,9 @@ final class TableReader implements RowSink {
         if (!started) {
           if (grouped) {
             keys.selectBasket(cells, flags);
+            grouper.setTags(tags.readTags(cells, objectTags), keys.getSaleTime());
+          } else {
+            output.setTags(tags.readTags(cells, objectTags));
           }
           columnCheck.checkRow(cells);
           if (layout.quantityColumn() >= 0) {

@@ -1,5 +1,6 @@
 package io.bordermine.formats.schema;
 
+import io.bordermine.core.plan.TagRules;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
@@ -8,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ import java.util.stream.Stream;
  *
  * @param basketColumns in the file's order
  * @param timeColumn the second column of {@code --time-column Date,Time}
+ * @param tagColumns the column of each tag name
  * @param fillColumns those of {@code --fill-down}
  * @param filterColumns the column of each condition of the row filter
  * @param unusedColumns those that have no role and that the user has not chosen to ignore
@@ -31,6 +35,7 @@ public record TableLayout(
     int dateColumn,
     int timeColumn,
     int quantityColumn,
+    Map<String, Integer> tagColumns,
     int[] fillColumns,
     int[] filterColumns,
     int[] unusedColumns) {
@@ -69,12 +74,40 @@ public record TableLayout(
         timeColumns.length > 0 ? timeColumns[0] : resolveColumn(header, ColumnRole.DATE, settings),
         timeColumns.length > 1 ? timeColumns[1] : -1,
         resolveColumn(header, ColumnRole.QUANTITY, settings),
+        resolveTagColumns(header, settings),
         resolveRole(header, ColumnRole.FILL, settings),
         filterColumns,
         findUnassignedColumns(header, settings)
             .filter(index -> Arrays.binarySearch(itemColumns, index) < 0)
             .filter(index -> Arrays.binarySearch(idColumns, index) < 0)
             .toArray());
+  }
+
+  /** A tag has the name that {@code --tag-column} states, however a file spells its column. */
+  private static Map<String, Integer> resolveTagColumns(
+      List<String> header, InputSettings settings) {
+    Map<String, Integer> columns = new TreeMap<>();
+    for (String element : splitOption(header, ColumnRole.TAG, settings)) {
+      String column = removeFieldName(header, element);
+      String name = column.equals(element) ? element : element.substring(0, element.indexOf('='));
+      int[] matches =
+          IntStream.range(0, header.size())
+              .filter(index -> containsName(List.of(column), header.get(index)))
+              .toArray();
+      if (matches.length != 1) {
+        throw new InputException(
+            "--tag-column is '%s', which must be exactly one of the columns %s"
+                .formatted(column, header));
+      }
+      if (columns.put(TagRules.checkName(name), matches[0]) != null) {
+        throw new InputException("--tag-column names the tag '%s' twice".formatted(name));
+      }
+    }
+    return columns;
+  }
+
+  private int[] listTagColumns() {
+    return tagColumns.values().stream().mapToInt(Integer::intValue).toArray();
   }
 
   /** Returns the columns of {@code --time-column} in the option's order. */
@@ -153,6 +186,7 @@ public record TableLayout(
             basketColumns,
             itemColumns,
             filterColumns,
+            listTagColumns(),
             new int[] {siteColumn, dateColumn, timeColumn, quantityColumn})
         .flatMapToInt(IntStream::of)
         .filter(index -> index >= 0)
@@ -177,6 +211,7 @@ public record TableLayout(
         + describeRole("site", siteColumn)
         + describeRole("date", dateColumn, timeColumn)
         + describeRole("quantity", quantityColumn)
+        + describeRole("tags", listTagColumns())
         + describeRole("filter", filterColumns)
         + describeRole("ignored", ignored);
   }
@@ -282,7 +317,7 @@ public record TableLayout(
         .toList();
   }
 
-  /** Returns the COLUMN of an element {@code [FIELD=]COLUMN} of {@code --basket-column}. */
+  /** Returns the COLUMN of an element {@code [FIELD=]COLUMN} of an option. */
   static String removeFieldName(List<String> header, String element) {
     return header.contains(element) ? element : element.substring(element.indexOf('=') + 1);
   }
@@ -290,7 +325,10 @@ public record TableLayout(
   private static List<String> getStatedNames(
       List<String> header, ColumnRole role, InputSettings settings) {
     return splitOption(header, role, settings).stream()
-        .map(element -> role == ColumnRole.BASKET ? removeFieldName(header, element) : element)
+        .map(element ->
+            role == ColumnRole.BASKET || role == ColumnRole.TAG
+                ? removeFieldName(header, element)
+                : element)
         .toList();
   }
 
@@ -324,7 +362,7 @@ public record TableLayout(
       List<String> header, ColumnRole role, InputSettings settings, ColumnRole... compatibleRoles) {
     List<String> reservedNames =
         settings.columns().keySet().stream()
-            .filter(other -> !List.of(compatibleRoles).contains(other))
+            .filter(other -> other != ColumnRole.TAG && !List.of(compatibleRoles).contains(other))
             .flatMap(other -> getStatedNames(header, other, settings).stream())
             .map(ColumnRole::normalizeName)
             .toList();

@@ -25,8 +25,12 @@ public final class DuplicateReceiptCheck {
   }
 
   /** Returns whether to emit a receipt; {@code dateKey} is 0 if it has no date. */
-  public boolean addReceipt(String site, long dateKey, String id, List<String> items) {
+  public boolean addReceipt(
+      String site, long dateKey, String id, List<String> items, List<String> tags) {
     long contentHash = 1;
+    for (int index = 0; index < tags.size(); index += 2) {
+      contentHash += hashText(hashText(1, tags.get(index)), tags.get(index + 1));
+    }
     for (String item : items) {
       contentHash += hashText(0, item);
     }

@@ -1,6 +1,8 @@
 package io.bordermine.site.batch;
 
+import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketTags;
 import io.bordermine.counting.PackedNames;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
@@ -10,7 +12,8 @@ import java.util.Arrays;
  * The 64-bit hashes of each basket of a batch. A batch's stored hashes are their sums, which ignore
  * order without sorting and add up over batches.
  *
- * @param itemHashes independent of the order of a basket's items
+ * @param itemHashes of a basket's items and tags, in any order, but not of its hour
+ * @param hourCodes see {@link #getHourCode}; empty if no basket has an hour
  * @param idHashes {@link #NO_ID} for a basket without a receipt id; empty if none has one
  * @param keys of the baskets' ids
  * @param absentIdHashes of {@link BatchContent#absentIds}
@@ -18,6 +21,7 @@ import java.util.Arrays;
  */
 public record BasketHashes(
     long[] itemHashes,
+    byte[] hourCodes,
     long[] idHashes,
     ReceiptKeys keys,
     long[] absentIdHashes,
@@ -35,9 +39,9 @@ public record BasketHashes(
     long[] nameHashes = hashNames(batch.packedNames());
     int[] offsets = batch.offsets();
     int[] items = batch.items();
-    long[] itemHashes = new long[batch.getBasketCount()];
+    long[] itemHashes = sumTagHashes(batch);
     for (int basket = 0; basket < itemHashes.length; basket++) {
-      long sum = HASH_SEED;
+      long sum = HASH_SEED + itemHashes[basket];
       for (int index = offsets[basket]; index < offsets[basket + 1]; index++) {
         sum += nameHashes[items[index]];
       }
@@ -48,10 +52,69 @@ public record BasketHashes(
     long[] absentIdHashes = hashIds(content.absentIds());
     return new BasketHashes(
         itemHashes,
+        encodeHours(batch),
         idHashes,
         ids == null ? ReceiptKeys.NONE : ReceiptKeys.of(ids, idHashes, idFields),
         absentIdHashes,
         ReceiptKeys.of(content.absentIds(), absentIdHashes, idFields));
+  }
+
+  /** An untagged basket has the sum 0, and so the hash that earlier releases stored. */
+  private static long[] sumTagHashes(BasketBatch batch) {
+    long[] sums = new long[batch.getBasketCount()];
+    for (BasketTags.Column column : batch.tags().columns()) {
+      long[] valueHashes =
+          hashNames(
+              PackedNames.of(
+                  column.values().stream()
+                      .map(value -> column.name() + "=" + value)
+                      .toArray(String[]::new)));
+      long[] codeHashes = new long[valueHashes.length + 1];
+      // The second round separates a tag from an item with the same text.
+      Arrays.setAll(
+          codeHashes,
+          code ->
+              code == 0 || TagRules.findHour(column.name(), column.getValue(code)) >= 0
+                  ? 0
+                  : HashCommon.murmurHash3(valueHashes[code - 1]));
+      Arrays.setAll(sums, basket -> sums[basket] + codeHashes[column.getCode(basket)]);
+    }
+    return sums;
+  }
+
+  private static byte[] encodeHours(BasketBatch batch) {
+    BasketTags.Column column = batch.tags().findColumn(TagRules.HOUR);
+    if (column == null) {
+      return new byte[0];
+    }
+    int[] hours = new int[column.values().size() + 1];
+    Arrays.setAll(hours, code -> TagRules.findHour(TagRules.HOUR, column.getValue(code)));
+    byte[] codes = new byte[batch.getBasketCount()];
+    for (int basket = 0; basket < codes.length; basket++) {
+      codes[basket] = (byte) (hours[column.getCode(basket)] + 1);
+    }
+    return codes;
+  }
+
+  /**
+   * Returns the basket's hour plus 1, or 0 if it has none. A file has the hours that its till's
+   * writes lack, so only a replacement compares them; see journal/decisions/tags.md.
+   */
+  public int getHourCode(int basket) {
+    return hourCodes.length == 0 ? 0 : hourCodes[basket];
+  }
+
+  /** Returns a sum that changes with the hour of any basket, and is 0 without hours. */
+  public long sumHourHashes() {
+    long sum = 0;
+    for (int basket = 0; basket < hourCodes.length; basket++) {
+      sum +=
+          hourCodes[basket] == 0
+              ? 0
+              : HashCommon.murmurHash3(
+                  itemHashes[basket] + getReceiptHash(basket) + hourCodes[basket]);
+    }
+    return sum;
   }
 
   /** Returns the {@link ReceiptKeys#valueCount} of all ids. */

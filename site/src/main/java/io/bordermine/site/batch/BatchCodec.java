@@ -4,10 +4,13 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.BasketTags;
 import io.bordermine.counting.PackedNames;
+import io.bordermine.site.log.wire.StoredTags;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -16,9 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The payload of an insert: basket lengths, name lengths, names, item symbols and any receipt ids.
- * Integers are split into byte planes, and each plane is its own Zstandard frame with its own
- * entropy table.
+ * The payload of an insert: basket lengths, name lengths, names, item symbols, and any tags and
+ * receipt ids. Integers are split into byte planes, and each plane is its own Zstandard frame with
+ * its own entropy table.
  *
  * <p>Names are stored in order of first occurrence. Symbol 0 therefore means "the next name", and
  * symbol {@code n} repeats name {@code n - 1}. In a small batch nearly half the symbols are 0.
@@ -28,6 +31,9 @@ public final class BatchCodec {
 
   private static final int COUNTS_SIZE = 4 * Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
+
+  /** Starts a payload with tags, whose basket count follows them. */
+  private static final int TAGS_MARKER = -1;
 
   /** The level's value for large inputs. Shorter matches in codes cost both time and space. */
   private static final int MIN_MATCH_BYTES = 7;
@@ -62,6 +68,9 @@ public final class BatchCodec {
     parts.add(counts.putInt(names.getBytes().length).putInt(symbols.length).array());
     ZstdCompressCtx compressor = COMPRESSORS.acquireContext();
     try {
+      if (!batch.tags().isEmpty()) {
+        parts.addAll(0, encodeTags(batch.tags(), compressor));
+      }
       addIntegers(basketLengths, compressor, parts);
       addIntegers(computeLengths(names.getOffsets()), compressor, parts);
       addFrame(names.getBytes(), compressor, parts);
@@ -132,7 +141,12 @@ public final class BatchCodec {
     ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
     try {
       ByteBuffer input = ByteBuffer.wrap(payload);
+      BasketTags tags =
+          input.getInt(0) == TAGS_MARKER ? readTags(input, decompressor) : BasketTags.NONE;
       int basketCount = input.getInt();
+      checkFormat(
+          tags.columns().stream().allMatch(column -> column.codes().length == basketCount),
+          "tag count");
       int nameCount = input.getInt();
       int nameByteCount = input.getInt();
       int itemCount = input.getInt();
@@ -152,7 +166,7 @@ public final class BatchCodec {
         items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);
       }
       checkFormat(nextCode == nameCount, "name count");
-      var baskets = new BasketBatch(names, offsets, items);
+      var baskets = new BasketBatch(names, offsets, items, tags);
       PackedNames ids =
           withIds && input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
       return withIds && input.hasRemaining()
@@ -163,6 +177,37 @@ public final class BatchCodec {
     } finally {
       DECOMPRESSORS.releaseContext(decompressor);
     }
+  }
+
+  private static List<byte[]> encodeTags(BasketTags tags, ZstdCompressCtx compressor) {
+    StoredTags.Builder stored = StoredTags.newBuilder();
+    tags.columns()
+        .forEach(column ->
+            stored
+                .addColumnsBuilder()
+                .setName(column.name())
+                .addAllValues(column.values())
+                .setCodes(ByteString.copyFrom(column.codes())));
+    byte[] message = stored.build().toByteArray();
+    List<byte[]> parts = new ArrayList<>();
+    parts.add(
+        ByteBuffer.allocate(2 * Integer.BYTES).putInt(TAGS_MARKER).putInt(message.length).array());
+    addFrame(message, compressor, parts);
+    return parts;
+  }
+
+  private static BasketTags readTags(ByteBuffer input, ZstdDecompressCtx decompressor)
+      throws IOException {
+    int size = input.position(Integer.BYTES).getInt();
+    // The names and values repeat in every cached batch.
+    return new BasketTags(
+        StoredTags.parseFrom(readFrame(input, size, decompressor)).getColumnsList().stream()
+            .map(column ->
+                new BasketTags.Column(
+                    column.getName().intern(),
+                    column.getValuesList().stream().map(String::intern).toList(),
+                    column.getCodes().toByteArray()))
+            .toList());
   }
 
   /** Front coding: an id shares most of its bytes with the previous one. */

@@ -197,7 +197,8 @@ final class SegmentCache {
         parts.add(retainSegment(keys[index]));
         offsets[index + 1] = offsets[index] + parts.getLast().getBasketCount();
       }
-      return new MergedBatches(Segment.merge(parts, dictionary), keys, offsets);
+      Segment merged = Segment.merge(parts, dictionary);
+      return merged == null ? mergeBatches(new long[0]) : new MergedBatches(merged, keys, offsets);
     } finally {
       parts.forEach(Segment::release);
     }

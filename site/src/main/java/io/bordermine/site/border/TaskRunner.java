@@ -3,10 +3,12 @@ package io.bordermine.site.border;
 import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.JoinCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.protocol.wire.DateCountTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
@@ -82,20 +84,23 @@ final class TaskRunner {
                   Reply.newBuilder()
                       .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
       case DATE_COUNT ->
-          job.submitUpdate(
-              0,
-              context ->
-                  Reply.newBuilder()
-                      .addRanges(
-                          range.toBuilder()
-                              .putAllCountsByDay(
-                                  window.countBasketsByDay(range.getTo().getSequence(), context))));
+          job.submitUpdate(0, context -> countDates(request.getDateCount(), range, context));
       case SAMPLE -> new Sampler(window, filters, request.getSample(), range).submitTo(job);
       default ->
           CompletableFuture.failedFuture(
               new RefusalException(
                   RefusalReason.UNAVAILABLE, "unsupported task " + request.getTaskCase()));
     };
+  }
+
+  private Reply.Builder countDates(DateCountTask task, SiteRange range, ScanContext context) {
+    long sequence = range.getTo().getSequence();
+    SiteRange.Builder counts =
+        range.toBuilder().putAllCountsByDay(window.countBasketsByDay(sequence, context));
+    if (task.getTagNamesCount() > 0) {
+      counts.setTagCounts(TagCounter.countTags(window, sequence, task.getTagNamesList(), context));
+    }
+    return Reply.newBuilder().addRanges(counts);
   }
 
   private CompletableFuture<Reply.Builder> advancePlan(Request request, SiteRange range, Job job) {

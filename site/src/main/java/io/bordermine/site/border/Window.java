@@ -7,6 +7,7 @@ import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
+import io.bordermine.counting.TagFilter;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.log.RecordHeader;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -172,13 +174,14 @@ final class Window {
           wholeKeys.toLongArray(),
           context,
           segments ->
-              filter.readFiltered(
+              TagFilter.readMatches(
                   Stream.concat(
                           segments.stream(),
                           differences.stream().filter(segment -> segment.getBasketCount() > 0))
                       .toList(),
+                  filter.getScope().predicate().tags(),
                   context,
-                  reader));
+                  matches -> filter.readFiltered(matches, context, reader)));
     } finally {
       differences.forEach(Segment::release);
     }
@@ -199,15 +202,16 @@ final class Window {
         segments -> filter.readFiltered(segments, context, scanner));
   }
 
-  /** Applies {@code scanner} to the batches of the dates of {@code scope}, with all their items. */
+  /** Applies {@code scanner} to the baskets in {@code scope}, with all their items. */
   <T> T scanUnfiltered(
       long sequence,
       PlanScope scope,
       String cause,
       ScanContext context,
       Function<List<Segment>, T> scanner) {
-    return cache.readBatches(
-        selectKeys(listBatches(sequence), scope),
+    return readSelected(
+        listBatches(sequence),
+        scope,
         context,
         segments -> scanner.apply(recordScan(cause, segments)));
   }
@@ -231,16 +235,44 @@ final class Window {
     return segments;
   }
 
-  /** Applies {@code reader} to those of {@code batches} that are in scope, oldest first. */
+  /**
+   * Applies {@code reader} to those of {@code batches} that are in scope; without tags, oldest
+   * first.
+   */
   <T> T readBatches(
       BatchSet batches,
       ScopeFilter filter,
       ScanContext context,
       Function<List<Segment>, T> reader) {
-    return cache.readBatches(
-        selectKeys(batches, filter.getScope()),
+    return readSelected(
+        batches,
+        filter.getScope(),
         context,
         segments -> filter.readFiltered(segments, context, reader));
+  }
+
+  /** Applies {@code reader} to the baskets that the predicate of {@code scope} selects. */
+  private <T> T readSelected(
+      BatchSet batches, PlanScope scope, ScanContext context, Function<List<Segment>, T> reader) {
+    return cache.readBatches(
+        selectKeys(batches, scope),
+        context,
+        segments -> TagFilter.readMatches(segments, scope.predicate().tags(), context, reader));
+  }
+
+  /** Returns the batches at {@code sequence} of each epoch day. */
+  SortedMap<Integer, BatchSet> listBatchesByDay(long sequence) {
+    SortedMap<Integer, BatchSet> batches = new TreeMap<>();
+    listBatches(sequence)
+        .streamKeys()
+        .forEach(key ->
+            batches.computeIfAbsent(getInsert(key).epochDay(), _ -> new BatchSet()).add(key));
+    return batches;
+  }
+
+  /** Applies {@code reader} to all baskets of {@code batches}, with their tags. */
+  <T> T readTagged(BatchSet batches, ScanContext context, Function<List<Segment>, T> reader) {
+    return readSelected(batches, PlanScope.ALL, context, reader);
   }
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {

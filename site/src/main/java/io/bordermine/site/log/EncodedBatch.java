@@ -14,14 +14,26 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A batch in its stored form.
  *
  * @param hashes null unless the batch has receipt ids
+ * @param tagValues the values of each tag of a request
+ * @param hourHash the {@link BasketHashes#sumHourHashes} of a request
  */
-public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable BasketHashes hashes) {
+public record EncodedBatch(
+    BatchSummary summary,
+    byte[] payload,
+    @Nullable BasketHashes hashes,
+    Map<String, List<String>> tagValues,
+    long hourHash) {
+  public EncodedBatch(BatchSummary summary, byte[] payload, @Nullable BasketHashes hashes) {
+    this(summary, payload, hashes, Map.of(), 0);
+  }
+
   public static EncodedBatch of(BasketBatch baskets) {
     return of(new BatchContent(baskets, null));
   }
@@ -49,13 +61,19 @@ public record EncodedBatch(BatchSummary summary, byte[] payload, @Nullable Baske
     return new EncodedBatch(
         new BatchSummary(basketCount, contentHash, payload.length, crc, receipts),
         payload,
-        receipts.hasIds() || emptyHash != 0 ? hashes : null);
+        receipts.hasIds() || emptyHash != 0 ? hashes : null,
+        content.baskets().tags().listValues(),
+        hashes.sumHourHashes());
   }
 
   /** Returns this request with the keys that its ids have under {@code idFields}. */
   public EncodedBatch withIdFields(IdFields idFields) throws IOException {
     return new EncodedBatch(
-        summary, payload, BasketHashes.of(BatchCodec.decodeBatch(payload), idFields));
+        summary,
+        payload,
+        BasketHashes.of(BatchCodec.decodeBatch(payload), idFields),
+        tagValues,
+        hourHash);
   }
 
   /** Returns the batch of {@link BatchContent#skipBaskets}. */

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
+import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.batch.BatchCodec;
 import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.ReceiptKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -17,8 +22,8 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Parses a request body whose lines are arrays of items or {@code {"id": ..., "items": [...]}}.
- * Errors name the line and never quote it, because it holds a basket.
+ * Parses a request body whose lines are arrays of items or {@code {"id": ..., "items": [...],
+ * "tags": {...}}}. Errors name the line and never quote it, because it holds a basket.
  */
 public final class NdjsonParser {
   private static final JsonFactory FACTORY = new JsonFactory();
@@ -26,6 +31,10 @@ public final class NdjsonParser {
   private final JsonParser parser;
   private final BasketBatchBuilder builder;
   private final ReceiptIds ids = new ReceiptIds();
+  private final BasketTagsBuilder tags = new BasketTagsBuilder();
+
+  /** The tags of the current line, which count only if it has an item. */
+  private final List<Map.Entry<String, String>> lineTags = new ArrayList<>();
 
   private NdjsonParser(JsonParser parser, BatchLimits limits) {
     this.parser = parser;
@@ -51,7 +60,7 @@ public final class NdjsonParser {
         lines.readBasket();
         insideValue = false;
       }
-      return lines.ids.createContent(lines.builder.build());
+      return lines.ids.createContent(lines.tags.tagBaskets(lines.builder.build()));
     } catch (JacksonException e) {
       long line = insideValue || e.getLocation() == null ? lineNumber : e.getLocation().getLineNr();
       throw Validation.createError(
@@ -64,6 +73,7 @@ public final class NdjsonParser {
   private void readBasket() {
     int basketCount = builder.getBasketCount();
     byte[] id = new byte[0];
+    lineTags.clear();
     if (parser.hasToken(JsonToken.START_OBJECT)) {
       id = readReceipt();
     } else {
@@ -73,15 +83,17 @@ public final class NdjsonParser {
     if (builder.getBasketCount() > basketCount) {
       ids.appendValue(id, 0, id.length);
       ids.endId();
+      lineTags.forEach(tag -> tags.addTag(basketCount, tag.getKey(), tag.getValue()));
     } else if (id.length > 0) {
       ids.addEmptyReceipt(id);
     }
   }
 
-  /** Reads an object, and returns its id. */
+  /** Reads an object, and returns its id, which is empty if it has none. */
   private byte[] readReceipt() {
     byte[] id = null;
     boolean hasItems = false;
+    boolean hasTags = false;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       if (name.equals("id") && id == null) {
@@ -89,18 +101,45 @@ public final class NdjsonParser {
       } else if (name.equals("items") && !hasItems) {
         hasItems = true;
         readItems();
+      } else if (name.equals("tags") && !hasTags) {
+        hasTags = true;
+        readTags();
       } else {
         throw createFieldError();
       }
     }
-    if (id == null || !hasItems) {
+    if ((id == null && !hasTags) || !hasItems) {
       throw createFieldError();
     }
-    return id;
+    return id == null ? new byte[0] : id;
+  }
+
+  /** A null value is no tag. */
+  private void readTags() {
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
+      return;
+    }
+    Validation.checkArgument(
+        parser.hasToken(JsonToken.START_OBJECT), "expected a JSON object as the tags");
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      JsonToken token = parser.nextToken();
+      if (token == JsonToken.VALUE_STRING
+          || token == JsonToken.VALUE_NUMBER_INT
+          || token.isBoolean()) {
+        lineTags.add(Map.entry(name, parser.getString()));
+        TagRules.checkCounts(name, lineTags.size(), 0);
+      } else if (token != JsonToken.VALUE_NULL) {
+        throw Validation.createError(
+            "expected a JSON string, integer or Boolean as the value of the tag '"
+                + TagRules.checkName(name)
+                + "'");
+      }
+    }
   }
 
   private static BordermineException createFieldError() {
-    return Validation.createError("expected each of the fields id and items once, and no other");
+    return Validation.createError(
+        "expected the field items with id, tags or both, each once, and no other");
   }
 
   private byte[] readId() {

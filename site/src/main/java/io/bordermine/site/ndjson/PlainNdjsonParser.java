@@ -1,9 +1,11 @@
 package io.bordermine.site.ndjson;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.batch.BatchContent;
 import java.lang.invoke.MethodHandles;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path of {@link NdjsonParser}, for valid bodies whose items have no escapes and whose
- * objects start with an ASCII id. It creates no strings, and looks up items in blocks.
+ * objects have ASCII ids and tags, in the order id, items, tags. It creates no strings for items,
+ * and looks up items in blocks.
  */
 final class PlainNdjsonParser {
   private static final int BLOCK_ITEMS = 512;
@@ -27,6 +30,7 @@ final class PlainNdjsonParser {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final byte[] ID_NAME = "\"id\":".getBytes(UTF_8);
+  private static final byte[] TAGS_NAME = "\"tags\":".getBytes(UTF_8);
   private static final byte[] ITEMS_NAME = "\"items\":".getBytes(UTF_8);
 
   /** A builder of a small body takes five times its size, which a reused one need not allocate. */
@@ -35,7 +39,9 @@ final class PlainNdjsonParser {
   private final byte[] text;
   private final BasketBatchBuilder builder;
   private final ReceiptIds ids = new ReceiptIds();
+  private final BasketTagsBuilder tags = new BasketTagsBuilder();
   private int offset;
+  private int basketCount;
 
   // The items that await their lookup, in the form of BasketBatchBuilder.findCodes.
   private final byte[] block = new byte[BLOCK_ITEMS * 2 * TYPICAL_ITEM_BYTES];
@@ -64,7 +70,8 @@ final class PlainNdjsonParser {
         }
       }
       parser.flushBlock();
-      BatchContent content = parser.ids.createContent(parser.builder.build());
+      BatchContent content =
+          parser.ids.createContent(parser.tags.tagBaskets(parser.builder.build()));
       // Only build() empties a builder, so that of a failed parse is discarded.
       if (parser.isSmallBody()) {
         IDLE_BUILDERS.offer(parser.builder);
@@ -82,17 +89,21 @@ final class PlainNdjsonParser {
   private boolean readLine() {
     boolean valid;
     if (skipToken('{')) {
+      boolean hasId = skipName(ID_NAME);
+      if (!hasId) {
+        ids.endId();
+      }
       valid =
-          skipName(ID_NAME)
-              && readId()
-              && skipToken(',')
+          (!hasId || (readId() && skipToken(',')))
               && skipName(ITEMS_NAME)
               && readItems()
+              && (skipToken(',') ? skipName(TAGS_NAME) && readTags() : hasId)
               && skipToken('}');
     } else {
       ids.endId();
       valid = readItems();
     }
+    basketCount++;
     return valid
         && (skipToken('\n') || (skipToken('\r') && skipToken('\n')) || offset == text.length);
   }
@@ -113,15 +124,44 @@ final class PlainNdjsonParser {
       return readIntegerValue();
     }
     int start = offset;
-    // A byte outside ASCII is negative.
+    skipAscii();
+    ids.appendValue(text, start, offset - start);
+    return offset > start && skipToken('"');
+  }
+
+  /** Moves to the end of a string's plain characters. A byte outside ASCII is negative. */
+  private void skipAscii() {
     while (offset < text.length
         && text[offset] >= ' '
         && text[offset] != '"'
         && text[offset] != '\\') {
       offset++;
     }
-    ids.appendValue(text, start, offset - start);
-    return offset > start && skipToken('"');
+  }
+
+  private boolean readTags() {
+    if (!skipToken('{')) {
+      return false;
+    }
+    do {
+      String name = readString();
+      String value = name != null && skipToken(':') ? readString() : null;
+      if (name == null || value == null) {
+        return false;
+      }
+      tags.addTag(basketCount, name, value);
+    } while (skipToken(','));
+    return skipToken('}');
+  }
+
+  private @Nullable String readString() {
+    if (!skipToken('"')) {
+      return null;
+    }
+    int start = offset;
+    skipAscii();
+    int length = offset - start;
+    return skipToken('"') ? new String(text, start, length, ISO_8859_1) : null;
   }
 
   /** Leaves a sign or a leading zero to the general parser. */
@@ -195,9 +235,10 @@ final class PlainNdjsonParser {
 
   private boolean skipName(byte[] name) {
     skipSpaces();
-    int start = offset;
-    offset = Math.min(text.length, start + name.length);
-    return Arrays.equals(text, start, offset, name, 0, name.length);
+    int end = Math.min(text.length, offset + name.length);
+    boolean matches = Arrays.equals(text, offset, end, name, 0, name.length);
+    offset = matches ? end : offset;
+    return matches;
   }
 
   /** Skips spaces, and then {@code token} if it follows. */

@@ -62,6 +62,12 @@ final class Commit {
     return inputs;
   }
 
+  /** Returns whether the overwrite of {@code range} has given the baskets the input's hours. */
+  boolean hasStoredHours(DayRange range) {
+    return range.streamDays().mapToLong(day -> log.getPartition(day).overwriteHourHash).sum()
+        == request.hourHash() + parts.stream().mapToLong(part -> part.fields().getHourHash()).sum();
+  }
+
   /** Adds the activation of each part to {@code outcome}. */
   void activateParts(InsertOutcome outcome) throws IOException {
     Map<Integer, List<RecordHeader>> partsByDay = new TreeMap<>();

@@ -10,6 +10,7 @@ import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.log.wire.StoredDayRule;
+import io.bordermine.site.log.wire.TagHashes;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,6 +23,7 @@ final class InsertPlan {
   private final InsertOptions options;
   private final RecordFields.Builder fields;
   private EncodedBatch request;
+  private List<TagHashes> newTags = List.of();
 
   InsertPlan(
       PartitionLog log,
@@ -57,6 +59,7 @@ final class InsertPlan {
   }
 
   private WriteResult executeTillWrite(Commit commit) throws IOException {
+    newTags = TagLimits.admitValues(log, epochDay, request.tagValues());
     if (fields.getOverwrite()) {
       InsertOutcome outcome = createOutcome(commit);
       if (options.mode() == InsertOptions.Mode.REPLACE_DATES) {
@@ -102,6 +105,7 @@ final class InsertPlan {
   }
 
   private WriteResult executeLoad(Load load, Commit commit) throws IOException {
+    newTags = TagLimits.admitValues(log, epochDay, request.tagValues());
     var rules = new LoadRules(log, load);
     NavigableMap<Integer, Content> inputs = commit.sumInputs();
     StoredDayRule dayRule = rules.resolveDayRule();
@@ -123,7 +127,9 @@ final class InsertPlan {
     }
     DayRange range = load.range();
     if (requireNonNull(action).isSkipped()
-        || (range != null && rules.isOverwrittenWith(range, inputs))) {
+        || (range != null
+            && rules.isOverwrittenWith(range, inputs)
+            && commit.hasStoredHours(range))) {
       if (!options.dryRun()) {
         commit.discardParts();
       }
@@ -171,6 +177,7 @@ final class InsertPlan {
 
   private WriteResult addRecord(InsertOutcome outcome) throws IOException {
     outcome.checkSize();
+    fields.addAllNewTags(newTags).setHourHash(fields.getOverwrite() ? request.hourHash() : 0);
     if (options.dryRun()) {
       return previewResult(outcome);
     }

@@ -17,6 +17,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,6 +48,9 @@ final class Partition {
 
   boolean overwritten;
 
+  /** The sum of the hour hashes of the active batches. */
+  long overwriteHourHash;
+
   /** Whether it has a claim or a share of a spread input. */
   boolean claimed;
 
@@ -69,6 +75,9 @@ final class Partition {
   final KeyState snapshot = new KeyState();
 
   final SortedMap<String, KeyState> sources = new TreeMap<>();
+
+  /** The hashes of the values of each tag; see {@link TagLimits}. */
+  final Map<String, Set<Integer>> tagHashes = new HashMap<>();
 
   /** The staged parts of loads, by their sequences. */
   final LongList waitingParts = new LongArrayList();
@@ -199,7 +208,8 @@ final class Partition {
     return (needsAdoption(insert) || fields.getOrigin() == Origin.ORIGIN_TILL)
         && !fields.getOverwrite()
         && !fields.getAdditional()
-        && fields.getIdFieldsCount() == 0;
+        && fields.getIdFieldsCount() == 0
+        && fields.getNewTagsCount() == 0;
   }
 
   private void addAdoption(RecordHeader insert) {
@@ -221,13 +231,20 @@ final class Partition {
     batchCount++;
     basketCount += remainingCount;
     plain &= isPlain(insert);
+    if (waiting || active) {
+      fields
+          .getNewTagsList()
+          .forEach(tag ->
+              tagHashes
+                  .computeIfAbsent(tag.getName(), _ -> new HashSet<>())
+                  .addAll(tag.getValueHashesList()));
+    }
     if (waiting) {
       if (fields.getOrigin() == Origin.ORIGIN_LOAD) {
         waitingParts.add(insert.getSequence());
       }
       return;
     }
-    dayRule = selectLater(dayRule, fields.hasDayRule() ? fields.getDayRule() : null);
     hasStoredBaskets |= insert.summary().getStoredCount() > 0;
     hasLoad |=
         fields.getOrigin() == Origin.ORIGIN_LOAD || fields.getOrigin() == Origin.ORIGIN_CLAIM;
@@ -263,6 +280,7 @@ final class Partition {
     PartitionKind batchKind = getKind(insert);
     kind = kind == PartitionKind.PARTITION_KIND_NONE ? batchKind : kind;
     overwritten |= fields.getOverwrite();
+    overwriteHourHash += fields.getHourHash();
     if (batchKind == PartitionKind.PARTITION_KIND_SNAPSHOT) {
       snapshot.addBatch(insert);
     }

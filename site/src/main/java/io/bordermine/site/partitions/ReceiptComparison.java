@@ -91,7 +91,9 @@ final class ReceiptComparison {
         mayBeStored
             ? table.findReceipt(key, hashes.keys().getPadding(basket), itemHash, ignoresPadding)
             : ReceiptTable.ABSENT;
-    if (slot != ReceiptTable.ABSENT && table.hasItems(slot, itemHash)) {
+    if (slot != ReceiptTable.ABSENT
+        && table.hasItems(slot, itemHash)
+        && !(replaces && table.lacksHour(slot, hashes.getHourCode(basket)))) {
       outcome.skipped.set(basket);
     } else if (!replaces && table.isSuperseded(key, itemHash)) {
       outcome.skipped.set(basket);
@@ -171,7 +173,7 @@ final class ReceiptComparison {
             : "to correct them, pass %s with all items of each receipt; other receipts that reuse an id need another date or id field";
     return log.createConflict(
         partition.epochDay,
-        "has %d receipts with other items than the input's, the first with id '%s'; %s"
+        "has %d receipts with other items or tags than the input's, the first with id '%s'; %s"
             .formatted(
                 changed.size(),
                 outcome.request.readId(changed.values().iterator().nextInt()),

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptTable {
   static final long ABSENT = NativeHashTable.ABSENT;
 
-  // The values of a receipt. A version is the hash of its items, whose low byte is its padding.
+  // The values of a receipt. A version is the hash of its items, whose low bits are its padding and
+  // its hour code.
   private static final int VERSION = 0;
   private static final int LOCATION = 1;
   private static final long PADDING_MASK = 0xFF;
+  private static final long HOUR_MASK = 0x1F << Byte.SIZE;
+  private static final long HASH_MASK = ~(PADDING_MASK | HOUR_MASK);
 
   /**
    * A location is a sequence above this many bits of basket index. A body has fewer than 2^24 lines
@@ -77,8 +80,13 @@ final class ReceiptTable {
         mixedBatch = insert.batchId();
       } else {
         long slot = receipts.addSlot(keys[basket]);
-        long itemHash = hashes.itemHashes()[basket] & ~PADDING_MASK;
-        receipts.setValue(slot, VERSION, itemHash | hashes.keys().getPadding(basket));
+        long itemHash = hashes.itemHashes()[basket] & HASH_MASK;
+        receipts.setValue(
+            slot,
+            VERSION,
+            itemHash
+                | (long) hashes.getHourCode(basket) << Byte.SIZE
+                | hashes.keys().getPadding(basket));
         receipts.setValue(slot, LOCATION, insert.getSequence() << INDEX_BITS | basket);
       }
     }
@@ -135,7 +143,12 @@ final class ReceiptTable {
   }
 
   boolean hasItems(long slot, long itemHash) {
-    return ((receipts.getValue(slot, VERSION) ^ itemHash) & ~PADDING_MASK) == 0;
+    return ((receipts.getValue(slot, VERSION) ^ itemHash) & HASH_MASK) == 0;
+  }
+
+  /** Returns whether {@code hourCode} states an hour that the receipt does not have. */
+  boolean lacksHour(long slot, int hourCode) {
+    return hourCode != 0 && (receipts.getValue(slot, VERSION) & HOUR_MASK) >> Byte.SIZE != hourCode;
   }
 
   long getLocation(long slot) {
@@ -169,7 +182,7 @@ final class ReceiptTable {
   }
 
   private static long hashVersion(long key, long itemHash) {
-    return BasketHashes.hashReceipt(key, itemHash & ~PADDING_MASK);
+    return BasketHashes.hashReceipt(key, itemHash & HASH_MASK);
   }
 
   long getReceiptCount() {

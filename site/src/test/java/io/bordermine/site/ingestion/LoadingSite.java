@@ -46,17 +46,22 @@ final class LoadingSite {
 
   /**
    * Encodes baskets such as {@code tea jam}, receipts such as {@code 3,17=tea} and voids such as
-   * {@code 17=}.
+   * {@code 17=}. Tags may follow, as in {@code tea #segment:new #hour:7}.
    */
   static EncodedBatch encodeBatch(IdFields idFields, String... baskets) {
     var body = new StringBuilder();
     for (String basket : baskets) {
-      String[] parts = basket.split("=", -1);
+      String[] tagged = basket.split(" #", 2);
+      String[] parts = tagged[0].split("=", -1);
       String items = formatArray(parts[parts.length - 1], " ");
+      String id = parts.length == 1 ? "" : "\"id\":%s,".formatted(formatArray(parts[0], ","));
+      String tags =
+          tagged.length == 1
+              ? ""
+              : ",\"tags\":{\"%s\"}"
+                  .formatted(tagged[1].replace(" #", "\",\"").replace(":", "\":\""));
       body.append(
-          parts.length == 1
-              ? items
-              : "{\"id\":%s,\"items\":%s}".formatted(formatArray(parts[0], ","), items));
+          id.isEmpty() && tags.isEmpty() ? items : "{%s\"items\":%s%s}".formatted(id, items, tags));
       body.append('\n');
     }
     return EncodedBatch.of(

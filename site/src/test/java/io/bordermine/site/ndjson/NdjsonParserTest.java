@@ -3,15 +3,20 @@ package io.bordermine.site.ndjson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.counting.BasketTags;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.batch.BatchCodec;
 import io.bordermine.site.log.EncodedBatch;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -21,8 +26,9 @@ class NdjsonParserTest {
       {"id":"1001","items":["4011","whole milk, 2%","4011"]}
       {"id": 207,"items":["4011"]}
       {"id": ["03", 17],"items":["4011"]}
+      {"items":["1"],"tags":{"a":"0","1":"0"}}
       ["Müsli", "12345678", "a]"]\r
-       { "id": "till 3", "items": [ "4046" ] }\
+       { "id": "till 3", "items": [ "4046" ], "tags": { "a": "1" } }\
       """
           .getBytes(UTF_8);
 
@@ -42,7 +48,7 @@ class NdjsonParserTest {
         acceptedCount++;
       }
     }
-    assertTrue(acceptedCount > 5000);
+    assertTrue(acceptedCount > 5000, acceptedCount + " accepted");
     assertParsersAgree(
         (new String(BODY, UTF_8) + "\n[\"" + "x".repeat(1024) + "\"]\n")
             .repeat(500)
@@ -60,6 +66,12 @@ class NdjsonParserTest {
             "[\"secret\"",
             "secret",
             "{\"items\":[\"secret\"]}",
+            "{\"items\":[\"a\"],\"tags\":[\"secret\"]}",
+            "{\"items\":[\"a\"],\"tags\":{\"b\":[\"secret\"]}}",
+            "{\"items\":[\"a\"],\"tags\":{\"b\":\"secret\",\"b\":\"secret\"}}",
+            "{\"items\":[\"a\"],\"tags\":{\"b\":\"secret \"}}",
+            "{\"items\":[\"a\"],\"tags\":{\"b\":\"\"}}",
+            "{\"items\":[\"a\"],\"tags\":{\"b=c\":\"secret\"}}",
             "{\"id\":\"\",\"items\":[\"secret\"]}",
             "{\"id\":[],\"items\":[\"secret\"]}",
             "{\"id\":[[1]],\"items\":[\"secret\"]}",
@@ -75,6 +87,18 @@ class NdjsonParserTest {
                   .getMessage());
       assertTrue(message.startsWith("line 2: ") && !message.contains("secret"), message);
     }
+  }
+
+  @Test
+  void tagsSurviveEmptyBasketsAndThePayload() throws IOException {
+    String body =
+        "{'items':[],'tags':{'a':'x'}}\n['b']\n{'tags':{'a':'é','h':7,'n':null},'items':['b']}\n['b']";
+    byte[] payload =
+        BatchCodec.encodeBatch(
+            NdjsonParser.parse(body.replace('\'', '"').getBytes(UTF_8), BatchLimits.INGESTION));
+    BasketTags tags = BatchCodec.decodeBatch(payload).baskets().tags();
+    assertEquals(Map.of("a", List.of("é"), "h", List.of("7")), tags.listValues());
+    tags.columns().forEach(column -> assertArrayEquals(new byte[] {0, 1, 0}, column.codes()));
   }
 
   @Test

@@ -27,7 +27,7 @@ final class ClusterScenario {
   final SimulatedCluster cluster;
   private final RecordingClient client;
   private final FaultInjector faults;
-  private final RandomWorkload workload;
+  final RandomWorkload workload;
   private final RandomGenerator random;
   private final int maxResultItemsets;
 

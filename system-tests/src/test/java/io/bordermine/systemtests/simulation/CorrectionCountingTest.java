@@ -120,7 +120,9 @@ class CorrectionCountingTest {
             cluster
                 .getLeader()
                 .getEngine()
-                .describeWindows(scope, Map.of(), SimulatedCluster.TIMEOUT),
+                .describeWindows(
+                    new QueryEngine.WindowRequest(
+                        scope, true, List.of(), null, Map.of(), SimulatedCluster.TIMEOUT)),
             SimulatedCluster.TIMEOUT)
         .values()
         .stream()

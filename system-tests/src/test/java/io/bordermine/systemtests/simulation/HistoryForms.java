@@ -4,10 +4,12 @@ import io.bordermine.client.QueryAnswer;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.core.plan.Weekdays;
 import io.bordermine.workload.history.Lookup;
 import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
@@ -65,7 +67,9 @@ final class HistoryForms {
             getCatalogVersion(query.scope()),
             Map.of(),
             answer.getBasketCountBounds(query.scope()),
-            Map.of());
+            Map.of(),
+            0,
+            CountInterval.ofCount(0));
     return new ReceivedAnswer(receivedNanos, line, () -> table);
   }
 
@@ -110,6 +114,10 @@ final class HistoryForms {
             ? null
             : baskets.predicate().fromDate(),
         baskets.predicate().toDate().equals(LocalDate.MAX) ? null : baskets.predicate().toDate(),
+        baskets.predicate().limitsWeekdays()
+            ? baskets.predicate().weekdays().stream().map(Weekdays::formatDay).toList()
+            : null,
+        baskets.predicate().limitsTags() ? baskets.predicate().tags() : null,
         baskets.mapping() == null ? null : LEVEL);
   }
 

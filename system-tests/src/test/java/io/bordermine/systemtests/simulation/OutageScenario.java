@@ -37,7 +37,7 @@ final class OutageScenario {
   private final Simulation simulation;
   private final RecordingClient client;
   private final FaultInjector faults;
-  private final RandomWorkload workload;
+  final RandomWorkload workload;
   private final FrequentSetChecker sets;
   private final RandomGenerator random;
   private List<Site> reachableSites;

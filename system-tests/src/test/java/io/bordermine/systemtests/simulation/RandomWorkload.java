@@ -12,6 +12,7 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -36,7 +38,8 @@ final class RandomWorkload {
   private final SimulatedCluster cluster;
   private final RecordingClient client;
   private final RandomGenerator random;
-  private final boolean scoped;
+  private boolean scoped;
+  private boolean tagged;
   private final List<Map.Entry<Site, String>> liveBatches = new ArrayList<>();
   private final List<AnswerStream> streams = new ArrayList<>();
   private final List<CompletableFuture<?>> lookups = new ArrayList<>();
@@ -51,6 +54,12 @@ final class RandomWorkload {
     this.scoped = scoped;
     random = cluster.simulation.getRandom();
     catalog = drawCatalog(random);
+  }
+
+  /** Gives most of the following baskets tags, and most scopes weekdays or tags. */
+  void enableTags() {
+    scoped = true;
+    tagged = true;
   }
 
   /** Inserts up to 800 baskets at each of the healthy {@code sites}. */
@@ -95,7 +104,37 @@ final class RandomWorkload {
     if (scoped && random.nextInt(DAY_COUNT) > 0) {
       client.history.datesByBatchId.put(batchId, drawDate());
     }
+    if (tagged && random.nextInt(6) > 0) {
+      client.setTags(site, batchId, baskets.stream().map(this::drawTags).toList());
+    }
     return batchId;
+  }
+
+  /** The segment depends on the length, so that its scopes have different frequent itemsets. */
+  private Map<String, String> drawTags(List<String> basket) {
+    Map<String, String> tags =
+        new TreeMap<>(
+            Map.of(
+                "hour", "" + random.nextInt(3), "segment", "" + random.nextInt(basket.size()) % 3));
+    tags.keySet().removeIf(_ -> random.nextInt(8) == 0);
+    return tags;
+  }
+
+  private PlanScope drawConditions(PlanScope scope) {
+    Map<String, List<String>> tags = new TreeMap<>();
+    for (String name : List.of("hour", "segment")) {
+      if (random.nextBoolean()) {
+        tags.put(name, random.ints(2, 0, 3).mapToObj(Integer::toString).toList());
+      }
+    }
+    Set<DayOfWeek> weekdays =
+        random.nextBoolean()
+            ? scope.predicate().weekdays()
+            : Stream.generate(this::drawDate)
+                .limit(3)
+                .map(LocalDate::getDayOfWeek)
+                .collect(Collectors.toSet());
+    return new PlanScope(scope.predicate().withWeekdays(weekdays).withTags(tags), scope.mapping());
   }
 
   private CompletableFuture<Void> sendInsert(Site site, String batchId) {
@@ -241,14 +280,16 @@ final class RandomWorkload {
                 .filter(_ -> random.nextBoolean())
                 .collect(Collectors.toSet());
     List<LocalDate> dates = Stream.generate(this::drawDate).limit(2).sorted().toList();
+    var baskets =
+        new PlanScope(
+            random.nextInt(3) == 0 ? dates.getFirst() : LocalDate.MIN,
+            random.nextInt(3) == 0 ? dates.getLast() : LocalDate.MAX,
+            random.nextInt(3) == 0 ? catalog : null,
+            List.of());
     usedScopes.add(
         new QueryEngine.Scope(
             sites,
-            new PlanScope(
-                random.nextInt(3) == 0 ? dates.getFirst() : LocalDate.MIN,
-                random.nextInt(3) == 0 ? dates.getLast() : LocalDate.MAX,
-                random.nextInt(3) == 0 ? catalog : null,
-                List.of()),
+            tagged ? drawConditions(baskets) : baskets,
             !sites.isEmpty() && random.nextBoolean()));
     return usedScopes.getLast();
   }

@@ -15,6 +15,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.ingestion.IngestionService;
@@ -47,6 +48,7 @@ final class RecordingClient {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Map<String, List<List<String>>> basketsByBatchId = new HashMap<>();
+  private final Map<String, List<Map<String, String>>> tagsByBatchId = new HashMap<>();
   private final Map<QueryEngine, List<AnswerStream>> watchesByEngine = new HashMap<>();
   private int answerCount;
 
@@ -79,12 +81,23 @@ final class RecordingClient {
     return batchId;
   }
 
+  void setTags(Site site, String batchId, List<Map<String, String>> tags) {
+    tagsByBatchId.put(batchId, tags);
+    history.batches.setTags(site.id(), batchId, tags);
+  }
+
   CompletableFuture<Void> sendWrite(Site site, String batchId, boolean insert) {
     List<List<String>> baskets = requireNonNull(basketsByBatchId.get(batchId));
     BasketBatchBuilder builder = new BasketBatchBuilder();
     for (List<String> basket : baskets) {
       basket.forEach(builder::addItem);
       builder.endBasket();
+    }
+    var tags = new BasketTagsBuilder();
+    List<Map<String, String>> basketTags = tagsByBatchId.getOrDefault(batchId, List.of());
+    for (int index = 0; index < basketTags.size(); index++) {
+      int basket = index;
+      basketTags.get(basket).forEach((name, value) -> tags.addTag(basket, name, value));
     }
     long sentNanos = simulation.getNanoTime();
     int index = history.writes.size();
@@ -93,7 +106,9 @@ final class RecordingClient {
     IngestionService ingestion = site.primary().getIngestion();
     return (insert
             ? ingestion.insertBatch(
-                batchId, history.datesByBatchId.get(batchId), EncodedBatch.of(builder.build()))
+                batchId,
+                history.datesByBatchId.get(batchId),
+                EncodedBatch.of(tags.tagBaskets(builder.build())))
             : ingestion.expireBatch(batchId))
         .thenAccept(result ->
             history.writes.set(

@@ -217,7 +217,12 @@ class ScopeResolutionTest extends SimulatedClusterTest {
         new QueryEngine.Scope(
             Set.of(), new PlanScope(LocalDate.EPOCH, LocalDate.MAX, null, List.of()));
     return cluster.simulation.waitFor(
-        cluster.getLeader().getEngine().describeWindows(scope, known, SimulatedCluster.TIMEOUT),
+        cluster
+            .getLeader()
+            .getEngine()
+            .describeWindows(
+                new QueryEngine.WindowRequest(
+                    scope, true, List.of(), null, known, SimulatedCluster.TIMEOUT)),
         Duration.ofSeconds(1));
   }
 

@@ -207,11 +207,13 @@ final class SimulatedHistory {
 
   long countBaskets(Map<String, List<LogEntry>> logs, Map<String, Long> cut, Scope scope) {
     return cut.entrySet().stream()
-        .flatMap(position ->
+        .flatMapToLong(position ->
             requireNonNull(logs.get(position.getKey())).stream()
                 .limit(position.getValue())
-                .filter(entry -> scope.includesBatch(batches, position.getKey(), entry.batchId())))
-        .mapToLong(entry -> entry.isInsert() ? entry.basketCount() : -entry.basketCount())
+                .mapToLong(entry ->
+                    (entry.isInsert() ? 1 : -1)
+                        * scope.countBaskets(
+                            batches, position.getKey(), entry.batchId(), entry.basketCount())))
         .sum();
   }
 

@@ -135,9 +135,9 @@ final class CutChecker {
       }
       basketCount += sizes[position.getValue().intValue()];
     }
-    // Only a site knows the dates of the batches that it has not counted yet.
+    // Only a site knows the dates and tags of the batches that it has not counted yet.
     boolean isEstimate =
-        (scope.fromDate() != null || scope.toDate() != null)
+        scope.limitsBaskets()
             && !line.isExact()
             && (line.status().equals("approximate") || !line.laggingSites().isEmpty());
     if (line.basketCount() != basketCount && !isEstimate) {
@@ -158,7 +158,7 @@ final class CutChecker {
       long[] sizes = new long[log.size() + 1];
       for (int index = 0; index < log.size(); index++) {
         LogEntry entry = log.get(index);
-        long count = scope.includesBatch(source, site, entry.batchId()) ? entry.basketCount() : 0;
+        long count = scope.countBaskets(source, site, entry.batchId(), entry.basketCount());
         sizes[index + 1] = sizes[index] + (entry.isInsert() ? count : -count);
       }
       sizesBySite.put(site, sizes);

@@ -73,6 +73,8 @@ public final class SampleChecker {
     return List.of(
         scope.sites() != null,
         scope.fromDate() != null || scope.toDate() != null,
+        scope.weekdays() != null,
+        scope.tags() != null,
         scope.level() != null,
         !restriction.equals(Restriction.NONE));
   }

@@ -2,6 +2,8 @@ package io.bordermine.workload.oracle;
 
 import io.bordermine.workload.generator.Baskets;
 import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
 
 /** The contents of the batches that clients sent. Implementations are thread-safe. */
 public interface BatchSource {
@@ -11,6 +13,9 @@ public interface BatchSource {
   Baskets getBatch(String site, String batchId);
 
   LocalDate getDate(String site, String batchId);
+
+  /** Returns the tags of each basket of the batch. */
+  List<Map<String, String>> getTags(String site, String batchId);
 
   /** Returns the positive code that batches use for {@code name}, or {@link #UNKNOWN_ITEM}. */
   int getItemCode(String name);

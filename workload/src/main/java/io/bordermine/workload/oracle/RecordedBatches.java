@@ -4,6 +4,7 @@ import io.bordermine.workload.generator.Baskets;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Objects;
 public final class RecordedBatches implements BatchSource {
   private final Map<BatchReference, Baskets> batches = new HashMap<>();
   private final Map<BatchReference, LocalDate> dates = new HashMap<>();
+  private final Map<BatchReference, List<Map<String, String>>> tags = new HashMap<>();
   private final Map<String, Integer> codes = new HashMap<>();
   private final List<String> names = new ArrayList<>(List.of("(unknown)"));
 
@@ -37,6 +39,19 @@ public final class RecordedBatches implements BatchSource {
   public synchronized LocalDate getDate(String site, String batchId) {
     BatchReference reference = new BatchReference(site, batchId);
     return Objects.requireNonNull(dates.get(reference), () -> reference + " has no recorded date");
+  }
+
+  /** Records the tags of each basket of a batch. */
+  public synchronized void setTags(
+      String site, String batchId, List<Map<String, String>> basketTags) {
+    tags.put(new BatchReference(site, batchId), basketTags);
+  }
+
+  @Override
+  public synchronized List<Map<String, String>> getTags(String site, String batchId) {
+    return tags.getOrDefault(
+        new BatchReference(site, batchId),
+        Collections.nCopies(getBatch(site, batchId).size(), Map.of()));
   }
 
   private int assignCode(String name) {

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The baskets that one search counts. Baskets without the required items are removed, which changes
@@ -56,6 +57,15 @@ public final class ScopedBatches implements BatchSource {
       return Baskets.copyOf(List.of());
     }
     Baskets batch = source.getBatch(site, batchId);
+    if (scope.tags() != null) {
+      List<Map<String, String>> tags = source.getTags(site, batchId);
+      batch =
+          Baskets.copyOf(
+              IntStream.range(0, batch.size())
+                  .filter(basket -> scope.includesTags(tags.get(basket)))
+                  .mapToObj(batch::getBasket)
+                  .toList());
+    }
     return scope.level() == null && requiredCodes.length == 0 ? batch : convertBatch(batch);
   }
 
@@ -103,6 +113,11 @@ public final class ScopedBatches implements BatchSource {
   @Override
   public LocalDate getDate(String site, String batchId) {
     return source.getDate(site, batchId);
+  }
+
+  @Override
+  public List<Map<String, String>> getTags(String site, String batchId) {
+    throw new UnsupportedOperationException("the scope has already applied the tags");
   }
 
   @Override

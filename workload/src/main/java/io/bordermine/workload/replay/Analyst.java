@@ -163,7 +163,9 @@ final class Analyst implements AutoCloseable {
           line.catalogVersion(),
           line.stageMillis(),
           line.basketCountBounds(),
-          line.mixedValues());
+          line.mixedValues(),
+          line.untaggedBasketCount(),
+          line.untaggedBasketCountBounds());
     }
 
     List<Chunk> downloadResult(QueryAnswer line) {

@@ -7,8 +7,10 @@ import io.bordermine.core.Validation;
 import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.generator.GeneratedTags;
 import io.bordermine.workload.oracle.BatchSource;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -26,14 +28,16 @@ public final class GeneratedBatches implements BatchSource {
 
   private final Chain chain;
   private final LocalDate firstDate;
+  private final boolean tagged;
   private final String prefix;
   private final Pattern batchIdPattern;
 
   public GeneratedBatches(Scenario scenario) {
     chain = scenario.createChain();
     firstDate = scenario.firstDate();
+    tagged = scenario.workload() == Scenario.Workload.TAGS;
     prefix =
-        "replay-"
+        (tagged ? "replay-tagged-" : "replay-")
             + (scenario.workload().hasTargets() ? "local-" + firstDate + "-" : "")
             + scenario.seed()
             + "-"
@@ -86,6 +90,21 @@ public final class GeneratedBatches implements BatchSource {
   @Override
   public Baskets getBatch(String site, String batchId) {
     return chain.generateBatch(parseBatchId(site, batchId));
+  }
+
+  @Override
+  public List<Map<String, String>> getTags(String site, String batchId) {
+    Baskets baskets = getBatch(site, batchId);
+    return tagged
+        ? GeneratedTags.createTags(parseBatchId(site, batchId), baskets)
+        : Collections.nCopies(baskets.size(), Map.of());
+  }
+
+  RequestBody createBody(BatchKey key) {
+    Baskets baskets = chain.generateBatch(key);
+    return tagged
+        ? RequestBody.ofNdjson(GeneratedTags.encodeNdjson(key, baskets))
+        : RequestBody.ofText(baskets.toFimiText());
   }
 
   @Override

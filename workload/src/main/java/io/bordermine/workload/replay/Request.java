@@ -2,6 +2,7 @@ package io.bordermine.workload.replay;
 
 import io.bordermine.core.Threshold;
 import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.generator.GeneratedTags;
 import io.bordermine.workload.oracle.Restriction;
 import io.bordermine.workload.oracle.Scope;
 import java.math.BigDecimal;
@@ -58,6 +59,17 @@ public record Request(String label, BigDecimal support, Scope scope, Restriction
     LocalDate today = scenario.firstDate().plusDays(GeneratedBatches.WINDOW_DAYS);
     String rareItem = Integer.toString(scenario.createChain().getItemCode(RARE_ITEM_RANK));
     BigDecimal support = ThresholdMix.STANDARD_SUPPORT.max(scenario.lowestSupport());
+    if (scenario.workload() == Scenario.Workload.TAGS) {
+      return List.of(
+          new Request(
+              "Saturdays",
+              support,
+              new Scope(null, null, null, List.of("sat"), null, null),
+              Restriction.NONE),
+          createTagged(
+              "a segment", support, Map.of(GeneratedTags.SEGMENT, Set.of(GeneratedTags.LOYAL))),
+          createTagged("three hours", support, Map.of("hour", Set.of("9", "10", "11"))));
+    }
     return List.of(
         new Request(
             group.size() + " sites", support, new Scope(group, null, null, null), Restriction.NONE),
@@ -73,6 +85,12 @@ public record Request(String label, BigDecimal support, Scope scope, Restriction
             support,
             Scope.DEFAULT,
             new Restriction(Set.of(rareItem), Restriction.UNLIMITED, PARTNER_COUNT)));
+  }
+
+  private static Request createTagged(
+      String label, BigDecimal support, Map<String, Set<String>> tags) {
+    return new Request(
+        label, support, new Scope(null, null, null, null, tags, null), Restriction.NONE);
   }
 
   public boolean isPlain() {

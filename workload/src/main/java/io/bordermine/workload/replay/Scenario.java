@@ -59,7 +59,8 @@ public record Scenario(
     LOWERING,
     PEAK,
     FAILOVER,
-    SCOPES;
+    SCOPES,
+    TAGS;
 
     /** Returns whether it measures one of R1 to R12, on a window that expires day by day. */
     public boolean hasTargets() {

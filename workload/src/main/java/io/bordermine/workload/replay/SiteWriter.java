@@ -253,7 +253,7 @@ public final class SiteWriter {
   private void sendRequest(BatchKey key, boolean insert) {
     Chain chain = batches.getChain();
     String batchId = batches.formatBatchId(key);
-    RequestBody body = insert ? RequestBody.ofText(chain.generateBatch(key).toFimiText()) : null;
+    RequestBody body = insert ? batches.createBody(key) : null;
     long sentNanos = System.nanoTime();
     WriteReply reply =
         body == null

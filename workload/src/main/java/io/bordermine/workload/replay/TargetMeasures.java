@@ -41,7 +41,7 @@ final class TargetMeasures {
               "R10", phase, timed.stream().filter(sample -> sample.phase().equals(phase)).toList());
         }
       }
-      case SCOPES -> {
+      case SCOPES, TAGS -> {
         listProbes(TargetScript.FIRST_SCOPE_PHASE)
             .forEach(probe -> addWait("R12", probe.request().label() + ", first", probe));
         listProbes(TargetScript.REPEATED_SCOPE_PHASE)

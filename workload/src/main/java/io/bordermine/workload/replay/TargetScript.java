@@ -172,7 +172,7 @@ final class TargetScript {
         phases.beginPhase(SITE_LOSS_PHASE);
         beginPhaseAt(Timeline.LEADER_PHASE, LEADER_LOSS_PHASE);
       }
-      case SCOPES -> {
+      case SCOPES, TAGS -> {
         List<Request> requests = features.scopes() ? Request.createScoped(scenario) : List.of();
         beginPhaseAt(0.1, FIRST_SCOPE_PHASE);
         requests.forEach(analysts::runProbe);

@@ -45,7 +45,7 @@ public final class DisclosurePolicy {
   private final QueryEngine engine;
   private final int configuredCount;
   private final @Nullable SettingsService settings;
-  private volatile Map<String, SiteWindow> lastWindows = Map.of();
+  private final WindowCache windowCache;
   private volatile @Nullable ChainSize lastChainSize;
 
   /** Counts at these positions stay permitted after later batches, whose dates are unknown. */
@@ -64,6 +64,7 @@ public final class DisclosurePolicy {
   public DisclosurePolicy(
       QueryEngine engine, int minDisclosedCount, @Nullable SettingsService settings) {
     this.engine = engine;
+    windowCache = new WindowCache(engine);
     this.settings = settings;
     configuredCount = minDisclosedCount;
   }
@@ -111,6 +112,7 @@ public final class DisclosurePolicy {
 
   /**
    * Refuses a forbidden scope or threshold from basket counts alone, before any itemset is counted.
+   * For any token, it also refuses a tag or value that no site in scope has.
    *
    * @param threshold null if the request has none
    * @param onIdle runs while the sites answer, and may throw to cancel
@@ -122,6 +124,7 @@ public final class DisclosurePolicy {
       Duration timeout,
       Runnable onIdle) {
     Permit permit = new Permit(context, getDisclosure(context), threshold, scope, timeout, onIdle);
+    permit.checkTags();
     permit.renew();
     return permit;
   }
@@ -136,7 +139,9 @@ public final class DisclosurePolicy {
       return UnaryOperator.identity();
     }
     Runnable onIdle = ClientConnection.of(context)::checkConnected;
-    return checkRequest(context, null, scope, timeout, onIdle)::hideUncheckedSites;
+    Permit permit = new Permit(context, getDisclosure(context), null, scope, timeout, onIdle);
+    permit.renew();
+    return permit::hideUncheckedSites;
   }
 
   /**
@@ -178,6 +183,11 @@ public final class DisclosurePolicy {
     private final QueryEngine.Scope scope;
     private final Duration timeout;
     private final Runnable onIdle;
+    private final List<String> tagNames;
+
+    /** The latest windows, if there are {@link #tagNames}. */
+    private WindowTags windowTags;
+
     private long basketCount = Long.MAX_VALUE;
     private Set<String> pooledSites = Set.of();
     private List<String> outdatedSites = List.of();
@@ -199,6 +209,56 @@ public final class DisclosurePolicy {
       this.scope = scope;
       this.timeout = timeout;
       this.onIdle = onIdle;
+      tagNames = List.copyOf(scope.baskets().predicate().tags().keySet());
+      windowTags = new WindowTags(scope, Map.of());
+    }
+
+    private void checkTags() {
+      if (tagNames.isEmpty()) {
+        return;
+      }
+      if (!disclosure.equals(Disclosure.UNRESTRICTED)
+          && !scope.sites().isEmpty()
+          && !scope.skipsRetiredSites()) {
+        throw new BordermineException(
+            ErrorCode.PERMISSION_DENIED,
+            "an analyst token cannot combine tags with sites; use siteGroup or the whole chain");
+      }
+      var _ = fetchWindows(scope);
+      windowTags.checkStored(scope.baskets().predicate().tags());
+    }
+
+    /** Returns the fields of {@code answer} that state its baskets without the scope's tags. */
+    public Map<String, Object> describeUntagged(Answer answer) {
+      return answer.isExact() || answer.converged()
+          ? describeUntagged(answer.toAnsweredCut())
+          : describeKnownUntagged(answer.cut());
+    }
+
+    /** Does the same for {@code cut}, and first asks the sites whose tags are unknown there. */
+    public Map<String, Object> describeUntagged(QueryEngine.AnsweredCut cut) {
+      if (scope.baskets().predicate().limitsTags()
+          && !windowTags.describesCut(selectSites(cut.cut()))) {
+        windowTags =
+            windowTags.addWindows(
+                connection.awaitEngine(
+                    windowCache.fetchWindows(scope, true, tagNames, cut, timeout), onIdle));
+      }
+      return describeKnownUntagged(cut.cut());
+    }
+
+    private Map<String, Object> describeKnownUntagged(Cut cut) {
+      return scope.baskets().predicate().limitsTags()
+          ? windowTags.describeUntagged(selectSites(cut))
+          : Map.of();
+    }
+
+    private Cut selectSites(Cut cut) {
+      Map<String, SitePosition> positions = new TreeMap<>(cut.positions());
+      positions
+          .keySet()
+          .removeIf(site -> !scope.sites().isEmpty() && !scope.sites().contains(site));
+      return new Cut(positions);
     }
 
     /** Returns {@code searched}, or the lowest permitted threshold if that is higher. */
@@ -274,7 +334,7 @@ public final class DisclosurePolicy {
       if (!sites.isEmpty()) {
         throw new BordermineException(
             ErrorCode.SITE_UNREACHABLE,
-            "site %s does not answer, and an analyst token's date range must be checked against its dates"
+            "site %s does not answer, and an analyst token's scope must be checked against its dates"
                 .formatted(sites.getFirst()),
             sites);
       }
@@ -412,15 +472,15 @@ public final class DisclosurePolicy {
     }
 
     private ScopeIsolation fetchWindows(QueryEngine.Scope askedScope) {
+      boolean needsDates = askedScope.baskets().limitsBaskets();
       Map<String, SiteWindow> windows =
           connection.awaitEngine(
-              windowCut == null
-                  ? engine.describeWindows(askedScope, lastWindows, timeout)
-                  : engine.describeWindows(askedScope, windowCut, lastWindows, timeout),
+              windowCache.fetchWindows(askedScope, needsDates, tagNames, windowCut, timeout),
               onIdle);
-      if (windowCut == null && askedScope.baskets().limitsBaskets()) {
-        lastWindows = windows;
+      if (windowCut == null && needsDates) {
+        windowCache.storeWindows(tagNames, windows);
       }
+      windowTags = new WindowTags(scope, windows);
       return new ScopeIsolation(scope, windows, disclosure.minDisclosedCount());
     }
   }

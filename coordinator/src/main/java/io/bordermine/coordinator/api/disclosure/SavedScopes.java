@@ -71,6 +71,9 @@ public final class SavedScopes {
       return true;
     }
     ScopeRequest request = ScopeRequest.readField(new RequestParameters("answer", answer), "scope");
+    if (request.sites() != null && request.toPredicate().limitsTags()) {
+      return false;
+    }
     Map<String, SitePosition> positions = new TreeMap<>();
     answer
         .path("cut")

@@ -19,9 +19,12 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an analyst may use a scope. No sum or difference of permitted scopes at one cut
@@ -34,6 +37,9 @@ public final class ScopeIsolation {
   private final long minCount;
   private final List<SiteUnit> units;
   private final BasketPredicate predicate;
+
+  /** Null if the request names no tag. */
+  private final @Nullable TagIsolation tagIsolation;
 
   /** Those of the date range, and those that the weekdays put between two days with baskets. */
   private final List<Boundary> boundaries = new ArrayList<>();
@@ -53,7 +59,15 @@ public final class ScopeIsolation {
     predicate = scope.baskets().predicate();
     // A new field of the predicate does not compile here until it has a check.
     switch (predicate) {
-      case BasketPredicate(LocalDate fromDate, LocalDate toDate, Set<DayOfWeek> _) -> {
+      case BasketPredicate(
+              LocalDate fromDate,
+              LocalDate toDate,
+              Set<DayOfWeek> _,
+              Map<String, Set<String>> tags) -> {
+        tagIsolation =
+            tags.isEmpty()
+                ? null
+                : new TagIsolation(predicate, List.copyOf(tags.keySet()), minCount);
         if (!fromDate.equals(LocalDate.MIN)) {
           boundaries.add(new Boundary("fromDate", fromDate.toEpochDay()));
         }
@@ -94,6 +108,11 @@ public final class ScopeIsolation {
 
   /** Returns the baskets in scope that are known. */
   public long countBaskets() {
+    if (tagIsolation != null && predicate.limitsTags()) {
+      List<SiteWindow.TagCounts> sites = List.copyOf(collectTags(this::includesSite).values());
+      tagIsolation.checkListed(sites);
+      return sites.stream().mapToLong(tagIsolation::countBaskets).sum();
+    }
     return scope.baskets().limitsBaskets()
         ? units.stream()
             .filter(this::includesUnit)
@@ -103,6 +122,25 @@ public final class ScopeIsolation {
             .filter(this::includesSite)
             .mapToLong(site -> requireNonNull(windows.get(site)).basketCount())
             .sum();
+  }
+
+  /** Returns the known tags of the sites that have baskets and pass {@code siteFilter}. */
+  private Map<String, SiteWindow.TagCounts> collectTags(Predicate<String> siteFilter) {
+    Map<String, SiteWindow.TagCounts> tags = new TreeMap<>();
+    windows.forEach((site, window) -> {
+      if (window.basketCount() > 0 && window.dates() != null && siteFilter.test(site)) {
+        tags.put(site, window.dates().tags());
+      }
+    });
+    return tags;
+  }
+
+  private void checkTags(TagIsolation isolation, Predicate<String> siteFilter) {
+    Map<String, SiteUnit> unitsBySite = new HashMap<>();
+    units.forEach(unit -> unit.sites.forEach(site -> unitsBySite.put(site, unit)));
+    Map<String, SiteWindow.TagCounts> tags = collectTags(siteFilter);
+    isolation.checkSites(
+        List.copyOf(tags.values()), tags.keySet().stream().map(unitsBySite::get).toList());
   }
 
   /** Returns the sites in scope that have not confirmed their windows. */
@@ -154,10 +192,11 @@ public final class ScopeIsolation {
     SiteWindow.DateCounts dates = window.dates();
     return dates != null
         && counted.sequence() < dates.position().sequence()
-        && mayDivideEarlierPeriod(
-            dates,
-            dates.position().insertedBaskets() - counted.insertedBaskets(),
-            dates.position().expiredBaskets() > counted.expiredBaskets());
+        && (tagIsolation != null
+            || mayDivideEarlierPeriod(
+                dates,
+                dates.position().insertedBaskets() - counted.insertedBaskets(),
+                dates.position().expiredBaskets() > counted.expiredBaskets()));
   }
 
   /** Does the same for {@code counts} that were widened from a stored vector of {@code site}. */
@@ -168,9 +207,10 @@ public final class ScopeIsolation {
     return dates != null
         && counts.basketCount() > 0
         && bounds.computeWidth() > 0
-        && counts.basketCount() != sumSelectedDays(dates.countsByDay())
-        && mayDivideEarlierPeriod(
-            dates, bounds.computeWidth(), bounds.lowerBound() < counts.basketCount());
+        && (tagIsolation != null
+            || (counts.basketCount() != sumSelectedDays(dates.countsByDay())
+                && mayDivideEarlierPeriod(
+                    dates, bounds.computeWidth(), bounds.lowerBound() < counts.basketCount())));
   }
 
   private boolean mayDivideEarlierPeriod(
@@ -222,7 +262,8 @@ public final class ScopeIsolation {
     return units.stream()
         .filter(this::includesUnit)
         .filter(unit ->
-            unit.sites.size() > 1
+            tagIsolation != null
+                || unit.sites.size() > 1
                 || boundaries.stream().map(Boundary::day).anyMatch(unit::isDividedAt))
         .flatMap(unit -> unit.sites.stream())
         .collect(Collectors.toSet());
@@ -238,6 +279,11 @@ public final class ScopeIsolation {
                 .formatted(unit.sites, minCount),
             unit.sites);
       }
+    }
+    if (tagIsolation != null) {
+      checkTags(tagIsolation, this::includesSite);
+      // The chain minus a site group is the other sites.
+      checkTags(tagIsolation, site -> !includesSite(site));
     }
     List<Boundary> dividing =
         boundaries.stream().filter(boundary -> !listDividedSites(boundary).isEmpty()).toList();

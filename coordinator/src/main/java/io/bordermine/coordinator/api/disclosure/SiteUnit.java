@@ -70,6 +70,11 @@ final class SiteUnit {
     return units;
   }
 
+  /** Returns whether no scope of sites and dates selects only one site's baskets of {@code day}. */
+  boolean sharesPeriod(long day) {
+    return sites.size() > 1 || isDividedAt(day) || isDividedAt(day + 1);
+  }
+
   /** Returns whether one period has baskets on both sides of {@code boundary}. */
   boolean isDividedAt(long boundary) {
     Long nextDay = countsByDay.ceilingKey(boundary);

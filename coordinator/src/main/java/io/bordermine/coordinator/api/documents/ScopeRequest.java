@@ -3,9 +3,15 @@ package io.bordermine.coordinator.api.documents;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.core.Validation;
 import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.TagRules;
+import io.bordermine.core.plan.Weekdays;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,8 +21,11 @@ public record ScopeRequest(
     @Nullable String siteGroup,
     @Nullable LocalDate fromDate,
     @Nullable LocalDate toDate,
+    @Nullable List<String> weekdays,
+    @Nullable Map<String, List<String>> tags,
     @Nullable String level) {
-  private static final ScopeRequest ALL = new ScopeRequest(null, null, null, null, null);
+  private static final ScopeRequest ALL =
+      new ScopeRequest(null, null, null, null, null, null, null);
 
   public static ScopeRequest readField(RequestParameters parameters, String name) {
     return parameters
@@ -32,6 +41,8 @@ public record ScopeRequest(
             fields.findText("siteGroup").orElse(null),
             Validation.parseDate("fromDate", fields.findText("fromDate").orElse(null)),
             Validation.parseDate("toDate", fields.findText("toDate").orElse(null)),
+            fields.findField("weekdays").map(_ -> fields.getStrings("weekdays")).orElse(null),
+            fields.findField("tags").map(ScopeRequest::readTags).orElse(null),
             fields.findText("level").orElse(null));
     fields.rejectUnknownNames();
     Validation.checkArgument(
@@ -41,8 +52,18 @@ public record ScopeRequest(
     return scope;
   }
 
+  private static Map<String, List<String>> readTags(JsonNode json) {
+    var tags = new RequestParameters("tags", json);
+    Map<String, List<String>> valuesByName = new TreeMap<>();
+    json.propertyNames()
+        .forEach(name -> valuesByName.put(name, tags.getStrings(TagRules.checkName(name))));
+    return valuesByName;
+  }
+
   public BasketPredicate toPredicate() {
-    return BasketPredicate.ofDates(fromDate, toDate);
+    return BasketPredicate.ofDates(fromDate, toDate)
+        .withWeekdays(Weekdays.parseDays(weekdays))
+        .withTags(Objects.requireNonNullElse(tags, Map.of()));
   }
 
   /** Returns the fields that are present. */

@@ -83,8 +83,9 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
    * Returns the fields of {@code answer} in a reply, which is {@code exact} only if all its rows
    * are.
    */
-  static Map<String, Object> describeAnswer(Answer answer, ResolvedScope scope, boolean exact) {
+  Map<String, Object> describeAnswer(Answer answer, ResolvedScope scope, boolean exact) {
     Map<String, Object> fields = ReplyFields.describeAnswer(answer, scope);
+    fields.putAll(requireNonNull(permitsByScope.get(scope.engineScope())).describeUntagged(answer));
     if (!exact) {
       fields.put("converged", true);
       // A lower value could be a small count for a later reader.

@@ -52,7 +52,7 @@ record ComparisonRequest(
     Validation.checkArgument(threshold.isPresent(), "one of minSupport and minCount is required");
     Validation.checkArgument(
         !scope.request().equals(baseScope.request()),
-        "the scope and the base scope must differ in their sites or dates");
+        "the scope and the base scope must differ in their sites, dates, weekdays or tags");
     Validation.checkArgument(
         Objects.equals(scope.request().level(), baseScope.request().level()),
         "scope and baseScope must have the same level");

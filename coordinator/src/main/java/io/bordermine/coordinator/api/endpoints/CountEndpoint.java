@@ -85,6 +85,9 @@ public record CountEndpoint(ApiServices services) {
             scope.selectMembers(counts.membership()));
     reply.put("basketCount", siteBasketCounts.values().stream().mapToLong(Long::longValue).sum());
     reply.putAll(scope.describeScope());
+    reply.putAll(
+        permit.describeUntagged(
+            new QueryEngine.AnsweredCut(counts.cut(), counts.membership().version())));
     reply.put("laggingSites", counts.laggingSites());
     reply.put("unreachableSites", counts.unreachableSites());
     reply.put("siteBasketCounts", siteBasketCounts);

@@ -301,6 +301,7 @@ public final class QueryEndpoint {
     private StoredAnswer storeAnswer(QueryEngine.Query query, Answer answer) {
       String resultId = ResultEndpoints.createResultId(coordinatorId);
       Map<String, Object> fields = ReplyFields.describeAnswer(answer, request.scope());
+      fields.putAll(requireNonNull(permit).describeUntagged(answer));
       fields.putAll(request.scope().describeMixedValues(request.view().filter()));
       String description =
           ResultDescription.encodeFields(answer.isExact(), request.selection(), fields);

@@ -225,6 +225,7 @@ public record WatchEndpoint(ApiServices services) {
 
       line.put("resumeToken", resumeToken);
       line.putAll(ReplyFields.describeAnswer(answer, scope));
+      line.putAll(permit.describeUntagged(answer));
       line.putAll(scope.describeMixedValues(request.filter()));
       if (lastExact) {
         line.remove("converged");

@@ -9,9 +9,12 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.PredicateCodec;
 import io.bordermine.protocol.wire.DateCountTask;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.protocol.wire.TagCell;
+import io.bordermine.protocol.wire.TagCounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,12 +27,13 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the size of each site's window, in total and by date. It publishes no cut. */
+/** Finds the size of each site's window, in total, by date and by tags. It publishes no cut. */
 public final class WindowExecution extends Execution {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final BasketPredicate predicate;
   private final boolean needsDates;
+  private final List<String> tagNames;
 
   /** Null for the current windows. */
   private final @Nullable Cut answeredCut;
@@ -49,16 +53,18 @@ public final class WindowExecution extends Execution {
   public WindowExecution(
       QuerySources sources,
       ClientRequest request,
-      QueryEngine.Scope scope,
-      QueryEngine.@Nullable AnsweredCut cut,
-      Map<String, SiteWindow> known,
+      QueryEngine.WindowRequest windows,
       Consumer<Map<String, SiteWindow>> onResult) {
-    super(sources, request, resolveSites(sources, request, scope));
-    this.predicate = scope.baskets().predicate();
-    this.needsDates = !predicate.selectsAll();
+    super(sources, request, resolveSites(sources, request, windows.scope()));
+    this.predicate = windows.scope().baskets().predicate();
+    this.needsDates = windows.needsDates();
+    this.tagNames = windows.tagNames();
     this.onResult = onResult;
-    known.forEach((site, window) ->
-        Optional.ofNullable(window.dates()).ifPresent(dates -> datesBySite.put(site, dates)));
+    QueryEngine.AnsweredCut cut = windows.cut();
+    windows
+        .known()
+        .forEach((site, window) ->
+            Optional.ofNullable(window.dates()).ifPresent(dates -> datesBySite.put(site, dates)));
     answeredCut = cut == null ? null : cut.cut();
     if (cut != null) {
       datesBySite
@@ -159,7 +165,8 @@ public final class WindowExecution extends Execution {
           sources
               .dispatcher()
               .createCall(
-                  Request.newBuilder().setDateCount(DateCountTask.getDefaultInstance()),
+                  Request.newBuilder()
+                      .setDateCount(DateCountTask.newBuilder().addAllTagNames(tagNames)),
                   new Call.Routing(new HashMap<>(), RETRY_DELAY, true),
                   (reply, _) -> reply.getRangesList().forEach(this::recordDates));
       due.forEach((site, position) -> call.addSite(site, SitePosition.ORIGIN, position));
@@ -171,7 +178,29 @@ public final class WindowExecution extends Execution {
   private void recordDates(SiteRange range) {
     datesBySite.put(
         range.getSite(),
-        new SiteWindow.DateCounts(Positions.decode(range.getTo()), range.getCountsByDayMap()));
+        new SiteWindow.DateCounts(
+            Positions.decode(range.getTo()),
+            range.getCountsByDayMap(),
+            decodeTags(range.getTagCounts())));
+  }
+
+  private static SiteWindow.TagCounts decodeTags(TagCounts tags) {
+    return new SiteWindow.TagCounts(
+        PredicateCodec.decodeTags(tags.getTagsList()),
+        tags.getUntaggedByDayMap(),
+        tags.getCellsList().stream().map(WindowExecution::decodeCell).toList(),
+        tags.getOmitsCells());
+  }
+
+  private static SiteWindow.Cell decodeCell(TagCell cell) {
+    int[] days = new int[cell.getDayGapsCount()];
+    int[] counts = new int[days.length];
+    for (int index = 0, day = 0; index < days.length; index++) {
+      day += cell.getDayGaps(index);
+      days[index] = day;
+      counts[index] = cell.getCounts(index);
+    }
+    return new SiteWindow.Cell(List.copyOf(cell.getValuesList()), days, counts);
   }
 
   @Override

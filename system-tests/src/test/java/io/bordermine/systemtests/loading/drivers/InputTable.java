@@ -146,6 +146,10 @@ final class InputTable {
             .toList();
     if (load.dating().usesTimes()) {
       addColumn("time_column", "sold", hasOffsets ? "instant" : "timestamp");
+      // A replacement compares hours, which the model lacks. Every other load must ignore them.
+      if (load.operation() == Operation.UPSERT || load.operation() == Operation.OVERWRITE) {
+        addColumn("tag_column", "hour", "string");
+      }
     } else if (load.dating().option() == Command.DateOption.DATE_COLUMN) {
       addColumn("date_column", "day", padsDates ? "timestamp" : "date");
     } else if (!dates.isEmpty()) {
@@ -202,6 +206,7 @@ final class InputTable {
             items,
             "quantity",
             String.valueOf(quantity)));
+    row.put("hour", "");
     LocalDate date = basket.date();
     if (date != null) {
       // A date column is never shifted, whatever its times and the site's rule.

@@ -1,0 +1,326 @@
+package io.bordermine.systemtests;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.Receipt;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.CountInterval;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.systemtests.TaggedReceipts.Sale;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Weekdays, tags and hours in a deployment, from a file to each interface, against brute force. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(300)
+@Tag("slow")
+final class TagsTest {
+  private static final String HOST_LIST =
+      """
+      coordinator 127.0.0.1
+      site north 127.0.0.1 127.0.0.1
+      site south 127.0.0.1 127.0.0.1
+      """;
+  private static final String INPUT_OPTIONS = "--time-column=Sold|--tag-column=segment";
+  private static final Predicate<Sale> LOYAL = sale -> sale.segment().equals("loyal");
+  private static final String LOYAL_SCOPE = "'tags': {'segment': ['loyal']}";
+
+  private final TaggedReceipts receipts = new TaggedReceipts();
+  private final Path directory;
+  private final Path file;
+  @AutoClose private final ClusterFixture cluster;
+  @AutoClose private final BordermineClient administrator;
+  @AutoClose private final BordermineClient analyst;
+
+  TagsTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+    administrator = SecurityTest.createAdministratorClient(directory);
+    analyst = SecurityTest.createClient(directory, "analyst");
+    file = receipts.writeCsv(directory.resolve("receipts.csv"));
+    runCommand("ingest|" + file + "|" + INPUT_OPTIONS).assertSuccess();
+    administrator.callCoordinator(
+        new ApiRequest(
+            "PUT", "/v1/site-groups/coast", RequestBody.ofJson(Map.of("sites", List.of("south")))));
+  }
+
+  private Commands.Result runCommand(String arguments) throws Exception {
+    String connection =
+        "|--cluster=%s|--token-file=%<s/tokens/administrator.token".formatted(directory);
+    return Commands.runBordermine(
+        (Object[]) (arguments + (arguments.startsWith("mine") ? "" : connection)).split("\\|", -1));
+  }
+
+  private static Map<String, Object> parseFields(String json) {
+    return JsonMapper.shared().readerForMapOf(Object.class).readValue(json.replace('\'', '"'));
+  }
+
+  private static QueryAnswer runQuery(BordermineClient client, String scope) {
+    return client.runQuery(
+        parseFields(
+            "{'minCount': 20, 'limit': 1000, 'allowLag': 'none', 'scope': {" + scope + "}}"),
+        _ -> {});
+  }
+
+  private static JsonNode countItemsets(BordermineClient client, String fields) {
+    return client.callCoordinator(
+        ApiRequest.createPost(
+            "/v1/counts", parseFields("{'itemsets': [['item2', 'item3']], " + fields + "}")));
+  }
+
+  private QueryAnswer assertQuery(BordermineClient client, String scope, Predicate<Sale> expected) {
+    QueryAnswer answer = runQuery(client, scope);
+    assertEquals(receipts.countSales(expected), answer.basketCount(), scope);
+    assertEquals(
+        receipts.mineSales(expected, 20),
+        answer.itemsets().stream()
+            .collect(Collectors.toMap(row -> Set.copyOf(row.items()), QueryAnswer.Itemset::count)),
+        scope);
+    assertEquals(
+        receipts.countSales(expected, "item2", "item3"),
+        countItemsets(client, "'scope': {" + scope + "}").at("/itemsets/0/count").asLong(),
+        scope);
+    return answer;
+  }
+
+  private static void assertRefused(
+      ErrorCode expectedCode, String expectedText, Executable request) {
+    BordermineException error = assertThrows(BordermineException.class, request);
+    assertEquals(expectedCode, error.getCode(), error::toString);
+    assertTrue(error.toString().contains(expectedText), error::toString);
+  }
+
+  private static boolean isWeekend(Sale sale) {
+    return sale.date().getDayOfWeek().getValue() >= 6;
+  }
+
+  @Test
+  void eachScopeSelectsItsBaskets() {
+    for (BordermineClient client : List.of(administrator, analyst)) {
+      assertQuery(client, "'weekdays': ['sat', 'Sunday']", TagsTest::isWeekend);
+      assertEquals(
+          receipts.countSales(sale -> sale.segment().isEmpty()),
+          assertQuery(client, LOYAL_SCOPE, LOYAL).untaggedBasketCount());
+      assertQuery(
+          client,
+          "'siteGroup': 'coast', 'tags': {'hour': ['6', '7', '8']}",
+          sale -> sale.site().equals("south") && sale.hour() <= 8);
+    }
+    Predicate<Sale> rest =
+        sale -> sale.site().equals("north") && isWeekend(sale) && sale.date().getDayOfMonth() >= 8;
+    QueryAnswer answer =
+        assertQuery(
+            administrator,
+            "'sites': ['north'], 'fromDate': '2026-03-08', 'weekdays': ['sat', 'sun'], 'tags': {'segment': ['new', 'loyal'], 'hour': '9'}",
+            rest.and(sale -> sale.hour() == 9 && Set.of("new", "loyal").contains(sale.segment())));
+    assertEquals(
+        receipts.countSales(rest.and(sale -> sale.segment().isEmpty())),
+        answer.untaggedBasketCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'weekdays': [] | at least one day
+          'weekdays': ['sa'] | weekdays has 'sa'
+          'tags': ['segment'] | must be a JSON object
+          'tags': {'segment': []} | at least one value
+          'tags': {'Segment': ['loyal']} | no basket with the tag 'Segment'
+          'tags': {'segment': ['loyal', 'old']} | whose tag 'segment' is 'old'
+          'tags': {'hour': ['3']} | whose tag 'hour' is '3'
+          'tags': {'hour': ['7', '08']} | whose tag 'hour' is '08'
+          """)
+  void refusesAnInvalidScope(String scope, String expected) {
+    assertRefused(ErrorCode.INVALID_ARGUMENT, expected, () -> runQuery(administrator, scope));
+  }
+
+  @Test
+  void commandsAgreeWithBruteForce() throws Exception {
+    assertTrue(
+        runCommand("ingest|" + file + "|" + INPUT_OPTIONS)
+            .assertSuccess()
+            .contains("0 baskets inserted, 8000 already present"));
+    runCommand("ingest|" + file + "|--time-column=Sold|--ignore-column=Segment")
+        .assertFailure(2, "other items or tags");
+
+    String options =
+        "|--min-count=20|--format=csv|--weekdays=sat,sun|--hours=7-8|--tag=segment=new,staff\\, retired";
+    Predicate<Sale> scope =
+        sale ->
+            isWeekend(sale) && sale.hour() <= 8 && !sale.segment().isEmpty() && !LOYAL.test(sale);
+    Commands.Result query = runCommand("query" + options);
+    assertEquals(receipts.mineSales(scope, 20).size() + 1, query.assertSuccess().lines().count());
+    Commands.Result mine = runCommand("mine|" + file + "|" + INPUT_OPTIONS + options);
+    assertEquals(query.stdout(), mine.assertSuccess());
+    String untagged =
+        receipts.countSales(sale -> isWeekend(sale) && sale.segment().isEmpty())
+            + " baskets lack a tag";
+    assertTrue(
+        query.stderr().contains(untagged) && mine.stderr().contains(untagged),
+        query.stderr() + mine.stderr());
+
+    JsonNode row =
+        JsonMapper.shared()
+            .readTree(
+                runCommand(
+                        "compare|--min-count=20|--format=ndjson|--include=item3|--max-length=1|--tag=segment=loyal|--hours=7|--base-hours=8-10|--base-weekdays=sat,sun")
+                    .assertSuccess());
+    assertEquals(
+        receipts.countSales(LOYAL.and(sale -> sale.hour() == 7), "item3"),
+        row.path("count").asLong());
+    assertEquals(
+        receipts.countSales(LOYAL.and(sale -> sale.hour() > 7 && isWeekend(sale)), "item3"),
+        row.path("baseCount").asLong());
+  }
+
+  @Test
+  void answersFollowInsertsCorrectionsAndExpiries() {
+    var sale =
+        new Sale(
+            "north",
+            TaggedReceipts.FIRST_DATE.plusDays(30),
+            1,
+            9,
+            "loyal",
+            Set.of("item2", "item3"));
+    assertQuery(administrator, LOYAL_SCOPE, LOYAL);
+    for (String segment : List.of("loyal", "new", "")) {
+      Map<String, String> tags = segment.isEmpty() ? Map.of() : Map.of("segment", segment);
+      administrator.replaceReceipts(
+          "north",
+          "late" + segment,
+          sale.date(),
+          RequestBody.ofReceipts(List.of(new Receipt("1", List.copyOf(sale.items()), tags))));
+      receipts.sales.add(new Sale(sale.site(), sale.date(), 1, 9, segment, sale.items()));
+      assertEquals(
+          receipts.countSales(other -> other.segment().isEmpty()),
+          assertQuery(administrator, LOYAL_SCOPE, LOYAL).untaggedBasketCount());
+      receipts.sales.removeLast();
+    }
+    expireDate(sale.date());
+    assertEquals(
+        receipts.countSales(other -> other.segment().isEmpty()),
+        assertQuery(administrator, LOYAL_SCOPE, LOYAL).untaggedBasketCount());
+  }
+
+  private void expireDate(LocalDate date) {
+    administrator.getLoader("north").expirePartitions(Map.of("fromDate", date, "toDate", date));
+  }
+
+  @Test
+  void analystCannotIsolateABasketByItsTag() {
+    String sites = LOYAL_SCOPE + ", 'sites': ['north']";
+    assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        "cannot combine tags with sites",
+        () -> runQuery(analyst, sites));
+    assertTrue(
+        administrator
+            .saveResult("sites", runQuery(administrator, sites).resultId(), false, Map.of())
+            .has("administratorOnly"));
+    assertFalse(
+        administrator
+            .saveResult("chain", runQuery(administrator, LOYAL_SCOPE).resultId(), false, Map.of())
+            .has("administratorOnly"));
+    assertEquals(
+        0,
+        countItemsets(analyst, "'scope': {" + LOYAL_SCOPE + "}")
+            .at("/itemsets/0/siteCounts/north/lowerBound")
+            .asLong(-1));
+
+    // All baskets minus the loyal ones would be the last receipt.
+    LocalDate date = TaggedReceipts.FIRST_DATE.plusDays(40);
+    List<Receipt> baskets =
+        IntStream.range(0, 21)
+            .mapToObj(id ->
+                new Receipt(null, List.of("item2"), Map.of("segment", id < 20 ? "loyal" : "new")))
+            .toList();
+    administrator.insertBatch("north", "small", date, RequestBody.ofReceipts(baskets));
+    try {
+      assertRefused(
+          ErrorCode.PERMISSION_DENIED,
+          "fewer than 5 baskets on " + date,
+          () -> runQuery(analyst, LOYAL_SCOPE));
+      assertRefused(
+          ErrorCode.PERMISSION_DENIED,
+          "both or neither of 'new' and 'loyal'",
+          () -> countItemsets(analyst, "'scope': {" + LOYAL_SCOPE + "}"));
+      assertTrue(
+          administrator
+              .saveResult("small", runQuery(administrator, LOYAL_SCOPE).resultId(), false, Map.of())
+              .has("administratorOnly"));
+      assertTrue(runQuery(analyst, "'tags': {'segment': ['loyal', 'new']}").isExact());
+      assertQuery(analyst, LOYAL_SCOPE + ", 'toDate': '" + date.minusDays(1) + "'", LOYAL);
+    } finally {
+      expireDate(date);
+    }
+  }
+
+  @Test
+  void absentSiteWidensEveryCountAndRefutesNoValue() throws Exception {
+    cluster.killProcess("north-primary");
+    cluster.killProcess("north-replica");
+    try {
+      String scope = "'tags': {'segment': ['new'], 'hour': ['10']}";
+      Predicate<Sale> expected = sale -> sale.segment().equals("new") && sale.hour() == 10;
+      QueryAnswer answer =
+          administrator.runQuery(
+              parseFields("{'minCount': 20, 'stopWhenConverged': true, 'scope': {" + scope + "}}"),
+              _ -> {});
+      assertEquals(List.of("north"), answer.unreachableSites());
+      assertContains(answer.basketCountBounds(), receipts.countSales(expected));
+      assertContains(
+          answer.untaggedBasketCountBounds(),
+          receipts.countSales(sale -> sale.segment().isEmpty()));
+      for (QueryAnswer.Itemset row : answer.itemsets()) {
+        long count = receipts.countSales(expected, row.items().toArray(String[]::new));
+        assertContains(
+            answer.isExact()
+                ? CountInterval.ofCount(row.count())
+                : new CountInterval(row.lowerBound(), row.upperBound()),
+            count);
+      }
+      assertFalse(answer.itemsets().isEmpty());
+      assertTrue(
+          countItemsets(
+                  administrator, "'allowLag': 'unreachable', 'scope': {'tags': {'other': ['x']}}")
+              .has("basketCountBounds"));
+    } finally {
+      cluster.startProcesses("north-primary", "north-replica");
+    }
+    assertQuery(administrator, LOYAL_SCOPE, LOYAL);
+  }
+
+  private static void assertContains(CountInterval bounds, long expected) {
+    assertTrue(
+        bounds.lowerBound() <= expected && expected <= bounds.upperBound(),
+        bounds + " lacks " + expected);
+  }
+}
