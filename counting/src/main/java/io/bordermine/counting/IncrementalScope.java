@@ -125,6 +125,16 @@ final class IncrementalScope implements ScanScope {
   }
 
   @Override
+  public boolean mayIncludeCandidates(int index) {
+    return hasFlag(index, HAS_NEW_JOINS) || hasFlag(index, HAS_LISTED_CANDIDATES);
+  }
+
+  @Override
+  public boolean includesAllCandidates(int index) {
+    return hasFlag(index, HAS_NEW_JOINS) && expansions.get(index);
+  }
+
+  @Override
   public boolean includesCandidate(int index, int item) {
     if (hasFlag(index, HAS_NEW_JOINS)
         && (expansions.get(index) || expansions.get(findSibling(index, item)))) {

@@ -42,17 +42,24 @@ final class PlanGuide implements SearchGuide {
     if (rowWatermark > 0 && rankCount > 0) {
       extractExemptCandidates(node, row);
     }
-    for (int index = 0, size = extractor.extractCounts(row, ranks, rankCount, rowWatermark);
-        index < size;
-        index++) {
-      int item = extractor.getRank(index) - 1;
-      if (scope.includesCandidate(node, item)) {
-        candidates.add(Plan.createKey(node, item), extractor.getCount(index));
-      }
+    int size = extractor.extractCounts(row, ranks, rankCount, rowWatermark);
+    if (size > 0 && scope.mayIncludeCandidates(node)) {
+      addCandidates(node, row, size);
     }
     candidates.flushIfFull();
     if (tracked.size() >= CandidateBuffer.CHUNK_SIZE && sink.acceptTracked(tracked)) {
       tracked.clear();
+    }
+  }
+
+  private void addCandidates(int node, int[] row, int size) {
+    extractor.sortByRank(size, row);
+    boolean includesAll = scope.includesAllCandidates(node);
+    for (int index = 0; index < size; index++) {
+      int item = extractor.getRank(index) - 1;
+      if (includesAll || scope.includesCandidate(node, item)) {
+        candidates.add(Plan.createKey(node, item), extractor.getCount(index));
+      }
     }
   }
 

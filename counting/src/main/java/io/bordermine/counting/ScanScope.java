@@ -17,6 +17,12 @@ interface ScanScope {
   /** Returns whether the scan reports the candidate that adds {@code item} to {@code index}. */
   boolean includesCandidate(int index, int item);
 
+  /** Returns false if {@link #includesCandidate} is false for every item. */
+  boolean mayIncludeCandidates(int index);
+
+  /** Returns true only if {@link #includesCandidate} is true for every item. */
+  boolean includesAllCandidates(int index);
+
   /** See {@link SearchGuide#getMinDepth}. */
   int getMinDepth(int index);
 
@@ -40,6 +46,16 @@ interface ScanScope {
     @Override
     public boolean isVisited(int index) {
       return visited.test(index);
+    }
+
+    @Override
+    public boolean mayIncludeCandidates(int index) {
+      return true;
+    }
+
+    @Override
+    public boolean includesAllCandidates(int index) {
+      return true;
     }
 
     @Override

@@ -27,7 +27,7 @@ final class ThresholdGuide implements SearchGuide {
   @Override
   public void visitRow(int node, int[] row, int[] ranks, int rankCount, Extensions extensions) {
     int size = extractor.extractCounts(row, ranks, rankCount, minCount - 1);
-    extractor.sortByRank(size);
+    extractor.sortByRank(size, row);
     for (int index = 0; index < size; index++) {
       extensions.add(extractor.getRank(index), firstNode + counts.size());
       parents.add(node);

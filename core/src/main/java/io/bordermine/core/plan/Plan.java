@@ -329,6 +329,10 @@ public final class Plan {
    * Returns the index of the itemset that adds {@code item} to {@code index}, or {@link #ABSENT}.
    */
   public int findChild(int index, int item) {
+    if (index == ROOT) {
+      // The root has a child for each item id.
+      return item >= 0 && item < itemNames.size() ? getChild(getChildStart(ROOT) + item) : ABSENT;
+    }
     int offset =
         Arrays.binarySearch(tree.childItems, getChildStart(index), getChildEnd(index), item);
     return offset < 0 ? ABSENT : tree.children[offset];

@@ -125,7 +125,7 @@ final class BorderCounts {
   void addCandidates(SparseVector counts) {
     int watermark = getWatermark();
     explicit.insertAll(
-        Arrays.stream(counts.values()).min().orElse(0) > watermark
+        watermark == 0 || Arrays.stream(counts.values()).min().orElse(0) > watermark
             ? counts
             : counts.mapValues((_, count) -> count > watermark ? count : 0));
   }
@@ -144,11 +144,11 @@ final class BorderCounts {
   }
 
   /** Moves a candidate's count to plan index {@code index}. Returns false if it is unknown. */
-  boolean trackCandidate(Plan base, long key, int index) {
+  boolean trackCandidate(long key, int index) {
     int count = explicit.clearCount(key);
     if (count == CandidateTable.ABSENT) {
       implicit.removeSuspect(key);
-      return implicit.getWatermark() == 0 && base.isJoin(key);
+      return implicit.getWatermark() == 0;
     }
     tracked.add(index, count);
     return true;

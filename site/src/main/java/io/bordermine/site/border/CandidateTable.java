@@ -223,29 +223,57 @@ final class CandidateTable {
 
     /** Returns this block with the elements of {@code added} from {@code start} to {@code end}. */
     Block merge(SparseVector added, int start, int end) {
+      long[] keys = added.keys();
       int maxItem = items.getMaxValue();
       int maxCount = counts.getMaxValue();
+      int[] addedEnds = new int[BLOCK_ROWS];
       for (int index = start; index < end; index++) {
-        maxItem |= Plan.getKeyItem(added.keys()[index]);
+        maxItem |= Plan.getKeyItem(keys[index]);
         maxCount |= (int) added.values()[index];
+        addedEnds[getRow(keys[index])] = index + 1 - start;
       }
-      int mergedSize = size() + end - start;
-      Block merged = new Block(mergedSize, maxItem, maxCount);
+      Block merged = new Block(size() + end - start, maxItem, maxCount);
+      for (int row = 0, addedEnd = 0; row < BLOCK_ROWS; row++) {
+        addedEnd = Math.max(addedEnd, addedEnds[row]);
+        merged.offsets.set(row + 1, offsets.get(row + 1) + addedEnd);
+      }
       int copiedEnd = 0;
-      for (int row = 0, index = start; row < BLOCK_ROWS; row++) {
-        int rowEnd = offsets.get(row + 1);
-        for (; index < end && getRow(added.keys()[index]) == row; index++) {
-          int item = Plan.getKeyItem(added.keys()[index]);
-          int offset = items.findLowerBound(Math.max(copiedEnd, offsets.get(row)), rowEnd, item);
-          copyEntries(copiedEnd, offset, merged, index - start);
-          copiedEnd = offset;
-          merged.items.set(offset + index - start, item);
-          merged.counts.set(offset + index - start, (int) added.values()[index]);
-        }
-        merged.offsets.set(row + 1, rowEnd + index - start);
+      for (int index = start, runEnd; index < end; index = runEnd) {
+        int row = getRow(keys[index]);
+        int offset =
+            items.findLowerBound(
+                Math.max(copiedEnd, offsets.get(row)),
+                offsets.get(row + 1),
+                Plan.getKeyItem(keys[index]));
+        copyEntries(copiedEnd, offset, merged, index - start);
+        copiedEnd = offset;
+        runEnd = findRunEnd(keys, index, end, offset);
+        merged.items.setRange(offset + index - start, keys, index, runEnd);
+        merged.counts.setRange(offset + index - start, added.values(), index, runEnd);
       }
       copyEntries(copiedEnd, size(), merged, end - start);
       return merged;
+    }
+
+    /**
+     * Returns the end of the keys from {@code start} on that precede the entry at {@code offset}.
+     */
+    private int findRunEnd(long[] keys, int start, int end, int offset) {
+      if (offset == size()) {
+        return end;
+      }
+      int firstRow = getRow(keys[start]);
+      int row = firstRow;
+      while (offsets.get(row + 1) <= offset) {
+        row++;
+      }
+      long limit =
+          Plan.createKey(Plan.getKeyParent(keys[start]) + row - firstRow, items.get(offset));
+      int runEnd = start + 1;
+      while (runEnd < end && keys[runEnd] < limit) {
+        runEnd++;
+      }
+      return runEnd;
     }
 
     /** Returns this block without the counts at or below {@code watermark}. */
@@ -282,6 +310,15 @@ final class CandidateTable {
       for (int row = 0, offset = 0, baseOffset = 0; row < BLOCK_ROWS; row++) {
         int end = offsets.get(row + 1);
         int baseEnd = base.offsets.get(row + 1);
+        if (end - offset == baseEnd - baseOffset
+            && (offset == end
+                || (quota == baseQuota
+                    && counts.hasSameRange(offset, end, base.counts, baseOffset, baseEnd)
+                    && items.hasSameRange(offset, end, base.items, baseOffset, baseEnd)))) {
+          offset = end;
+          baseOffset = baseEnd;
+          continue;
+        }
         while (true) {
           offset = counts.findAbove(offset, end, quota);
           baseOffset = base.counts.findAbove(baseOffset, baseEnd, baseQuota);

@@ -181,8 +181,10 @@ final class ImplicitBounds {
 
   /** Removes a key that is now tracked, explicit or known to be at most the watermark. */
   void removeSuspect(long key) {
-    suspects.remove(key);
-    cachedMaxSuspectBound = UNKNOWN;
+    if (!suspects.isEmpty()) {
+      suspects.remove(key);
+      cachedMaxSuspectBound = UNKNOWN;
+    }
   }
 
   /** Does the same for all candidates of {@code parents}. */

@@ -98,17 +98,28 @@ final class ItemCounts {
   /** Returns the excesses under {@code quota} minus those of {@code base} under its quota. */
   SortedMap<String, Long> subtractExcesses(long quota, ItemCounts base, long baseQuota) {
     SortedMap<String, Long> changes = new TreeMap<>();
-    addExcesses(quota, 1, changes);
-    base.addExcesses(baseQuota, -1, changes);
-    return changes;
-  }
-
-  private void addExcesses(long quota, int sign, Map<String, Long> sum) {
     visitCountsAbove(
         quota,
         (code, count) ->
-            Report.addItemExcess(
-                sum, dictionary.getName((int) code), sign * Plan.computeExcess(count, quota)));
+            addChange(
+                code,
+                Plan.computeExcess(count, quota)
+                    - Plan.computeExcess(base.counters.get((int) code), baseQuota),
+                changes));
+    base.visitCountsAbove(
+        baseQuota,
+        (code, count) ->
+            addChange(
+                code,
+                counters.get((int) code) > quota ? 0 : -Plan.computeExcess(count, baseQuota),
+                changes));
+    return changes;
+  }
+
+  private void addChange(long code, long difference, Map<String, Long> changes) {
+    if (difference != 0) {
+      Report.addItemExcess(changes, dictionary.getName((int) code), difference);
+    }
   }
 
   void visitCountsAbove(long threshold, CountVisitor visitor) {

@@ -464,7 +464,8 @@ final class LocalCounts {
     Plan base = getPlan();
     counts.setQuota(successor.plan().getQuota(getBasketCount()));
     peakQuota = Math.max(peakQuota, counts.getQuota());
-    BitSet unknownIndexes = trackKnownItemsets(successor.plan());
+    BitSet unknownIndexes =
+        trackKnownItemsets(successor.plan(), successor.polledJoins().findIndexes(base));
     prepared = successor;
     if (getPlan().getTierId() != base.getTierId()) {
       nextExpiry = new AtomicReference<>();
@@ -516,14 +517,14 @@ final class LocalCounts {
   }
 
   /** Returns the new plan indexes whose counts are unknown. */
-  private BitSet trackKnownItemsets(Plan successor) {
+  private BitSet trackKnownItemsets(Plan successor, BitSet polledJoins) {
     BitSet unknownIndexes = new BitSet();
     for (int index = getPlan().size(); index < successor.size(); index++) {
       long key = Plan.createKey(successor.getParent(index), successor.getItem(index));
       if (successor.getParent(index) == Plan.ROOT) {
         String name = successor.getItemNames().get(successor.getItem(index));
         counts.trackItem(name, index);
-      } else if (!counts.trackCandidate(getPlan(), key, index)) {
+      } else if (!polledJoins.get(index) || !counts.trackCandidate(key, index)) {
         unknownIndexes.set(index);
       }
     }
@@ -564,6 +565,7 @@ final class LocalCounts {
   private Report reportPolledExcesses(Plan base) {
     Plan plan = getPlan();
     long quota = base.getQuota(counts.getTrackedCount(Plan.ROOT));
+    BitSet polledJoins = prepared.polledJoins().findIndexes(base);
     CountList excesses = new CountList();
     SortedMap<String, Long> itemExcesses = new TreeMap<>();
     for (int index = base.size(); index < plan.size(); index++) {
@@ -571,7 +573,7 @@ final class LocalCounts {
       long key = Plan.createKey(plan.getParent(index), plan.getItem(index));
       if (excess > 0 && plan.getParent(index) == Plan.ROOT) {
         itemExcesses.put(plan.getItemNames().get(plan.getItem(index)), (long) excess);
-      } else if (excess > 0 && base.isJoin(key)) {
+      } else if (excess > 0 && polledJoins.get(index)) {
         excesses.add(key, excess);
       }
     }

@@ -19,6 +19,10 @@ final class PackedInts {
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
   private static final int OBJECT_OVERHEAD_BYTES = 40;
 
   private byte[] bytes;
@@ -81,6 +85,31 @@ final class PackedInts {
     }
   }
 
+  /**
+   * Stores the low halves of a range of {@code values} from {@code targetStart} on. They must fit,
+   * and this instance must have no copy.
+   */
+  void setRange(int targetStart, long[] values, int start, int end) {
+    int distance = targetStart - start;
+    switch (shift) {
+      case 0 -> {
+        for (int index = start; index < end; index++) {
+          bytes[index + distance] = (byte) values[index];
+        }
+      }
+      case 1 -> {
+        for (int index = start; index < end; index++) {
+          CHARS.set(bytes, (index + distance) << 1, (char) values[index]);
+        }
+      }
+      default -> {
+        for (int index = start; index < end; index++) {
+          INTS.set(bytes, (index + distance) << 2, (int) values[index]);
+        }
+      }
+    }
+  }
+
   private void widen(int maxValue) {
     PackedInts wider = new PackedInts(size(), maxValue);
     copyRange(0, wider, 0, size());
@@ -111,7 +140,16 @@ final class PackedInts {
    * Returns the first index from {@code start} on with more than {@code threshold}, or {@code end}.
    */
   int findAbove(int start, int end, long threshold) {
-    for (int index = start; index < end; index++) {
+    int index = start;
+    if (hasWordComparison(threshold)) {
+      for (; index < end && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+        long marks = markBytesAbove(index, threshold);
+        if (marks != 0) {
+          return Math.min(end, index + Long.numberOfTrailingZeros(marks) / Byte.SIZE);
+        }
+      }
+    }
+    for (; index < end; index++) {
       if (get(index) > threshold) {
         return index;
       }
@@ -121,10 +159,38 @@ final class PackedInts {
 
   int countAbove(long threshold) {
     int count = 0;
-    for (int index = 0, size = size(); index < size; index++) {
+    int index = 0;
+    if (hasWordComparison(threshold)) {
+      for (; index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+        count += Long.bitCount(markBytesAbove(index, threshold));
+      }
+    }
+    for (int size = size(); index < size; index++) {
       count += (int) ((threshold - get(index)) >>> 63);
     }
     return count;
+  }
+
+  private boolean hasWordComparison(long threshold) {
+    return shift == 0 && threshold >= 0 && threshold <= Byte.MAX_VALUE;
+  }
+
+  /** Returns the high bit of each of eight bytes that exceeds {@code threshold}. */
+  private long markBytesAbove(int index, long threshold) {
+    long word = (long) LONGS.get(bytes, index);
+    return (((word & ~HIGH_BITS) + (Byte.MAX_VALUE - threshold) * LOW_BITS) | word) & HIGH_BITS;
+  }
+
+  /** Returns false if the ranges differ in their values or their width. */
+  boolean hasSameRange(int start, int end, PackedInts other, int otherStart, int otherEnd) {
+    return shift == other.shift
+        && Arrays.equals(
+            bytes,
+            start << shift,
+            end << shift,
+            other.bytes,
+            otherStart << shift,
+            otherEnd << shift);
   }
 
   void writeTo(DataOutput output) throws IOException {

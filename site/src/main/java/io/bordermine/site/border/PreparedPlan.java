@@ -6,7 +6,8 @@ import io.bordermine.counting.PlanCounter;
 import io.bordermine.counting.ScopeFilter;
 
 /** A plan with the derived data that all copies in the process share. */
-record PreparedPlan(Plan plan, PlanCounter counter, ScopeFilter filter, long joinCount) {
+record PreparedPlan(
+    Plan plan, PlanCounter counter, ScopeFilter filter, long joinCount, PolledJoins polledJoins) {
   /** {@link #joinCount} is only compared with lower limits, so counting may stop here. */
   private static final long MAX_JOIN_COUNT = 1 << 26;
 
@@ -18,6 +19,7 @@ record PreparedPlan(Plan plan, PlanCounter counter, ScopeFilter filter, long joi
         joinCount += plan.isExpanded(plan.getChild(offset)) ? operandCount++ : 0;
       }
     }
-    return new PreparedPlan(plan, new PlanCounter(plan, dictionary), filter, joinCount);
+    return new PreparedPlan(
+        plan, new PlanCounter(plan, dictionary), filter, joinCount, new PolledJoins(plan));
   }
 }

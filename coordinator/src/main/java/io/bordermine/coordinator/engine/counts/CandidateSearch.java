@@ -2,8 +2,8 @@ package io.bordermine.coordinator.engine.counts;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -26,6 +26,7 @@ final class CandidateSearch {
   private final IntToLongFunction counts;
   private final long quotaSum;
   private final long maxSurplus;
+  private final long[] minSums = new long[ExcessTable.PAGE_ROWS];
 
   /** Only higher bounds are of interest. */
   private long cutoff;
@@ -141,18 +142,29 @@ final class CandidateSearch {
    * nothing if they are more than {@code maxCount}.
    */
   Optional<SparseVector> selectJoins(long minBound, long maxCount) {
-    Long2LongOpenHashMap bounds = new Long2LongOpenHashMap();
+    LongArrayList keys = new LongArrayList();
+    LongArrayList bounds = new LongArrayList();
     cutoff = minBound - 1;
     visitNamedJoins((parent, item, bound) -> {
-      if (bounds.size() <= maxCount) {
-        bounds.put(Plan.createKey(parent, item), bound);
+      if (keys.size() / 2 <= maxCount) {
+        keys.add(Plan.createKey(parent, item));
+        bounds.add(bound);
       }
     });
-    return bounds.size() > maxCount
+    // Of a join that has come twice, this keeps the full bound.
+    long[] sortedKeys = keys.toLongArray();
+    long[] sortedBounds = bounds.toLongArray();
+    LongArrays.radixSort(sortedKeys, sortedBounds);
+    int size = 0;
+    for (int offset = 0; offset < sortedKeys.length; offset++) {
+      sortedKeys[size] = sortedKeys[offset];
+      sortedBounds[size] = sortedBounds[offset];
+      size += offset + 1 < sortedKeys.length && sortedKeys[offset + 1] == sortedKeys[size] ? 0 : 1;
+    }
+    return size > maxCount
         ? Optional.empty()
         : Optional.of(
-            CountSums.createVector(
-                new LongArrayList(bounds.keySet()), new LongArrayList(bounds.values())));
+            new SparseVector(Arrays.copyOf(sortedKeys, size), Arrays.copyOf(sortedBounds, size)));
   }
 
   /** Counts the same joins without storing them. One that an absent site names may count twice. */
@@ -168,19 +180,30 @@ final class CandidateSearch {
    */
   void visitJoins(int parent, long minBound, JoinVisitor visitor) {
     cutoff = minBound - 1;
-    visitRow(parent, visitor);
+    visitRows(parent, parent + 1, visitor);
   }
 
-  private void visitRow(int parent, JoinVisitor visitor) {
-    long surplus =
-        maxSurplus == 0 ? 0 : Math.min(maxSurplus, layout.absent().getRowSurplus(parent));
-    if (quotaSum + surplus + sums.excesses.getRowBound(parent) > cutoff
-        && counts.applyAsLong(parent) > cutoff
-        && settled.isExpanded(parent)) {
-      sums.excesses.visitRow(
-          parent,
-          Math.max(1, cutoff + 1 - quotaSum - surplus),
-          (item, sum) -> visitJoin(parent, item, sum, visitor));
+  /** The rows must be in one page, which is read once for all of them. */
+  private void visitRows(int start, int end, JoinVisitor visitor) {
+    Arrays.fill(minSums, Long.MAX_VALUE);
+    boolean hasOpenRow = false;
+    for (int parent = start; parent < end; parent++) {
+      long rowBound = quotaSum + sums.excesses.getRowBound(parent);
+      if (rowBound + maxSurplus <= cutoff) {
+        continue;
+      }
+      long surplus =
+          maxSurplus == 0 ? 0 : Math.min(maxSurplus, layout.absent().getRowSurplus(parent));
+      if (rowBound + surplus > cutoff
+          && counts.applyAsLong(parent) > cutoff
+          && settled.isExpanded(parent)) {
+        minSums[parent % ExcessTable.PAGE_ROWS] = Math.max(1, cutoff + 1 - quotaSum - surplus);
+        hasOpenRow = true;
+      }
+    }
+    if (hasOpenRow) {
+      sums.excesses.visitPage(
+          start, minSums, (parent, item, sum) -> visitJoin(parent, item, sum, visitor));
     }
   }
 
@@ -192,9 +215,10 @@ final class CandidateSearch {
   private void visitNamedJoins(JoinVisitor visitor) {
     int end = settled.size();
     for (int index = 1;
-        (index = sums.excesses.findRowAbove(index, end, cutoff - quotaSum - maxSurplus)) < end;
-        index++) {
-      visitRow(index, visitor);
+        (index = sums.excesses.findRowAbove(index, end, cutoff - quotaSum - maxSurplus)) < end; ) {
+      int pageEnd = Math.min(end, (index / ExcessTable.PAGE_ROWS + 1) * ExcessTable.PAGE_ROWS);
+      visitRows(index, pageEnd, visitor);
+      index = pageEnd;
     }
     SparseVector borrowed = layout.absent().getExcesses();
     for (int offset = 0; offset < borrowed.size(); offset++) {

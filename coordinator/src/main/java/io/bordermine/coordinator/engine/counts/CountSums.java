@@ -139,7 +139,14 @@ public final class CountSums {
   }
 
   static SparseVector createVector(LongArrayList keys, LongArrayList values) {
-    LongArrays.quickSort(keys.elements(), values.elements(), 0, keys.size());
+    long[] elements = keys.elements();
+    int sortedSize = 1;
+    while (sortedSize < keys.size() && elements[sortedSize - 1] < elements[sortedSize]) {
+      sortedSize++;
+    }
+    if (sortedSize < keys.size()) {
+      LongArrays.quickSort(elements, values.elements(), 0, keys.size());
+    }
     return new SparseVector(keys.toLongArray(), values.toLongArray());
   }
 

@@ -18,6 +18,10 @@ import java.util.stream.Stream;
 public final class ExcessTable {
   private static final int ROW_BITS = 4;
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
+
+  /** The consecutive parents that share a page. */
+  static final int PAGE_ROWS = 1 << ROW_BITS;
+
   private static final int ITEM_BITS = 24;
   private static final int ITEM_MASK = (1 << ITEM_BITS) - 1;
   private static final int KEY_BITS = ROW_BITS + ITEM_BITS;
@@ -52,6 +56,11 @@ public final class ExcessTable {
   /** Receives one candidate of a row. */
   interface Visitor {
     void accept(int item, long sum);
+  }
+
+  /** Receives one candidate of a page. */
+  interface PageVisitor {
+    void accept(int parent, int item, long sum);
   }
 
   /** Makes room for the candidates of a plan with {@code planSize} itemsets. */
@@ -183,18 +192,25 @@ public final class ExcessTable {
     return parent;
   }
 
-  /** Visits, in no order, the sums of {@code parent} that reach the positive {@code minSum}. */
-  void visitRow(int parent, long minSum, Visitor visitor) {
-    long maximum = 0;
+  /**
+   * Visits, in no order, the sums in the page of {@code parent} that reach their row's element of
+   * {@code minSums}. That has a positive value for each of the {@link #PAGE_ROWS}.
+   */
+  void visitPage(int parent, long[] minSums, PageVisitor visitor) {
+    int firstParent = parent & ~ROW_MASK;
+    long[] maxima = new long[PAGE_ROWS];
     for (long entry : pages[parent >> ROW_BITS]) {
-      long sum = ((entry >> ITEM_BITS) & ROW_MASK) == (parent & ROW_MASK) ? entry >> KEY_BITS : 0;
-      maximum = Math.max(maximum, sum);
-      if (sum >= minSum) {
-        visitor.accept(((int) entry & ITEM_MASK) - 1, sum);
+      int row = ((int) entry >> ITEM_BITS) & ROW_MASK;
+      long sum = entry >> KEY_BITS;
+      maxima[row] = Math.max(maxima[row], sum);
+      if (sum >= minSums[row]) {
+        visitor.accept(firstParent + row, ((int) entry & ITEM_MASK) - 1, sum);
       }
     }
-    // Concurrent readers store the same value.
-    rowBounds[parent] = (int) Math.min(maximum, Integer.MAX_VALUE);
+    // Concurrent readers store the same values.
+    for (int row = 0; row < Math.min(PAGE_ROWS, rowBounds.length - firstParent); row++) {
+      rowBounds[firstParent + row] = (int) Math.min(maxima[row], Integer.MAX_VALUE);
+    }
   }
 
   public long countEntries() {

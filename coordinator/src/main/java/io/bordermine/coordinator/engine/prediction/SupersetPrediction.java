@@ -5,10 +5,12 @@ import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -32,13 +34,13 @@ public final class SupersetPrediction {
   private final double minEstimate;
 
   /** By the length of their parent, and by its node, the itemsets that the step expands. */
-  private final NavigableMap<Integer, Map<Integer, Family>> families = new TreeMap<>();
+  private final NavigableMap<Integer, Int2ObjectMap<Family>> families = new TreeMap<>();
 
   private long budget;
 
   private record Member(int node, int item, double count, boolean isNew) {}
 
-  private record Family(double parentCount, List<Member> members) {}
+  private record Family(int parent, double parentCount, List<Member> members) {}
 
   private SupersetPrediction(TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
     this.snapshot = snapshot;
@@ -58,13 +60,13 @@ public final class SupersetPrediction {
       TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
     SupersetPrediction prediction = new SupersetPrediction(snapshot, step, maxPlanSize);
     prediction.addStep(step);
-    // Items are too rarely independent, and their pairs come with the step's excesses.
-    prediction.families.remove(0);
-    while (!prediction.families.isEmpty()) {
+    while (!prediction.families.isEmpty() && prediction.budget > 0) {
       var level = prediction.families.pollFirstEntry();
-      level
-          .getValue()
-          .forEach((parent, family) -> prediction.joinSiblings(parent, family, level.getKey() + 1));
+      int[] parents = level.getValue().keySet().toIntArray();
+      Arrays.sort(parents);
+      for (int offset = 0; offset < parents.length && prediction.budget > 0; offset++) {
+        prediction.joinSiblings(level.getValue().get(parents[offset]), level.getKey() + 1);
+      }
     }
     return prediction.builder.build(step.delta());
   }
@@ -74,6 +76,7 @@ public final class SupersetPrediction {
     for (long key : delta.candidateKeys()) {
       builder.addJoin(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
+    Family family = null;
     for (int node : delta.expandedIndexes()) {
       int offset = node - base.size();
       long key =
@@ -83,15 +86,16 @@ public final class SupersetPrediction {
                   ? Plan.createKey(Plan.ROOT, base.getItemNames().size() + offset)
                   : delta.candidateKeys()[offset - delta.itemNames().size()];
       int parent = Plan.getKeyParent(key);
-      addMember(
-          parent,
-          getCount(parent),
-          PlanMapping.getLength(base, parent),
-          new Member(
-              node,
-              Plan.getKeyItem(key),
-              offset < 0 ? getCount(node) : (double) step.polledBounds()[offset],
-              true));
+      builder.expandNode(node);
+      // Items are too rarely independent, and their pairs come with the step's excesses.
+      if (parent == Plan.ROOT) {
+        continue;
+      }
+      if (family == null || family.parent() != parent) {
+        family = getFamily(parent, getCount(parent), PlanMapping.getLength(base, parent));
+      }
+      double count = offset < 0 ? getCount(node) : (double) step.polledBounds()[offset];
+      family.members().add(new Member(node, Plan.getKeyItem(key), count, true));
     }
   }
 
@@ -99,16 +103,14 @@ public final class SupersetPrediction {
     return (double) snapshot.getLowerBound(index);
   }
 
-  private void addMember(int parent, double parentCount, int parentLength, Member member) {
-    builder.expandNode(member.node());
-    families
-        .computeIfAbsent(parentLength, _ -> new TreeMap<>())
-        .computeIfAbsent(parent, _ -> new Family(parentCount, new ArrayList<>()))
-        .members()
-        .add(member);
+  private Family getFamily(int parent, double parentCount, int parentLength) {
+    return families
+        .computeIfAbsent(parentLength, _ -> new Int2ObjectOpenHashMap<>())
+        .computeIfAbsent(parent, _ -> new Family(parent, parentCount, new ArrayList<>()));
   }
 
-  private void joinSiblings(int parent, Family family, int length) {
+  private void joinSiblings(Family family, int length) {
+    int parent = family.parent();
     List<Member> members = family.members();
     if (parent < base.size()) {
       for (int offset = base.getChildStart(parent); offset < base.getChildEnd(parent); offset++) {
@@ -118,11 +120,18 @@ public final class SupersetPrediction {
         }
       }
     }
+    // Most members cannot reach the estimate even with the most frequent one.
+    double maxCount = 0;
+    for (Member member : members) {
+      maxCount = Math.max(maxCount, member.count());
+    }
+    double partnerCount = maxCount;
+    members.removeIf(member -> estimateJoin(member.count(), partnerCount, family) < minEstimate);
     members.sort(Comparator.comparingDouble(member -> -member.count()));
     for (Member first : members) {
       for (int rank = 0; first.isNew() && rank < members.size() && budget > 0; rank++) {
         Member second = members.get(rank);
-        double estimate = first.count() * second.count() / Math.max(1, family.parentCount());
+        double estimate = estimateJoin(first.count(), second.count(), family);
         if (estimate < minEstimate) {
           break;
         }
@@ -135,12 +144,18 @@ public final class SupersetPrediction {
     }
   }
 
+  private static double estimateJoin(double firstCount, double secondCount, Family family) {
+    return firstCount * secondCount / Math.max(1, family.parentCount());
+  }
+
   private void addJoin(Member parent, int item, double estimate, int parentLength) {
     int node = builder.addJoin(parent.node(), item);
     budget--;
     if (!snapshot.getLayout().space().isLeaf(parentLength + 1, builder.getItemName(item))) {
-      addMember(
-          parent.node(), parent.count(), parentLength, new Member(node, item, estimate, true));
+      builder.expandNode(node);
+      getFamily(parent.node(), parent.count(), parentLength)
+          .members()
+          .add(new Member(node, item, estimate, true));
     }
   }
 }

@@ -53,10 +53,12 @@ class ExcessTableTest {
   private static void assertSums(Map<Long, Long> expected, ExcessTable table) {
     expected.forEach((key, sum) -> assertTrue(sum <= table.getRowBound(Plan.getKeyParent(key))));
     Map<Long, Long> visited = new TreeMap<>();
-    IntStream.range(0, PARENT_COUNT)
-        .forEach(parent ->
-            table.visitRow(
-                parent, 1, (item, sum) -> visited.put(Plan.createKey(parent, item), sum)));
+    long[] minSums = new long[ExcessTable.PAGE_ROWS];
+    Arrays.fill(minSums, 1);
+    for (int first = 0; first < PARENT_COUNT; first += ExcessTable.PAGE_ROWS) {
+      table.visitPage(
+          first, minSums, (parent, item, sum) -> visited.put(Plan.createKey(parent, item), sum));
+    }
     assertEquals(expected, visited);
     List<Map.Entry<Long, Long>> exported = new ArrayList<>();
     table.exportParts(
