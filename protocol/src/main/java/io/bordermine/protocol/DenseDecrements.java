@@ -1,49 +1,63 @@
 package io.bordermine.protocol;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.SparseVector;
-import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.ShortBuffer;
 
 /**
  * The encoding of a vector by plan index in which most values are small and negative, as in the
- * forecast of an expiry. It has a byte for each index, so adding it to an array needs no branch.
+ * forecast of an expiry. It has four bits for each index, so adding it to an array needs no branch.
  *
- * @param decrements by index, the negated value, or 0 if that is outside [0, 255]
- * @param outliers the other values
+ * @param nibbles the negated values, or 0 for one outside [0, 15]. Each {@link #BLOCK_WORDS} words
+ *     have four times as many values, the first quarter in their lowest bits.
+ * @param outliers the other values, encoded by {@link VectorCodec}
  */
-public record DenseDecrements(byte[] decrements, SparseVector outliers) {
-  /** A sparse encoding starts with its number of elements, which is never 0. */
-  private static final byte TAG = 0;
+public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
+  public static final int BLOCK_WORDS = 1024;
+  public static final int BLOCK_SIZE = 4 * BLOCK_WORDS;
+  public static final int MAX_DECREMENT = 15;
 
-  private static final int MAX_LENGTH = 1 << 27;
-
-  /** The bytes have almost no repetitions, so the fastest level with Huffman coding suffices. */
-  private static final int COMPRESSION_LEVEL = 1;
+  /** Decompressing takes longer than adding, which only a tiny site's savings repay. */
+  private static final double MAX_COMPRESSED_RATIO = 0.2;
 
   /** Returns an encoding of {@code vector} that {@link VectorCodec#decode} also reads. */
   public static ByteString encode(SparseVector vector) {
     if (vector.size() == 0) {
       return ByteString.EMPTY;
     }
-    byte[] decrements = new byte[Math.toIntExact(vector.keys()[vector.size() - 1] + 1)];
+    int blockCount = Math.toIntExact(vector.keys()[vector.size() - 1] / BLOCK_SIZE + 1);
+    short[] words = new short[blockCount * BLOCK_WORDS];
     SparseVector outliers =
         vector.mapValues((index, value) -> {
-          boolean fits = value < 0 && value >= -255;
-          decrements[(int) index] = (byte) (fits ? -value : 0);
+          boolean fits = value < 0 && value >= -MAX_DECREMENT;
+          words[getOffset((int) index)] |= (short) ((fits ? -value : 0) << getShift((int) index));
           return fits ? 0 : value;
         });
+    byte[] nibbles = new byte[Short.BYTES * words.length];
+    viewWords(ByteBuffer.wrap(nibbles)).put(words);
     return VectorCodec.writeBytes(output -> {
-      output.writeRawByte(TAG);
-      output.writeUInt32NoTag(decrements.length);
-      output.writeByteArrayNoTag(Zstd.compress(decrements, COMPRESSION_LEVEL));
+      VectorFormat.NIBBLES.writePrefix(output);
+      ByteFrames.writeBytes(nibbles, nibbles.length, MAX_COMPRESSED_RATIO, output);
       output.writeBytesNoTag(VectorCodec.encode(outliers));
     });
   }
 
+  private static ShortBuffer viewWords(ByteBuffer bytes) {
+    return bytes.order(ByteOrder.LITTLE_ENDIAN).asShortBuffer();
+  }
+
+  private static int getOffset(int index) {
+    return index / BLOCK_SIZE * BLOCK_WORDS + index % BLOCK_WORDS;
+  }
+
+  private static int getShift(int index) {
+    return index / BLOCK_WORDS % 4 * 4;
+  }
+
   public static boolean isEncodingOf(ByteString bytes) {
-    return !bytes.isEmpty() && bytes.byteAt(0) == TAG;
+    return VectorFormat.of(bytes) == VectorFormat.NIBBLES;
   }
 
   /** Decodes {@code bytes}, or throws {@link IllegalArgumentException} if they are malformed. */
@@ -51,28 +65,35 @@ public record DenseDecrements(byte[] decrements, SparseVector outliers) {
     return VectorCodec.readBytes(
         bytes,
         input -> {
-          input.skipRawBytes(1);
-          int length = input.readUInt32();
-          if (length <= 0 || length > MAX_LENGTH) {
-            throw new IOException("length " + length + " is outside [1, " + MAX_LENGTH + "]");
-          }
-          byte[] decrements = new byte[length];
-          try {
-            if (Zstd.decompress(decrements, input.readByteArray()) != length) {
-              throw new IOException("the frame does not have " + length + " bytes");
-            }
-          } catch (ZstdException e) {
-            throw new IOException(e);
-          }
-          return new DenseDecrements(decrements, VectorCodec.decodeSparse(input.readBytes()));
+          VectorFormat.NIBBLES.skipPrefix(input);
+          return new DenseDecrements(viewWords(ByteFrames.readBytes(input)), input.readBytes());
         });
   }
 
+  /** Returns the number of indexes, which may exceed the plan's by less than a block. */
+  public int getLength() {
+    return nibbles.limit() / BLOCK_WORDS * BLOCK_SIZE;
+  }
+
   SparseVector toVector() {
-    long[] values = new long[decrements.length];
+    long[] values = new long[getLength()];
     for (int index = 0; index < values.length; index++) {
-      values[index] = -(decrements[index] & 0xff);
+      values[index] = -(nibbles.get(getOffset(index)) >> getShift(index) & MAX_DECREMENT);
     }
-    return SparseVector.fromDense(values, 0).add(outliers);
+    return SparseVector.fromDense(values, 0).add(VectorCodec.decodeSparse(outliers));
+  }
+
+  static SparseVector decodeEarlierFormat(ByteString bytes) {
+    return VectorCodec.readBytes(
+        bytes,
+        input -> {
+          VectorFormat.BYTES.skipPrefix(input);
+          ByteBuffer decrements = ByteFrames.readBytes(input);
+          long[] values = new long[decrements.remaining()];
+          for (int index = 0; index < values.length; index++) {
+            values[index] = -(decrements.get() & 0xff);
+          }
+          return SparseVector.fromDense(values, 0).add(VectorCodec.decodeSparse(input.readBytes()));
+        });
   }
 }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the keys of {@link VectorCodec#writeKeys}, a part at a time. */
-final class KeyReader {
+final class KeyReader implements KeySource {
   private final NumberReader gaps;
   private final @Nullable Rows rows;
   private long previous = -1;
@@ -20,12 +20,13 @@ final class KeyReader {
     rows = input.readBool() ? new Rows(new NumberReader(input), new NumberReader(input)) : null;
   }
 
-  int getLength() {
+  @Override
+  public int getLength() {
     return gaps.length;
   }
 
-  /** Fills {@code numbers} with the next keys. */
-  void readKeys(long[] numbers) throws IOException {
+  @Override
+  public void readKeys(long[] numbers) throws IOException {
     if (rows == null) {
       readKeysOfOneRow(numbers);
       return;

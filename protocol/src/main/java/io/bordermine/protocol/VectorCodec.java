@@ -37,7 +37,12 @@ public final class VectorCodec {
         long value = vector.values()[index] >> shift;
         numbers[index] = (signed ? CodedOutputStream.encodeZigZag64(value) : value) - 1;
       }
-      writeKeys(vector.keys(), output);
+      if (ByteGaps.isSuitedTo(vector.keys())) {
+        VectorFormat.BYTE_GAPS.writePrefix(output);
+        ByteGaps.writeKeys(vector.keys(), output);
+      } else {
+        writeKeys(vector.keys(), output);
+      }
       output.writeBoolNoTag(signed);
       output.writeUInt32NoTag(shift);
       writeValueNumbers(numbers, output);
@@ -67,14 +72,21 @@ public final class VectorCodec {
 
   /** Decodes a vector, or throws {@link IllegalArgumentException} if the bytes are malformed. */
   public static SparseVector decode(ByteString bytes) {
-    return DenseDecrements.isEncodingOf(bytes)
-        ? DenseDecrements.decode(bytes).toVector()
-        : decodeSparse(bytes);
+    return switch (VectorFormat.of(bytes)) {
+      case BYTE_GAPS, ENTROPY_CODED -> decodeSparse(bytes);
+      case NIBBLES -> DenseDecrements.decode(bytes).toVector();
+      case BYTES -> DenseDecrements.decodeEarlierFormat(bytes);
+    };
   }
 
   /** Returns the number of elements in an encoding by {@link #encode}, without decoding them. */
   public static int readSize(ByteString bytes) {
-    return bytes.isEmpty() ? 0 : readBytes(bytes, CodedInputStream::readUInt32);
+    return readBytes(
+        bytes,
+        input -> {
+          VectorFormat.of(bytes).skipPrefix(input);
+          return bytes.isEmpty() ? 0 : input.readUInt32();
+        });
   }
 
   static SparseVector decodeSparse(ByteString bytes) {
@@ -86,10 +98,9 @@ public final class VectorCodec {
    * Their arrays are overwritten when it returns. Malformed bytes may fail after some parts.
    */
   public static void decodeInParts(ByteString bytes, Consumer<SparseVector> consumer) {
-    if (DenseDecrements.isEncodingOf(bytes)) {
-      consumer.accept(decode(bytes));
-    } else {
-      var _ = readParts(bytes, PART_SIZE, consumer);
+    switch (VectorFormat.of(bytes)) {
+      case BYTE_GAPS, ENTROPY_CODED -> readParts(bytes, PART_SIZE, consumer);
+      case NIBBLES, BYTES -> consumer.accept(decode(bytes));
     }
   }
 
@@ -102,7 +113,10 @@ public final class VectorCodec {
     return readBytes(
         bytes,
         input -> {
-          var keys = new KeyReader(input);
+          VectorFormat format = VectorFormat.of(bytes);
+          format.skipPrefix(input);
+          KeySource keys =
+              format == VectorFormat.BYTE_GAPS ? new ByteGaps(input) : new KeyReader(input);
           var values = new ValueReader(input, keys.getLength());
 
           SparseVector part = SparseVector.EMPTY;

@@ -23,11 +23,12 @@ import org.junit.jupiter.api.Test;
 
 class CodecTest {
   private static SparseVector createVector(Random random) {
+    boolean isByPlanIndex = random.nextBoolean();
     long[] keys =
         LongStream.generate(() ->
                 Plan.createKey(
-                    random.nextInt(1 << random.nextInt(20)),
-                    random.nextInt(1 << random.nextInt(31))))
+                    isByPlanIndex ? 0 : random.nextInt(1 << random.nextInt(20)),
+                    random.nextInt(1 << random.nextInt(isByPlanIndex ? 22 : 31))))
             .limit(random.nextInt(1 << random.nextInt(15)))
             .sorted()
             .distinct()
@@ -89,9 +90,14 @@ class CodecTest {
   void denseDecrementsSurviveEncodingWithValuesOfAnySize() {
     Random random = new Random(3);
     for (int iteration = 0; iteration < 300; iteration++) {
-      long[] values = new long[random.nextInt(1 << random.nextInt(14))];
+      long[] values = new long[random.nextInt(1 << random.nextInt(16))];
+      int period = 1 + 50 * (iteration % 2);
       Arrays.setAll(
-          values, _ -> random.nextInt(20) == 0 ? random.nextInt(-300, 300) : -random.nextInt(4));
+          values,
+          index ->
+              random.nextInt(20) == 0
+                  ? random.nextInt(-300, 300)
+                  : index % period == 0 ? -random.nextInt(18) : 0);
       SparseVector expected = SparseVector.fromDense(values, 0);
       ByteString bytes = DenseDecrements.encode(expected);
       SparseVector actual = VectorCodec.decode(bytes);
@@ -103,6 +109,15 @@ class CodecTest {
             () -> VectorCodec.decode(bytes.substring(0, bytes.size() / 2)));
       }
     }
+  }
+
+  @Test
+  void forecastOfRelease040IsRead() {
+    ByteString bytes =
+        ByteString.fromHex("00060f28b52ffd20063100000000c80000010d0102a300000102000103480014");
+    SparseVector actual = VectorCodec.decode(bytes);
+    assertArrayEquals(new long[] {0, 2, 5}, actual.keys());
+    assertArrayEquals(new long[] {-300, -200, -1}, actual.values());
   }
 
   @Test

@@ -82,9 +82,8 @@ public final class CountSums {
   public void addEncoded(Reply reply) {
     if (DenseDecrements.isEncodingOf(reply.getCounts())) {
       DenseDecrements dense = DenseDecrements.decode(reply.getCounts());
-      totals.subtractBytes(dense.decrements());
-      totals.addVector(dense.outliers(), 1);
-
+      totals.subtractNibbles(dense);
+      VectorCodec.decodeInParts(dense.outliers(), part -> totals.addVector(part, 1));
     } else {
       VectorCodec.decodeInParts(reply.getCounts(), part -> totals.addVector(part, 1));
     }

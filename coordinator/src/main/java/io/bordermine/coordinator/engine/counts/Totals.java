@@ -1,6 +1,10 @@
 package io.bordermine.coordinator.engine.counts;
 
+import static io.bordermine.protocol.DenseDecrements.BLOCK_WORDS;
+import static io.bordermine.protocol.DenseDecrements.MAX_DECREMENT;
+
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.DenseDecrements;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -12,9 +16,17 @@ import java.util.stream.Stream;
 final class Totals {
   private static final int STRIPE_BITS = 14;
 
+  /** An addition leaves a change within this, so that forecasts need no check for an overflow. */
+  private static final int MAX_CHANGE = 1 << (Short.SIZE - 2);
+
+  private static final int MAX_SUBTRACTION_COUNT = MAX_CHANGE / MAX_DECREMENT;
+
   private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
   private long[] bases = {};
   private short[] changes = {};
+
+  /** By stripe: the forecasts since its changes were last 0. */
+  private int[] subtractionCounts = {};
 
   /** Keeps the compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -24,6 +36,7 @@ final class Totals {
     Totals copy = new Totals();
     copy.bases = bases.clone();
     copy.changes = changes.clone();
+    copy.subtractionCounts = subtractionCounts.clone();
     return copy;
   }
 
@@ -33,7 +46,8 @@ final class Totals {
 
   void setCapacity(int capacity) {
     bases = Arrays.copyOf(bases, capacity);
-    changes = Arrays.copyOf(changes, capacity);
+    changes = Arrays.copyOf(changes, capacity + DenseDecrements.BLOCK_SIZE);
+    subtractionCounts = Arrays.copyOf(subtractionCounts, (changes.length >> STRIPE_BITS) + 1);
   }
 
   long getTotal(int index) {
@@ -74,24 +88,49 @@ final class Totals {
   private void addCount(int index, long count) {
     long change = changes[index] + count;
     changes[index] = (short) change;
-    if (change != (short) change) {
+    if ((change + MAX_CHANGE) >>> (Short.SIZE - 1) != 0) {
       bases[index] += change;
       changes[index] = 0;
     }
   }
 
-  /** Subtracts an unsigned byte from each total. */
-  void subtractBytes(byte[] decrements) {
-    for (int start = 0; start < decrements.length; start += 1 << STRIPE_BITS) {
-      synchronized (locks[(start >> STRIPE_BITS) % locks.length]) {
-        subtractRange(decrements, start, Math.min(decrements.length, start + (1 << STRIPE_BITS)));
+  /** Subtracts {@code decrements}, without their outliers. */
+  void subtractNibbles(DenseDecrements decrements) {
+    int length = decrements.getLength();
+    short[] words = new short[BLOCK_WORDS];
+    short[] scratch = new short[BLOCK_WORDS];
+    for (int start = 0; start < length; start += 1 << STRIPE_BITS) {
+      int stripe = start >> STRIPE_BITS;
+      synchronized (locks[stripe % locks.length]) {
+        if (++subtractionCounts[stripe] == MAX_SUBTRACTION_COUNT) {
+          flushChanges(stripe);
+        }
+        int end = Math.min(length, start + (1 << STRIPE_BITS));
+        for (int block = start; block < end; block += DenseDecrements.BLOCK_SIZE) {
+          decrements.nibbles().get(block / 4, words);
+          for (int quarter = 0; quarter < 4; quarter++) {
+            System.arraycopy(changes, block + quarter * BLOCK_WORDS, scratch, 0, BLOCK_WORDS);
+            subtractQuarter(words, 4 * quarter, scratch);
+            System.arraycopy(scratch, 0, changes, block + quarter * BLOCK_WORDS, BLOCK_WORDS);
+          }
+        }
       }
     }
   }
 
-  private void subtractRange(byte[] decrements, int start, int end) {
-    for (int index = start; index < end; index++) {
-      addCount(index, -(decrements[index] & 0xff));
+  /** The compiler vectorizes a loop only over arrays of one type, and with one index. */
+  private static void subtractQuarter(short[] words, int shift, short[] target) {
+    for (int index = 0; index < target.length; index++) {
+      target[index] = (short) (target[index] - (words[index] >> shift & MAX_DECREMENT));
     }
+  }
+
+  private void flushChanges(int stripe) {
+    int end = Math.min(bases.length, (stripe + 1) << STRIPE_BITS);
+    for (int index = stripe << STRIPE_BITS; index < end; index++) {
+      bases[index] += changes[index];
+      changes[index] = 0;
+    }
+    subtractionCounts[stripe] = 0;
   }
 }
