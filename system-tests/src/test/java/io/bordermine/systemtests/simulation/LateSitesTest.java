@@ -4,9 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.Threshold;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -71,6 +76,32 @@ class LateSitesTest extends SimulatedClusterTest {
 
     // The step's timeout is 3 s, and each late site adds 400 ns for each of 65,536 itemsets.
     assertTrue(waitMillis >= 3865 && waitMillis < 4500, "bounds after " + waitMillis + " ms");
+  }
+
+  @Test
+  void stepsOfALargePlanDecodeNoVector() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(6)
+            .withEngine(
+                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withTuning(SimulatedTuning.createEngineTuning(2, 1 << 20))));
+    insertAtEverySite("200x tea jam / 100x rye");
+    client.queryCounts("20%");
+    runSeconds(5);
+    for (int index = 0; index < 2; index++) {
+      cluster.sites.get(index).nodes().forEach(node -> node.machine.losePower());
+      runSeconds(11);
+      client.insertBatch(5, "800x tea new-" + index);
+      Answer answer =
+          client
+              .runUntilConverged(
+                  Threshold.parseSupport("20%"), QueryEngine.Scope.ALL, Duration.ofSeconds(3))
+              .answers
+              .getLast();
+      assertTrue(answer.converged() && answer.unlistedUpperBound() < answer.minCount());
+      assertEquals(List.of(6, 7).get(index), answer.itemsets().getRowCount());
+    }
+    assertEquals(0, cluster.sumCounter("bordermine.decoded.vectors"));
   }
 
   /** Returns the simulated time of the next increase of {@code counter}. */

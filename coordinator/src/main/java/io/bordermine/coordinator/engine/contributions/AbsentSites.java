@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.contributions;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.counts.AbsentBounds;
+import io.bordermine.coordinator.engine.counts.AbsentCohorts;
 import io.bordermine.coordinator.engine.counts.AbsentSite;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SiteReport;
@@ -17,13 +18,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the bounds of the sites that lack a version of one tier. It decodes a site's vector
- * once, and keeps it for later steps while the memory budget allows. Confined to the event loop.
+ * Computes the bounds of the sites that lack a version of one tier. A large tier uses its sums
+ * where it can. Otherwise it decodes a site's vector once, and keeps it for later steps while the
+ * memory budget allows. Confined to the event loop.
  */
 public final class AbsentSites {
   /** The decoded vectors of one tier take at most the memory for counts divided by this. */
@@ -38,6 +39,9 @@ public final class AbsentSites {
   private final Map<Key, Decoder> decoders = new HashMap<>();
   private final Map<PlanVersion, Computation> computations = new HashMap<>();
 
+  /** Caches {@link AbsentCohorts#canBound}, which reads a bit for each itemset. */
+  private final Map<Step, Boolean> boundableSteps = new HashMap<>();
+
   /**
    * Identifies a vector's content, however it is stored. A borrowed one is not in the tier's sums,
    * and thus needs other bounds than an equal one that the tier has subtracted.
@@ -47,6 +51,8 @@ public final class AbsentSites {
       this(site, contribution.state(), contribution.otherChain() != null);
     }
   }
+
+  private record Step(long baseId, long targetId) {}
 
   private record Computation(List<Key> keys, CompletableFuture<AbsentBounds> bounds) {}
 
@@ -75,30 +81,68 @@ public final class AbsentSites {
   }
 
   /**
-   * Computes the bounds ahead of their use, unless a computation is running, and returns the
-   * running one. While many late sites arrive, one computation for each arrival would exhaust the
-   * heap.
+   * Computes bounds that need a vector ahead of their use, unless a computation is running, and
+   * returns the running one. While many late sites arrive, one computation for each arrival would
+   * exhaust the heap.
    */
-  CompletableFuture<?> prepareBounds(PlanVersion version, Predicate<Site> filter) {
+  CompletableFuture<?> prepareBounds(PlanVersion version) {
     Computation last = computations.get(version);
-    return last != null && !last.bounds().isDone() ? last.bounds() : computeBounds(version, filter);
+    if (last != null && !last.bounds().isDone()) {
+      return last.bounds();
+    }
+    Map<Key, Contribution> absent = selectAbsentSites(version);
+    return absent.keySet().stream().anyMatch(key -> needsVector(key, version))
+        ? computeBounds(version, absent)
+        : CompletableFuture.completedFuture(true);
   }
 
-  /** Returns the bounds of the selected sites that lack {@code version} of the tier's plan. */
-  CompletableFuture<AbsentBounds> computeBounds(PlanVersion version, Predicate<Site> filter) {
+  /**
+   * Starts on the vectors of the unreachable sites, which will lack {@code version}. The sums give
+   * no bounds until the other sites have reached it.
+   */
+  void decodeUnreachableSites(PlanVersion version) {
+    Map<Key, Contribution> absent = selectAbsentSites(version);
+    absent.keySet().removeIf(key -> !key.site().isUnreachable() || !needsVector(key, version));
+    var _ = computeBounds(version, absent);
+  }
+
+  /** A small plan's vector decodes in milliseconds, and gives narrower bounds than the sums. */
+  boolean needsVector(PlanVersion version, PlanVersion target) {
+    return target.size() <= context.tuning().largePlanSize()
+        || !boundableSteps.computeIfAbsent(
+            new Step(version.id(), target.id()), _ -> AbsentCohorts.canBound(version, target));
+  }
+
+  private boolean needsVector(Key key, PlanVersion target) {
+    return key.borrowed() || needsVector(key.state().version(), target);
+  }
+
+  /** Returns the bounds of the sites that lack {@code version} of the tier's plan. */
+  CompletableFuture<AbsentBounds> computeBounds(PlanVersion version) {
+    return computeBounds(version, selectAbsentSites(version));
+  }
+
+  private Map<Key, Contribution> selectAbsentSites(PlanVersion version) {
     Map<Key, Contribution> absent = new LinkedHashMap<>();
     counts
         .getContributions()
         .forEach((site, contribution) -> {
-          if (contribution.lacks(version) && filter.test(site)) {
+          if (contribution.lacks(version)) {
             absent.put(new Key(site, contribution), contribution);
           }
         });
+    return absent;
+  }
+
+  private CompletableFuture<AbsentBounds> computeBounds(
+      PlanVersion version, Map<Key, Contribution> absent) {
     List<Key> keys = List.copyOf(absent.keySet());
     Computation computation = computations.get(version);
     if (computation == null || !computation.keys().equals(keys)) {
       computation = new Computation(keys, startComputation(version, absent));
-      computations.keySet().removeIf(other -> other.isBefore(counts.getSettled()));
+      if (computations.keySet().removeIf(other -> other.isBefore(counts.getSettled()))) {
+        boundableSteps.clear();
+      }
       computations.put(version, computation);
     }
     return computation.bounds();
@@ -115,19 +159,35 @@ public final class AbsentSites {
     AbsentBounds bounds = new AbsentBounds(counts.getPlan().getPlan(), version, firstIndex);
     long maxDecoderCount = computeMaxDecodedCount(context.tuning().memoryBytes(), version.size());
     List<Supplier<CompletableFuture<AbsentSite>>> sources = new ArrayList<>();
+    AbsentCohorts cohorts = new AbsentCohorts();
     absent.forEach((key, contribution) -> {
+      if (!needsVector(key, version)) {
+        cohorts.addSite(key.state());
+        return;
+      }
       Supplier<CompletableFuture<AbsentSite>> task = createTask(contribution);
       if (decoders.size() < maxDecoderCount) {
         decoders.putIfAbsent(key, new Decoder(task));
       }
       sources.add(Objects.requireNonNullElse(decoders.get(key), task));
     });
+    boolean ownsResiduals =
+        absent.keySet().stream().allMatch(key -> key.borrowed() || !needsVector(key, version));
+    CompletableFuture<?> cohortsAdded =
+        cohorts.isEmpty()
+            ? CompletableFuture.completedFuture(true)
+            : counts.readSums(sums -> {
+              cohorts.addTo(bounds, sums, ownsResiduals);
+              return true;
+            });
     Executor workers = counts.getExecutor();
     CompletableFuture<AbsentBounds> result =
-        Futures.runForEach(
-                sources,
-                Math.ceilDiv(context.runtime().parallelism(), 2),
-                source -> source.get().thenAcceptAsync(bounds::addSite, workers))
+        cohortsAdded
+            .thenCompose(_ ->
+                Futures.runForEach(
+                    sources,
+                    Math.ceilDiv(context.runtime().parallelism(), 2),
+                    source -> source.get().thenAcceptAsync(bounds::addSite, workers)))
             .thenApply(_ -> bounds);
     absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));
     context.continueWith(result, _ -> {}, _ -> {});

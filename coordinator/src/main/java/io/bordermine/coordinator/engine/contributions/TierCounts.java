@@ -36,6 +36,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -135,8 +136,14 @@ public final class TierCounts {
   }
 
   public CompletableFuture<CountSums> copySums() {
+    return readSums(CountSums::copy);
+  }
+
+  /** Runs {@code reader} on a worker, with the sums of exactly the contributions so far. */
+  <T> CompletableFuture<T> readSums(Function<CountSums, T> reader) {
     return queue.submit(
-        SumsQueue.Mode.READ, sums -> CompletableFuture.supplyAsync(sums::copy, executor));
+        SumsQueue.Mode.READ,
+        sums -> CompletableFuture.supplyAsync(() -> reader.apply(sums), executor));
   }
 
   /** Returns the executor for computations on this tier, which yield to those on smaller ones. */
@@ -340,8 +347,12 @@ public final class TierCounts {
             sums ->
                 CompletableFuture.runAsync(
                     () -> sums.ensureCapacity(successor.getPlan().size()), executor));
-    // The unreachable sites will lack this version, and their vectors take long to decode.
-    var _ = absentSites.prepareBounds(successor.getVersion(), Site::isUnreachable);
+    absentSites.decodeUnreachableSites(successor.getVersion());
+  }
+
+  /** Returns whether settling the newest version without a site needs that site's vector. */
+  public boolean needsVectorsToSettle() {
+    return absentSites.needsVector(settled, plan.getVersion());
   }
 
   /**
@@ -349,7 +360,7 @@ public final class TierCounts {
    * done.
    */
   public boolean prepareNewestBounds() {
-    return absentSites.prepareBounds(plan.getVersion(), _ -> true).isDone();
+    return absentSites.prepareBounds(plan.getVersion()).isDone();
   }
 
   /**
@@ -482,7 +493,7 @@ public final class TierCounts {
     Plan tree = plan.getPlan();
     PlanVersion version = settled;
     return absentSites
-        .computeBounds(settled, _ -> true)
+        .computeBounds(settled)
         .thenApply(bounds ->
             new TierLayout(
                 tree, version, space, cut, basketCount, quotaSum, newestQuotaSum, bounds));
@@ -494,6 +505,6 @@ public final class TierCounts {
   }
 
   private CompletableFuture<?> prepareAbsentBounds() {
-    return absentSites.prepareBounds(settled, _ -> true);
+    return absentSites.prepareBounds(settled);
   }
 }

@@ -5,6 +5,7 @@ import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -12,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the sites that lack a tier's settled version add to its sums. Each of them is bounded under
- * its own plan and quota. Sites may be added concurrently; afterwards the instance is read-only.
+ * its own plan and quota. Sites may be added concurrently, but not while {@link AbsentCohorts} are.
+ * Afterwards the instance is read-only.
  */
 public final class AbsentBounds {
-  private final Plan tree;
-  private final PlanVersion settled;
+  final Plan tree;
+  final PlanVersion settled;
 
   /** The arrays of bounds start at this plan index. Below it, the totals include every site. */
   private final int firstIndex;
@@ -38,6 +40,8 @@ public final class AbsentBounds {
 
   /** Negative until it has been computed for the sites so far. */
   private long maxSurplus;
+
+  private @Nullable BitSet surplusRows;
 
   /** The excesses, under the tier's plan, of the sites whose reports are not in its sums. */
   private SparseVector excesses = SparseVector.EMPTY;
@@ -85,25 +89,48 @@ public final class AbsentBounds {
 
   private synchronized void addBounds(AbsentSite site, SparseVector siteExcesses) {
     for (int index = site.firstIndex; index < settled.size(); index++) {
-      lowerSums[index - firstIndex] += site.lowerBounds.getInt(index - site.firstIndex);
-      upperSums[index - firstIndex] += site.upperBounds.getInt(index - site.firstIndex);
+      addInterval(
+          index,
+          site.lowerBounds.getInt(index - site.firstIndex),
+          site.upperBounds.getInt(index - site.firstIndex));
     }
     long highestSurplus = 0;
     for (int offset = 0; offset < site.surplusIndexes.size(); offset++) {
       int index = site.surplusIndexes.getInt(offset);
-      if (settled.isExpanded(index)) {
-        long surplus = site.getUpperBound(index) - site.report.quota;
-        long sum = joinSurpluses.addTo(index, surplus) + surplus;
-        highestChildSurpluses.mergeLong(tree.getParent(index), sum, Math::max);
-        highestSurplus = Math.max(highestSurplus, surplus);
-      }
+      highestSurplus =
+          Math.max(
+              highestSurplus, addSurplus(index, site.getUpperBound(index) - site.report.quota));
     }
-    surplusSum += highestSurplus;
-    quotaSum += site.report.quota;
-    basketCount += site.report.basketCount;
     excesses = excesses.add(siteExcesses);
     site.itemExcesses.forEach((name, excess) -> itemExcesses.merge(name, excess, Long::sum));
+    addTotals(site.report.quota, site.report.basketCount, highestSurplus);
+  }
+
+  void addInterval(int index, long lower, long upper) {
+    lowerSums[index - firstIndex] += lower;
+    upperSums[index - firstIndex] += upper;
+  }
+
+  /** Returns {@code surplus}, or 0 if the itemset at {@code index} has no joins. */
+  long addSurplus(int index, long surplus) {
+    if (surplus == 0 || !settled.isExpanded(index)) {
+      return 0;
+    }
+    long sum = joinSurpluses.addTo(index, surplus) + surplus;
+    highestChildSurpluses.mergeLong(tree.getParent(index), sum, Math::max);
+    return surplus;
+  }
+
+  /**
+   * Completes the addition of sites that exceed their quotas for no join by more than {@code
+   * surplus}.
+   */
+  void addTotals(long quota, long baskets, long surplus) {
+    quotaSum += quota;
+    basketCount += baskets;
+    surplusSum += surplus;
     maxSurplus = -1;
+    surplusRows = null;
   }
 
   /** Returns the lowest plan index to whose total a site may add, or {@code planSize} if none. */
@@ -155,13 +182,32 @@ public final class AbsentBounds {
 
   /** Returns the same for all joins of the itemset at the plan index {@code parent}. */
   long getRowSurplus(int parent) {
-    long siblingSurplus = highestChildSurpluses.get(tree.getParent(parent));
-    return siblingSurplus == 0 ? 0 : siblingSurplus + joinSurpluses.get(parent);
+    return highestChildSurpluses.get(tree.getParent(parent)) + joinSurpluses.get(parent);
   }
 
   /** Returns the same for the join of the itemsets at two plan indexes. */
   long getSurplus(int parent, int sibling) {
     return Math.min(surplusSum, joinSurpluses.get(parent) + joinSurpluses.get(sibling));
+  }
+
+  /**
+   * Returns the plan indexes whose joins can have a surplus. A join adds an item with a lower id,
+   * so the surplus of a new item affects no older one.
+   */
+  synchronized BitSet getSurplusRows() {
+    if (surplusRows == null) {
+      surplusRows = new BitSet();
+      for (int parent : highestChildSurpluses.keySet().toIntArray()) {
+        int offset = tree.getChildStart(parent);
+        while (!joinSurpluses.containsKey(tree.getChild(offset))) {
+          offset++;
+        }
+        for (; offset < tree.getChildEnd(parent); offset++) {
+          surplusRows.set(tree.getChild(offset));
+        }
+      }
+    }
+    return surplusRows;
   }
 
   SparseVector getExcesses() {

@@ -26,10 +26,13 @@ final class CandidateSearch {
   private final IntToLongFunction counts;
   private final long quotaSum;
   private final long maxSurplus;
+  private final BitSet surplusRows;
   private final long[] minSums = new long[ExcessTable.PAGE_ROWS];
 
   /** Only higher bounds are of interest. */
   private long cutoff;
+
+  private int nextSurplusRow;
 
   /** Receives a join with its bound. */
   interface JoinVisitor {
@@ -45,6 +48,7 @@ final class CandidateSearch {
     this.counts = counts;
     this.quotaSum = quotaSum;
     this.maxSurplus = maxSurplus;
+    surplusRows = maxSurplus == 0 ? new BitSet() : layout.absent().getSurplusRows();
   }
 
   /** Returns a search whose bounds hold. */
@@ -193,7 +197,7 @@ final class CandidateSearch {
         continue;
       }
       long surplus =
-          maxSurplus == 0 ? 0 : Math.min(maxSurplus, layout.absent().getRowSurplus(parent));
+          surplusRows.get(parent) ? Math.min(maxSurplus, layout.absent().getRowSurplus(parent)) : 0;
       if (rowBound + surplus > cutoff
           && counts.applyAsLong(parent) > cutoff
           && settled.isExpanded(parent)) {
@@ -214,8 +218,8 @@ final class CandidateSearch {
   /** Visits the joins above the cutoff. One may come twice, the second time with its full bound. */
   private void visitNamedJoins(JoinVisitor visitor) {
     int end = settled.size();
-    for (int index = 1;
-        (index = sums.excesses.findRowAbove(index, end, cutoff - quotaSum - maxSurplus)) < end; ) {
+    nextSurplusRow = 0;
+    for (int index = 1; (index = findOpenRow(index, end)) < end; ) {
       int pageEnd = Math.min(end, (index / ExcessTable.PAGE_ROWS + 1) * ExcessTable.PAGE_ROWS);
       visitRows(index, pageEnd, visitor);
       index = pageEnd;
@@ -229,6 +233,15 @@ final class CandidateSearch {
         visitJoin(parent, item, sums.excesses.getSum(parent, item) + excess, visitor);
       }
     }
+  }
+
+  /** Returns the first row in a range that has a surplus or a high excess sum, or {@code end}. */
+  private int findOpenRow(int start, int end) {
+    if (nextSurplusRow < start) {
+      int found = surplusRows.nextSetBit(start);
+      nextSurplusRow = found < 0 ? end : Math.min(found, end);
+    }
+    return sums.excesses.findRowAbove(start, nextSurplusRow, cutoff - quotaSum);
   }
 
   private void visitJoin(int parent, int item, long excessSum, JoinVisitor visitor) {

@@ -37,6 +37,20 @@ public record PlanVersion(
     return ordinal < other.ordinal;
   }
 
+  /**
+   * Returns whether {@code later} expands an itemset that this version tracks but does not expand.
+   */
+  boolean lacksExpansionOf(PlanVersion later) {
+    for (int index = expanded.nextClearBit(1);
+        index < size;
+        index = expanded.nextClearBit(index + 1)) {
+      if (later.expanded.get(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public long getQuota(long basketCount) {
     return Plan.computeQuota(quotaSupport, minQuota, basketCount);
   }

@@ -7,6 +7,7 @@ import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.plan.SparseVector;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -435,8 +436,7 @@ public final class StepPlanner {
     IntPredicate isSelected =
         index -> {
           if (index < plan.size()) {
-            return !plan.isExpanded(index)
-                && snapshot.getLowerBound(index) >= early.selectMinCount(index, minBound)
+            return snapshot.getLowerBound(index) >= early.selectMinCount(index, minBound)
                 && !search.isLeaf(index);
           }
           if (index < firstKeyIndex) {
@@ -445,7 +445,11 @@ public final class StepPlanner {
           long key = keys[index - firstKeyIndex];
           return !layout.space().isLeaf(plan, Plan.getKeyParent(key), Plan.getKeyItem(key));
         };
-    return IntStream.range(1, firstKeyIndex + keys.length)
+    BitSet expanded = layout.settled().expanded();
+    return IntStream.iterate(
+            expanded.nextClearBit(1),
+            index -> index < firstKeyIndex + keys.length,
+            index -> expanded.nextClearBit(index + 1))
         .filter(isSelected)
         .limit(Math.max(1, goal.maxExpansions()))
         .toArray();

@@ -118,12 +118,13 @@ public final class Growth {
   }
 
   /**
-   * Settling without a site costs the decoding of its vector. Waiting for a multiple of that time
-   * keeps a delay of dozens of sites from occupying all workers.
+   * Settling without a site may cost the decoding of its vector. Waiting for a multiple of that
+   * time keeps a delay of dozens of sites from occupying all workers.
    */
   private SoftBarrier createSettlingBarrier() {
     return createBarrier(
-        this::isAtSettledVersion, WAIT_NANOS_PER_ITEMSET * counts.getSettled().size());
+        this::isAtSettledVersion,
+        counts.needsVectorsToSettle() ? WAIT_NANOS_PER_ITEMSET * counts.getSettled().size() : 0);
   }
 
   private SoftBarrier createBarrier(Predicate<Site> isPending, long delayPerSiteNanos) {

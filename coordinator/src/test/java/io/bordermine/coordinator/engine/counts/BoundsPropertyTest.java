@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.counts;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,8 +37,45 @@ class BoundsPropertyTest {
   void boundsHoldAndAnswersOnlyImprove() {
     for (int seed = 0; seed < Integer.getInteger("bounds.seeds", 150); seed++) {
       Random random = new Random(seed);
-      assertDoesNotThrow(() -> checkHistory(random), "seed " + seed);
+      assertDoesNotThrow(() -> checkHistory(random, _ -> false), "seed " + seed);
     }
+  }
+
+  @Test
+  void boundsFromTheSumsHold() {
+    for (int seed = 0; seed < Integer.getInteger("bounds.seeds", 300); seed++) {
+      Random random = new Random(seed);
+      boolean hasDecodedSite = seed % 3 == 0;
+      assertDoesNotThrow(
+          () -> checkHistory(random, site -> !(hasDecodedSite && site.name.equals("site-0"))),
+          "seed " + seed);
+    }
+  }
+
+  @Test
+  void cohortsOfDifferentVersionsAddOneResidualOnce() {
+    List<ModelSite> sites =
+        IntStream.range(0, 4)
+            .mapToObj(index -> new ModelSite("site-" + index).insertBaskets(100, "a"))
+            .toList();
+    sites.get(0).insertBaskets(40, "ac");
+    var tier = new TierModel(sites);
+    tier.growTo(200);
+    sites.get(0).absent = true;
+    sites.get(3).insertBaskets(200, "b");
+    tier.growTo(200);
+    sites.get(1).absent = true;
+    sites.get(3).insertBaskets(200, "ac");
+    tier.growTo(200);
+    Map<String, SiteReport.Interval> decoded = TierModel.listIntervals(tier.approximate(200));
+
+    tier.usesSums = _ -> true;
+    Approximation answer = tier.approximate(200);
+    tier.assertBounds(answer, ALL_ITEMSETS);
+    Map<String, SiteReport.Interval> intervals = TierModel.listIntervals(answer);
+    assertEquals(decoded.keySet(), intervals.keySet());
+    decoded.forEach((itemset, interval) ->
+        assertEquals(interval.upper(), requireNonNull(intervals.get(itemset)).upper(), itemset));
   }
 
   @Test
@@ -79,7 +118,7 @@ class BoundsPropertyTest {
     return new TreeMap<>(TierModel.listIntervals(answer)) + " " + answer.getUnlistedBound();
   }
 
-  private static void checkHistory(Random random) {
+  private static void checkHistory(Random random, Predicate<ModelSite> usesSums) {
     List<ModelSite> sites =
         IntStream.range(0, random.nextInt(2, 6))
             .mapToObj(index -> new ModelSite("site-" + index))
@@ -92,6 +131,9 @@ class BoundsPropertyTest {
       } else if (random.nextInt(6) == 0) {
         tier.removeContribution(sites.getFirst());
       }
+      tier.usesSums = usesSums;
+      // A step with few expansions leaves tracked itemsets for a later step to expand.
+      tier.maxExpansions = usesSums.test(sites.getLast()) && random.nextInt(4) == 0 ? 3 : 1000;
       if (!tier.settled.isEmpty()) {
         tier.finishStep();
       }

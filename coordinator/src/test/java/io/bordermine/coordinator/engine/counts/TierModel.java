@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +43,11 @@ final class TierModel {
   SharedPlan plan = SharedPlan.EMPTY;
   PlanVersion settled = PlanVersion.EMPTY;
   Map<String, Integer> itemRanks = Map.of();
+  int maxExpansions = 1000;
+
+  /** Selects the absent sites that are bounded from the sums, unless their vectors are borrowed. */
+  Predicate<ModelSite> usesSums = _ -> false;
+
   private final Map<ModelSite, Share> shares = new HashMap<>();
 
   /** What the tier has from a site. {@code lender} is the tier that it was borrowed from. */
@@ -221,10 +227,19 @@ final class TierModel {
 
   TierSnapshot takeSnapshot() {
     AbsentBounds absent = new AbsentBounds(plan.getPlan(), settled, 1);
+    var cohorts = new AbsentCohorts();
+    boolean ownsResiduals = true;
     long newestQuotaSum = 0;
     for (ModelSite site : sites) {
       Share share = getShare(site);
-      if (share.lender() != null || share.state().version().isBefore(settled)) {
+      boolean isBehind =
+          share.lender() == null
+              && !share.state().version().isEmpty()
+              && share.state().version().isBefore(settled);
+      if (isBehind && usesSums.test(site)) {
+        cohorts.addSite(share.state());
+      } else if (share.lender() != null || isBehind) {
+        ownsResiduals &= !isBehind;
         readReport(site)
             .map(report ->
                 absentSites.computeIfAbsent(
@@ -233,6 +248,9 @@ final class TierModel {
       } else if (share.state().version().equals(plan.getVersion())) {
         newestQuotaSum += share.state().getQuota();
       }
+    }
+    if (!cohorts.isEmpty()) {
+      cohorts.addTo(absent, sums, ownsResiduals);
     }
     Cut cut = createCut(site -> getShare(site).state().position());
     long quotaSum = sites.stream().mapToLong(site -> getShare(site).state().getQuota()).sum();
@@ -273,7 +291,7 @@ final class TierModel {
             getUncountedChanges(),
             sizes,
             Integer.MAX_VALUE,
-            1000,
+            maxExpansions,
             Long.MAX_VALUE,
             itemRanks,
             0);
