@@ -6,6 +6,7 @@ import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ public final class BuildHistory {
   /** After a tier has proved too large, count-ahead stays above its support by this factor. */
   private static final double BACKOFF_SUPPORT_RATIO = 1.5;
 
+  /** Covers the nightly expiry at a deep tier. An absent site may never count its own. */
+  private static final Duration CURVE_TIMEOUT = Duration.ofSeconds(30);
+
   private final LongSupplier clock;
   private final ToLongFunction<SearchSpace> expiredCounts;
   private final List<SizeFailure> sizeFailures = new ArrayList<>();
@@ -46,7 +50,12 @@ public final class BuildHistory {
   /** By tier id, the time before which a rebuild would cost more than its share. */
   private final Map<Long, Long> rebuildNanos = new HashMap<>();
 
+  private final Map<Demand, CurveWait> curveWaits = new HashMap<>();
+
   private long decisionCount;
+
+  /** A wait for a size curve that includes {@code expiredCount} expired baskets. */
+  private record CurveWait(long expiredCount, long startNanos) {}
 
   private record Build(long startNanos, boolean alwaysAwaited) {}
 
@@ -126,9 +135,36 @@ public final class BuildHistory {
     }
   }
 
-  /** Returns the baskets that have expired in {@code space} and that {@code curve} may include. */
-  long countExpiredSince(SearchSpace space, SizeCurve curve) {
-    return Math.max(0, expiredCounts.applyAsLong(space) - curve.getExpiredCount());
+  /**
+   * Returns the expired baskets that {@code curve} may include. Those after the start of a wait of
+   * {@code demand} do not count, so that it ends under a steady turnover.
+   */
+  long countExpiredSince(Demand demand, SizeCurve curve) {
+    CurveWait wait = curveWaits.isEmpty() ? null : curveWaits.get(demand);
+    long expiredCount =
+        wait == null ? expiredCounts.applyAsLong(demand.space()) : wait.expiredCount();
+    return Math.max(0, expiredCount - curve.getExpiredCount());
+  }
+
+  /**
+   * Starts or continues a wait for a curve with the expiries so far. Returns false at its timeout.
+   */
+  boolean awaitCurve(Demand demand) {
+    CurveWait wait =
+        curveWaits.computeIfAbsent(
+            demand,
+            _ -> new CurveWait(expiredCounts.applyAsLong(demand.space()), clock.getAsLong()));
+    return !hasElapsed(wait.startNanos(), CURVE_TIMEOUT);
+  }
+
+  /** Ends the waits of the demands that {@code actions} refuse, or that no query has any more. */
+  void endCurveWaits(Collection<Demand> demands, List<TierAction> actions) {
+    curveWaits.keySet().retainAll(demands);
+    for (TierAction action : actions) {
+      if (action instanceof TierAction.Refuse refuse) {
+        curveWaits.remove(refuse.demand());
+      }
+    }
   }
 
   boolean allowsRebuild(TierView tier) {
@@ -165,6 +201,7 @@ public final class BuildHistory {
   public void clear() {
     sizeFailures.clear();
     defects.clear();
+    curveWaits.clear();
   }
 
   /**

@@ -10,6 +10,7 @@ import io.bordermine.core.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Decides which demands cannot be met, from past failures and from the sizes seen so far. */
@@ -29,6 +30,16 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
   }
 
   Optional<BordermineException> predictSizeFailure(Demand demand) {
+    return predictSizeFailure(demand, curve -> cluster.history().countExpiredSince(demand, curve));
+  }
+
+  /** Returns whether {@code demand} is too large unless expiries have changed the sizes. */
+  boolean wasTooLarge(Demand demand) {
+    return predictSizeFailure(demand, _ -> 0).isPresent();
+  }
+
+  private Optional<BordermineException> predictSizeFailure(
+      Demand demand, ToLongFunction<SizeCurve> expiredCounter) {
     return findDeepestCurve(demand.space())
         .flatMap(curve -> {
           long minCount =
@@ -37,8 +48,7 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
                   .getMinCount(Math.max(curve.getBasketCount(), demand.basketCount().orElse(0)));
           // An itemset with this count in the curve reaches minCount, whichever baskets have
           // expired.
-          long requiredCount =
-              minCount + cluster.history().countExpiredSince(demand.space(), curve);
+          long requiredCount = minCount + expiredCounter.applyAsLong(curve);
           String reason = ResultLimit.describeLimit(settings);
           if (curve.getProvenSize(requiredCount) > settings.maxResultItemsets()) {
             // A predicted plan can prove this far below its complete counts. Only a build then

@@ -75,6 +75,7 @@ public final class TierPolicy {
     TierPolicy policy = new TierPolicy(tiers, cluster, settings);
     demands.forEach(policy::serveDemand);
     List<TierAction> actions = policy.actions;
+    cluster.history().endCurveWaits(demands, actions);
     policy.awaitedTiers.forEach(
         (id, threshold) -> actions.add(new TierAction.GrowForQuery(id, threshold)));
     BackgroundPolicy background = new BackgroundPolicy(tiers, cluster, settings);
@@ -247,7 +248,8 @@ public final class TierPolicy {
         && parent.isPresent()
         && parent.get().size() > settings.tuning().largePlanSize()
         && parent.get().support() > TierView.MAX_SIMILAR_SUPPORT_RATIO * finalSupport
-        && parent.get().awaitsStatistics()) {
+        && (parent.get().awaitsStatistics()
+            || (refusals.wasTooLarge(demand) && cluster.history().awaitCurve(demand)))) {
       actions.add(new TierAction.Refresh(parent.get().id()));
       return;
     }

@@ -302,6 +302,36 @@ class TierPolicyTest {
     assertEquals(new TierAction.Refresh(0), decideActions("0.00005%").getFirst());
   }
 
+  /** O175. */
+  @Test
+  void mistypedThresholdWaitsUntilAnExpiryIsCounted() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    expiredCount = BASKET_COUNT / 90;
+    assertEquals(new TierAction.Refresh(0), decideActions("0.00005%").getFirst());
+    assertEquals(0.00003, getForkSupport(decideActions("0.003%")), 1e-9);
+  }
+
+  /** O175. An absent site may never count its expiry. */
+  @Test
+  void waitForAnExpiryEndsWithABuild() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    expiredCount = BASKET_COUNT / 90;
+    decideActions("0.00005%");
+    nowNanos += Duration.ofSeconds(31).toNanos();
+    assertTrue(decideActions("0.00005%").getFirst() instanceof TierAction.Fork);
+  }
+
+  /** O175. The curves of this class include no expiry, so the waiting query predates all. */
+  @Test
+  void expiriesAfterTheStartOfAWaitDoNotProlongIt() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    var demand = new Demand(SearchSpace.DEFAULT, Threshold.parseSupport("0.00005%"));
+    history.awaitCurve(demand);
+    expiredCount = BASKET_COUNT / 90;
+    assertTrue(decideActions(List.of(demand)).getFirst() instanceof TierAction.Refuse);
+    assertEquals(new TierAction.Refresh(0), decideActions(List.of(demand)).getFirst());
+  }
+
   @Test
   void lowerDemandWaitsForTheBuildInProgress() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
