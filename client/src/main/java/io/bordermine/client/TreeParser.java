@@ -21,12 +21,15 @@ public final class TreeParser {
   private final List<String> columnNames;
   private final List<ArrowMessage> batches;
   private final int rowCount;
+  private final boolean hasShortItems;
 
   private TreeParser(Schema schema, List<ArrowMessage> batches) {
     columnNames =
         IntStream.range(0, schema.fieldsLength())
             .mapToObj(index -> schema.fields(index).name())
             .toList();
+    hasShortItems =
+        schema.fields(getColumnIndex("item")).dictionary().indexType().bitWidth() == Short.SIZE;
     this.batches = batches;
     rowCount = batches.stream().mapToInt(ArrowMessage::getRowCount).sum();
   }
@@ -74,10 +77,20 @@ public final class TreeParser {
     }
     return new TreeRows(
         readInts("parent"),
-        readInts("item"),
+        hasShortItems ? readShorts("item") : readInts("item"),
         readLongs(exact ? "count" : "estimate"),
         exact ? null : new ItemsetTable.Bounds(readLongs("lowerBound"), readLongs("upperBound")),
         unlistedRows);
+  }
+
+  private int[] readShorts(String name) {
+    short[] column = new short[rowCount];
+    readColumn(name, (values, start, length) -> values.asShortBuffer().get(column, start, length));
+    int[] widened = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      widened[row] = column[row];
+    }
+    return widened;
   }
 
   private int[] readInts(String name) {
@@ -98,14 +111,18 @@ public final class TreeParser {
 
   /** Each column has two buffers: an empty one for nulls, and its values. */
   private void readColumn(String name, BatchReader reader) {
-    int columnIndex = columnNames.indexOf(name);
-    if (columnIndex < 0) {
-      throw new IllegalArgumentException("it has no column " + name);
-    }
+    int columnIndex = getColumnIndex(name);
     int startRow = 0;
     for (ArrowMessage batch : batches) {
       reader.readValues(batch.decompressBuffer(2 * columnIndex + 1), startRow, batch.getRowCount());
       startRow += batch.getRowCount();
     }
+  }
+
+  private int getColumnIndex(String name) {
+    if (!columnNames.contains(name)) {
+      throw new IllegalArgumentException("it has no column " + name);
+    }
+    return columnNames.indexOf(name);
   }
 }

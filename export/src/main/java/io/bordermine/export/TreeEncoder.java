@@ -15,13 +15,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the messages of {@link OutputFormat#TREE}: the schema, the items, and the batches. */
-public final class TreeEncoder {
-  private TreeEncoder() {}
+public record TreeEncoder(boolean exact, int itemCount, long unlistedUpperBound) {
+  private boolean hasShortItems() {
+    return itemCount <= Short.MAX_VALUE;
+  }
 
-  public static byte[] encodeSchema(boolean exact, @Nullable String metadata) {
+  public byte[] encodeSchema(@Nullable String metadata) {
     List<NamedType> columns = new ArrayList<>();
     columns.add(new NamedType("parent", ColumnType.INT32));
-    columns.add(new NamedType("item", ColumnType.DICTIONARY_STRING));
+    columns.add(
+        new NamedType(
+            "item", hasShortItems() ? ColumnType.DICTIONARY_INT16 : ColumnType.DICTIONARY_INT32));
     for (String name : exact ? List.of("count") : List.of("lowerBound", "upperBound", "estimate")) {
       columns.add(new NamedType(name, ColumnType.INT64));
     }
@@ -39,10 +43,14 @@ public final class TreeEncoder {
   }
 
   /** An unlisted row gets only what the answer states: a count up to {@code unlistedUpperBound}. */
-  public static byte[] encodeBatch(TreeRows rows, long unlistedUpperBound) {
+  public byte[] encodeBatch(TreeRows rows) {
     var batch = new RecordBatchBuilder(rows.getRowCount());
     batch.addInts(rows.parents());
-    batch.addInts(rows.items());
+    if (hasShortItems()) {
+      batch.addShorts(rows.items());
+    } else {
+      batch.addInts(rows.items());
+    }
     ItemsetTable.Bounds bounds = rows.bounds();
     if (bounds == null) {
       batch.addLongs(rows.counts());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.Widening;
 import io.bordermine.export.TreeEncoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -67,14 +68,16 @@ public final class DeliveryWarmUp {
               countStorage,
               new IncludedItems(snapshot.getItemNames(), List.of()));
       try {
-        sorted.deferRows(snapshot, counts).packColumns();
+        sorted.deferRows(snapshot, PackedSnapshot.NO_BASE);
+        requireNonNull(sorted.addListing(ItemsetListing.ofExact(snapshot, MIN_COUNT))).run();
         var prefix =
             new SortedSnapshot.Prefix(
                 sorted, snapshot.countItemsets(MIN_COUNT, Long.MAX_VALUE), MIN_COUNT, IntList.of());
         var rows =
             new ResultRows(
                 sorted.getItemNames(), prefix, List.of(), exact, Widening.NONE, new Disclosure(2));
-        TreeEncoder.encodeBatch(requireNonNull(rows.findSnapshotTree()).readBatch(0), 0);
+        new TreeEncoder(exact, ITEM_COUNT, 0)
+            .encodeBatch(requireNonNull(rows.findSnapshotTree()).readBatch(0));
         writer.writeRows(
             rows.getPage(0, Integer.MAX_VALUE, Runnable::run),
             true,

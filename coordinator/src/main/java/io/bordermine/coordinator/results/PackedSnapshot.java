@@ -1,14 +1,9 @@
 package io.bordermine.coordinator.results;
 
-import static java.util.Objects.requireNonNull;
-
-import com.github.luben.zstd.Zstd;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.bordermine.core.result.PlanSelection;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,13 +12,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link CountSnapshot} as compressed differences from the estimates of an earlier one. That is
- * far smaller, and faster to make, than its sorted rows. Thread-safe.
+ * The itemsets of a {@link CountSnapshot} that some result lists, as compressed differences from
+ * the estimates of an earlier one. That is far smaller, and faster to make, than their sorted rows.
+ * Each lower threshold adds a <em>band</em> of itemsets. Thread-safe.
  */
 final class PackedSnapshot {
-  private static final int CHUNK_LENGTH = 1 << 16;
+  /** The base of a snapshot that is packed without differences. */
+  static final long[] NO_BASE = {};
+
   private static final int SAMPLE_COUNT = 256;
-  private static final int MAX_VARINT_BYTES = 10;
 
   /** With larger differences, a snapshot becomes the base of later ones. */
   private static final int MAX_MEAN_BITS = 7;
@@ -33,12 +30,17 @@ final class PackedSnapshot {
   private final BlockStorage storage;
   private final int columnCount;
   private final int firstBoundedIndex;
+  private final List<Integer> blockIndexes = new ArrayList<>();
   private WeakReference<CountSnapshot> decoded;
+
+  /** The bands have, or will have, every itemset with at least this estimate. */
+  private long minEstimate = Long.MAX_VALUE;
+
+  private int pendingBandCount;
+
+  /** The original, until every band is packed. */
   private volatile @Nullable CountSnapshot unpacked;
 
-  /**
-   * Holds {@code snapshot} until {@link #packColumns} has written it to the empty {@code storage}.
-   */
   PackedSnapshot(CountSnapshot snapshot, long[] base, BlockStorage storage) {
     this.plan = snapshot.getPlan();
     this.base = base;
@@ -46,14 +48,11 @@ final class PackedSnapshot {
     columnCount = snapshot.getColumns().size();
     firstBoundedIndex = snapshot.getFirstBoundedIndex();
     decoded = new WeakReference<>(snapshot);
-    unpacked = snapshot;
   }
 
-  /**
-   * Returns the closest of {@code bases}, or the estimates of {@code snapshot} if none is close.
-   */
-  static long[] selectBase(CountSnapshot snapshot, Collection<long[]> bases) {
-    long[] best = snapshot.getColumns().getFirst();
+  /** Returns the closest of {@code bases}, or null if the snapshot differs much from all. */
+  static long @Nullable [] findCloseBase(CountSnapshot snapshot, Collection<long[]> bases) {
+    long[] best = null;
     double bestBits = MAX_MEAN_BITS;
     for (long[] base : bases) {
       double bits = estimateMeanBits(snapshot, base);
@@ -66,90 +65,101 @@ final class PackedSnapshot {
   }
 
   /** Returns the mean length of the differences from {@code base}, in a sample. */
-  static double estimateMeanBits(CountSnapshot snapshot, long[] base) {
-    long[] estimates = snapshot.getColumns().getFirst();
+  private static double estimateMeanBits(CountSnapshot snapshot, long[] base) {
     double bits = 0;
     for (long sample = 0; sample < SAMPLE_COUNT; sample++) {
       int index = (int) (sample * snapshot.getPlan().size() / SAMPLE_COUNT);
-      long difference = estimates[index] - getValue(base, index);
+      long difference = snapshot.getEstimate(index) - getBaseValue(base, index);
       bits += Long.SIZE - Long.numberOfLeadingZeros(CodedOutputStream.encodeZigZag64(difference));
     }
     return bits / SAMPLE_COUNT;
   }
 
   /** A later plan version appends itemsets. */
-  private static long getValue(long[] column, int index) {
-    return index < column.length ? column[index] : 0;
+  private static long getBaseValue(long[] base, int index) {
+    return index < base.length ? base[index] : 0;
   }
 
-  /** Returns the heap of the columns that are still to be packed. */
+  /** Returns the heap of the columns, while a band is still to be packed. */
   long getUnpackedBytes() {
     return unpacked == null ? 0 : Long.BYTES * (3L * plan.size() - 2L * firstBoundedIndex);
   }
 
-  /** Call it once. The bounds are stored as differences from the estimates. */
-  void packColumns() {
-    List<long[]> columns = requireNonNull(unpacked).getColumns();
-    byte[] buffer = new byte[MAX_VARINT_BYTES * Math.min(plan.size(), CHUNK_LENGTH)];
-    try {
-      for (int column = 0; column < columnCount; column++) {
-        long[] values = columns.get(column);
-        long[] reference = column == 0 ? base : columns.getFirst();
-        int first = column == 0 ? 0 : firstBoundedIndex;
-        for (int start = first; start < plan.size(); start += CHUNK_LENGTH) {
-          CodedOutputStream output = CodedOutputStream.newInstance(buffer);
-          for (int index = start, end = getChunkEnd(start); index < end; index++) {
-            output.writeSInt64NoTag(values[index - first] - getValue(reference, index));
-          }
-          storage.addBlock(Zstd.compress(Arrays.copyOf(buffer, output.getTotalBytesWritten()), 1));
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /**
+   * Returns the task that packs the itemsets down to {@code newMinEstimate}, or null if none is
+   * missing. The caller must run it.
+   */
+  synchronized @Nullable Runnable addBand(CountSnapshot original, long newMinEstimate) {
+    if (newMinEstimate >= minEstimate) {
+      return null;
     }
-    unpacked = null;
+    long maxEstimate = minEstimate - 1;
+    minEstimate = newMinEstimate;
+    pendingBandCount++;
+    unpacked = original;
+    return () -> {
+      List<Integer> added = packBand(original, newMinEstimate, maxEstimate);
+      synchronized (this) {
+        blockIndexes.addAll(added);
+        unpacked = --pendingBandCount == 0 ? null : original;
+      }
+    };
   }
 
-  private int getChunkEnd(int start) {
-    return Math.min(plan.size(), start + CHUNK_LENGTH);
+  /** The bounds are stored as differences from the estimates. */
+  private List<Integer> packBand(CountSnapshot snapshot, long lowest, long highest) {
+    List<Integer> added = new ArrayList<>();
+    PlanSelection selection = snapshot.selectItemsets(lowest, highest);
+    for (int start = 0; start < plan.size(); start += PackedChunk.LENGTH) {
+      int[] indexes = selection.listIndexes(start, start + PackedChunk.LENGTH);
+      if (indexes.length == 0) {
+        continue;
+      }
+      long[][] columns =
+          new long[start + PackedChunk.LENGTH > firstBoundedIndex ? columnCount : 1]
+              [indexes.length];
+      for (int row = 0; row < indexes.length; row++) {
+        columns[0][row] = snapshot.getEstimate(indexes[row]) - getBaseValue(base, indexes[row]);
+      }
+      for (int row = 0; columns.length > 1 && row < indexes.length; row++) {
+        columns[1][row] = snapshot.getLowerBound(indexes[row]) - snapshot.getEstimate(indexes[row]);
+        columns[2][row] = snapshot.getUpperBound(indexes[row]) - snapshot.getEstimate(indexes[row]);
+      }
+      added.add(storage.addBlock(new PackedChunk(indexes, columns).encodeChunk()));
+    }
+    return added;
   }
 
-  /** Returns the original while anything refers to it, and otherwise an equal snapshot. */
+  /**
+   * Returns the original while anything refers to it. Otherwise the snapshot has the itemsets of
+   * the bands, and a negative estimate for the others.
+   */
   synchronized CountSnapshot readSnapshot() {
     CountSnapshot snapshot = decoded.get();
     if (snapshot == null) {
-      List<long[]> columns = unpackColumns();
-      snapshot =
-          new CountSnapshot(
-              plan,
-              columns.getFirst(),
-              columns.get(columnCount / 2),
-              columns.getLast(),
-              firstBoundedIndex);
+      snapshot = unpackSnapshot();
       decoded = new WeakReference<>(snapshot);
     }
     return snapshot;
   }
 
-  private List<long[]> unpackColumns() {
-    List<long[]> columns = new ArrayList<>();
-    try {
-      for (int blockIndex = 0; columns.size() < columnCount; ) {
-        int first = columns.isEmpty() ? 0 : firstBoundedIndex;
-        long[] values = new long[plan.size() - first];
-        long[] reference = columns.isEmpty() ? base : columns.getFirst();
-        for (int start = first; start < plan.size(); start += CHUNK_LENGTH) {
-          CodedInputStream input =
-              CodedInputStream.newInstance(Zstd.decompress(storage.readBlock(blockIndex++)));
-          for (int index = start, end = getChunkEnd(start); index < end; index++) {
-            values[index - first] = getValue(reference, index) + input.readSInt64();
-          }
+  private CountSnapshot unpackSnapshot() {
+    long[] estimates = new long[plan.size()];
+    Arrays.fill(estimates, -1);
+    long[] lower = new long[plan.size() - firstBoundedIndex];
+    long[] upper = new long[lower.length];
+    for (int blockIndex : blockIndexes) {
+      PackedChunk chunk = PackedChunk.decodeChunk(storage.readBlock(blockIndex));
+      long[][] columns = chunk.columns();
+      for (int row = 0; row < chunk.indexes().length; row++) {
+        int index = chunk.indexes()[row];
+        estimates[index] = getBaseValue(base, index) + columns[0][row];
+        if (index >= firstBoundedIndex) {
+          lower[index - firstBoundedIndex] = estimates[index] + columns[1][row];
+          upper[index - firstBoundedIndex] = estimates[index] + columns[2][row];
         }
-        columns.add(values);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-    return columns;
+    return new CountSnapshot(plan, estimates, lower, upper, firstBoundedIndex);
   }
 }

@@ -9,45 +9,41 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides which snapshots are packed, within a budget for the heap that they keep reachable.
- *
- * @param prefersSize whether to pack whenever that saves memory, even if it takes longer
- */
-record PackingBudget(long maxHeapBytes, boolean prefersSize) {
-  /** Fewer rows are stored at once, in about the time that packing would take. */
+/** Decides which snapshots are packed, within a budget for the heap that they keep reachable. */
+record PackingBudget(long maxHeapBytes) {
+  /** Fewer rows are stored at once, and then keep no plan reachable. */
   private static final int MIN_ROW_COUNT = 2 * RowBlock.MAX_ROW_COUNT;
 
-  private static final int MAX_ITEMSETS_PER_ROW = 16;
-  private static final int BITS_PER_ROW = 72;
   private static final int PLAN_BYTES_PER_ITEMSET = 22;
 
   /** Returns the base for {@code snapshot}, or null if its {@code rowCount} rows must be stored. */
   long @Nullable [] findBase(CountSnapshot snapshot, int rowCount, List<PackedSnapshot> retained) {
-    Plan plan = snapshot.getPlan();
-    boolean isFaster = rowCount >= Math.max(MIN_ROW_COUNT, plan.size() / MAX_ITEMSETS_PER_ROW);
-    if (!isFaster && !(prefersSize && rowCount >= MIN_ROW_COUNT)) {
+    if (rowCount < MIN_ROW_COUNT) {
       return null;
     }
     Set<long[]> bases = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<Plan> versions = Collections.newSetFromMap(new IdentityHashMap<>());
-    long unpackedBytes = 0;
+    long freeBytes = maxHeapBytes;
     for (PackedSnapshot packed : retained) {
       bases.add(packed.base);
       versions.add(packed.plan);
-      unpackedBytes += packed.getUnpackedBytes();
+      freeBytes -= packed.getUnpackedBytes();
     }
-    long[] base = PackedSnapshot.selectBase(snapshot, bases);
-    if (!isFaster
-        && PackedSnapshot.estimateMeanBits(snapshot, base) * plan.size()
-            > (double) BITS_PER_ROW * rowCount) {
+    boolean addsVersion = versions.add(snapshot.getPlan());
+    long retainedBytes = estimateBytes(bases, versions);
+    // A snapshot of a retained version keeps nothing more reachable once it is packed.
+    if ((addsVersion ? retainedBytes : 0) > freeBytes) {
       return null;
     }
-    boolean addsBase = bases.add(base);
-    boolean addsVersion = versions.add(plan);
-    // A snapshot that adds neither keeps nothing more reachable once it is packed.
-    long retainedBytes = addsBase || addsVersion ? estimateBytes(bases, versions) : 0;
-    return unpackedBytes + retainedBytes <= maxHeapBytes ? base : null;
+    long[] closeBase = PackedSnapshot.findCloseBase(snapshot, bases);
+    if (closeBase != null) {
+      return closeBase;
+    }
+    // A base only saves bytes, so it leaves a third of the budget to later plans.
+    long[] estimates = snapshot.getColumns().getFirst();
+    return retainedBytes + (long) Long.BYTES * estimates.length <= freeBytes / 3 * 2
+        ? estimates
+        : PackedSnapshot.NO_BASE;
   }
 
   private static long estimateBytes(Set<long[]> bases, Set<Plan> versions) {

@@ -91,9 +91,7 @@ public record ResultRows(
         blockRows.add(sorted[index++] - start);
       }
       if (!blockRows.isEmpty()) {
-        parts.add(
-            ItemsetSelection.gatherRows(
-                withBlocks(List.of(block)).iterator().next(), blockRows.toIntArray()));
+        parts.add(adjustCounts(block.gatherRows(itemNames, !exact, blockRows.toIntArray())));
       }
       start += block.getRowCount();
     }

@@ -225,8 +225,8 @@ public final class ResultStore implements AutoCloseable {
             admitRows(
                 owner.clientId(),
                 sorted.countUnstoredRows(rowCount) + listing.extraIndexes().length);
-        startPacking(sorted, snapshot, rowCount, executor);
       }
+      startPacking(sorted, listing, id == null ? 0 : rowCount, executor);
       sorted.retainRows(snapshot, listing.minEstimate(), executor);
       var rows =
           new ResultRows(
@@ -492,33 +492,34 @@ public final class ResultStore implements AutoCloseable {
     return referenceCounts.containsKey(sorted.getStorages().getFirst());
   }
 
-  /** Packs {@code snapshot} without delaying its answer, if that is cheaper than its rows. */
+  /** Packs the rows of {@code listing} without delaying its answer, unless they must be stored. */
   private void startPacking(
-      SortedSnapshot sorted, CountSnapshot snapshot, int rowCount, Executor executor) {
-    PackedSnapshot packed;
+      SortedSnapshot sorted, ItemsetListing listing, int retainedRowCount, Executor executor) {
+    Runnable packing;
     synchronized (this) {
       long[] base =
           sorted.getPacked() != null
               ? null
-              : new PackingBudget(
-                      budget.memoryBytes / PACKING_BUDGET_DIVISOR,
-                      getResidentBytes() > budget.memoryBytes / 4)
+              : new PackingBudget(budget.memoryBytes / PACKING_BUDGET_DIVISOR)
                   .findBase(
-                      snapshot,
-                      rowCount,
+                      listing.snapshot(),
+                      retainedRowCount,
                       packedSnapshots.stream()
                           .map(other -> requireNonNull(other.getPacked()))
                           .toList());
-      if (base == null) {
+      if (base != null) {
+        sorted.deferRows(listing.snapshot(), base);
+        packedSnapshots.add(sorted);
+      }
+      packing = sorted.addListing(listing);
+      if (packing == null) {
         return;
       }
-      packed = sorted.deferRows(snapshot, base);
-      packedSnapshots.add(sorted);
       addReferences(sorted.getStorages(), 1);
     }
     executor.execute(() -> {
       try {
-        packed.packColumns();
+        packing.run();
       } finally {
         addReferences(sorted.getStorages(), -1);
       }

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.results;
 
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemsetSelection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,15 @@ record RowBlock(BlockSource storage, int blockIndex, int fromRow, int toRow) {
   }
 
   ItemsetTable readRows(String[] itemNames, boolean withBounds) {
+    return storage.expandRows(decodeRows(itemNames, withBounds));
+  }
+
+  /** Reads only {@code rows}, which count from {@code fromRow}. */
+  ItemsetTable gatherRows(String[] itemNames, boolean withBounds, int[] rows) {
+    return storage.expandRows(ItemsetSelection.gatherRows(decodeRows(itemNames, withBounds), rows));
+  }
+
+  private ItemsetTable decodeRows(String[] itemNames, boolean withBounds) {
     return Tables.sliceRows(
         BlockCodec.decodeBlock(storage.readBlock(blockIndex), itemNames, withBounds),
         fromRow,

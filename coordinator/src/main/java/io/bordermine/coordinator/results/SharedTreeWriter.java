@@ -30,13 +30,16 @@ public final class SharedTreeWriter {
 
   private record Key(ResultRows rows, long unlistedUpperBound) {}
 
-  private final AsyncCache<Key, List<CompletableFuture<byte[]>>> messages;
+  /** The parts are the messages after the schema. */
+  private record EncodedTree(TreeEncoder encoder, List<CompletableFuture<byte[]>> parts) {}
+
+  private final AsyncCache<Key, EncodedTree> trees;
 
   public SharedTreeWriter(long cacheBytes) {
-    messages =
+    trees =
         Caffeine.newBuilder()
             .maximumWeight(cacheBytes)
-            .weigher((Key key, List<CompletableFuture<byte[]>> _) ->
+            .weigher((Key key, EncodedTree _) ->
                 Math.clamp(estimateBytes(key.rows()), 0, Integer.MAX_VALUE))
             .expireAfterWrite(LIFETIME)
             .scheduler(Scheduler.systemScheduler())
@@ -59,40 +62,38 @@ public final class SharedTreeWriter {
       throws IOException {
     ResultRows rows = result.rows();
     var key = new Key(rows, rows.exact() ? 0 : result.unlistedUpperBound());
-    var created = new CompletableFuture<List<CompletableFuture<byte[]>>>();
-    var existing = messages.asMap().putIfAbsent(key, created);
+    var created = new CompletableFuture<EncodedTree>();
+    var existing = trees.asMap().putIfAbsent(key, created);
     // The failure of another download may concern only its client.
-    List<CompletableFuture<byte[]>> parts = existing == null ? null : existing.join();
-    if (parts == null) {
+    EncodedTree tree = existing == null ? null : existing.join();
+    if (tree == null) {
       try {
-        parts = startEncoding(builder.get(), key, executor);
+        tree = startEncoding(builder.get(), key, executor);
       } finally {
         // The cache removes a future that completes with null.
-        created.complete(parts);
+        created.complete(tree);
       }
     }
-    output.write(TreeEncoder.encodeSchema(rows.exact(), metadata));
-    for (CompletableFuture<byte[]> part : parts) {
+    output.write(tree.encoder().encodeSchema(metadata));
+    for (CompletableFuture<byte[]> part : tree.parts()) {
       output.write(part.join());
     }
     ArrowMessages.writeEndOfStream(output);
   }
 
   /** Each batch starts after an earlier one, so that a large tree does not fill the queue. */
-  private static List<CompletableFuture<byte[]>> startEncoding(
-      ItemsetTree tree, Key key, Executor executor) {
+  private static EncodedTree startEncoding(ItemsetTree tree, Key key, Executor executor) {
+    String[] itemNames = tree.getItemNames();
+    var encoder = new TreeEncoder(key.rows().exact(), itemNames.length, key.unlistedUpperBound());
     List<CompletableFuture<byte[]>> parts = new ArrayList<>();
-    parts.add(CompletableFuture.completedFuture(TreeEncoder.encodeItems(tree.getItemNames())));
+    parts.add(CompletableFuture.completedFuture(TreeEncoder.encodeItems(itemNames)));
     for (int index = 0; index < tree.getBatchCount(); index++) {
       int batchIndex = index;
       parts.add(
           parts
               .get(Math.max(0, parts.size() - Pipeline.WINDOW_SIZE))
-              .thenApplyAsync(
-                  _ ->
-                      TreeEncoder.encodeBatch(tree.readBatch(batchIndex), key.unlistedUpperBound()),
-                  executor));
+              .thenApplyAsync(_ -> encoder.encodeBatch(tree.readBatch(batchIndex)), executor));
     }
-    return parts;
+    return new EncodedTree(encoder, parts);
   }
 }

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.results;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ final class SortedSnapshot {
   private final ReentrantLock writeLock = new ReentrantLock();
   private volatile StoredRows stored = StoredRows.NONE;
   private volatile @Nullable PackedSnapshot packed;
+
+  /** No result has a row with a lower estimate. The store's lock guards it. */
+  private long lowestEstimate = Long.MAX_VALUE;
 
   /** All rows with at least {@code minEstimate}. */
   private record StoredRows(List<RowBlock> blocks, int rowCount, long minEstimate) {
@@ -102,11 +107,19 @@ final class SortedSnapshot {
     return packed;
   }
 
-  /** Returns a copy of {@code snapshot} that the caller must pack. Call it at most once. */
-  PackedSnapshot deferRows(CountSnapshot snapshot, long[] base) {
-    var created = new PackedSnapshot(snapshot, base, countStorage);
-    packed = created;
-    return created;
+  /** From now on, rows are stored when they are read. {@link #addListing} must follow. */
+  void deferRows(CountSnapshot snapshot, long[] base) {
+    packed = new PackedSnapshot(snapshot, base, countStorage);
+  }
+
+  /** Returns a task that the caller must run, if the rows are deferred and some are not packed. */
+  @Nullable Runnable addListing(ItemsetListing listing) {
+    lowestEstimate = Math.min(lowestEstimate, listing.minEstimate());
+    for (int index : listing.extraIndexes()) {
+      lowestEstimate = Math.min(lowestEstimate, listing.snapshot().getEstimate(index));
+    }
+    PackedSnapshot current = packed;
+    return current == null ? null : current.addBand(listing.snapshot(), lowestEstimate);
   }
 
   /** Stores the rows with at least {@code minEstimate}, unless they can be stored later. */
@@ -140,6 +153,22 @@ final class SortedSnapshot {
         executor);
   }
 
+  /** Leaves the items to the reader, because a packed snapshot has its plan anyway. */
+  private List<RowBlock> storeIndexes(CountSnapshot snapshot, int[] indexes, Executor executor) {
+    var source = new PlanIndexBlocks(rowStorage, snapshot.getPlan(), includedItems);
+    RowBlock.RowSource rows =
+        (from, to) -> {
+          int[] slice = Arrays.copyOfRange(indexes, from, to);
+          long[] counts = snapshot.gatherEstimates(slice);
+          int[] offsets = IntStream.rangeClosed(0, slice.length).toArray();
+          return new ItemsetTable(
+              getItemNames(), offsets, slice, counts, snapshot.gatherBounds(slice, counts));
+        };
+    return RowBlock.storeRows(indexes.length, rows, rowStorage, executor).stream()
+        .map(block -> new RowBlock(source, block.blockIndex(), block.fromRow(), block.toRow()))
+        .toList();
+  }
+
   private StoredRows appendRows(CountSnapshot snapshot, long minEstimate, Executor executor) {
     writeLock.lock();
     try {
@@ -151,7 +180,10 @@ final class SortedSnapshot {
                     () -> snapshot.selectIndexes(minEstimate, earlier.minEstimate() - 1), executor)
                 .join();
         List<RowBlock> blocks = new ArrayList<>(earlier.blocks());
-        blocks.addAll(storeItemsets(snapshot, indexes, rowStorage, executor));
+        blocks.addAll(
+            packed == null
+                ? storeItemsets(snapshot, indexes, rowStorage, executor)
+                : storeIndexes(snapshot, indexes, executor));
         stored = new StoredRows(blocks, earlier.rowCount() + indexes.length, minEstimate);
       }
       return stored;

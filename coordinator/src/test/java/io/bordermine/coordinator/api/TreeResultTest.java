@@ -187,6 +187,14 @@ final class TreeResultTest {
     assertEquals(formatSortedRows(readNdjson(converged)), formatSortedRows(readTree(converged)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Short.MAX_VALUE, Short.MAX_VALUE + 1, 70_000})
+  void itemIndexesHaveEnoughBits(int itemCount) throws Exception {
+    api.role = Token.Role.ADMINISTRATOR;
+    String path = api.createResult(createAnswer(itemCount, true));
+    assertSameTable(readNdjson(path), readTree(path));
+  }
+
   @Test
   void refusesPartsOfAResult() throws Exception {
     var listing = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 1 << 26);

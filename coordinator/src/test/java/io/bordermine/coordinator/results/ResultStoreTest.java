@@ -13,6 +13,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.core.result.ItemsetTree;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -101,6 +102,46 @@ class ResultStoreTest {
     assertTrue(byteCount > ITEM_COUNT && byteCount < 12 * ITEM_COUNT, "bytes: " + byteCount);
   }
 
+  @Test
+  void everyThresholdOfASnapshotOutlivesItAndItsRows() {
+    long[] counts = random.longs(plan.size(), -1, 1 << 20).toArray();
+    int firstBoundedIndex = ITEM_COUNT / 2;
+    long[] lower = Arrays.stream(counts).skip(firstBoundedIndex).map(count -> count / 2).toArray();
+    long[] upper = Arrays.stream(counts).skip(firstBoundedIndex).map(count -> count + 9).toArray();
+    var snapshot = new CountSnapshot(plan, counts.clone(), lower, upper, firstBoundedIndex);
+    List<Integer> expectedHashes = new ArrayList<>();
+    List<Integer> expectedTreeHashes = new ArrayList<>();
+    // The first result is stored at once, and the third adds no band.
+    for (long minCount : List.of(1_040_000, 500_000, 900_000, 2000, 0)) {
+      int[] extraIndexes =
+          minCount == 0 ? new int[0] : snapshot.selectIndexes(minCount - 900, minCount - 800);
+      var listing = new ItemsetListing(snapshot, minCount, extraIndexes, false);
+      try (var lease = addResult(expectedHashes.size(), listing)) {
+        expectedTreeHashes.add(computeTreeHash(lease));
+      }
+      expectedHashes.add(computeHash(listing.toTable()));
+    }
+    var reference = new WeakReference<>(snapshot);
+    snapshot = null;
+    while (!reference.refersTo(null)) {
+      System.gc();
+    }
+    for (int index = 0; index < expectedHashes.size(); index++) {
+      try (var lease = requireNonNull(store.findResult("r" + index))) {
+        assertEquals(expectedHashes.get(index), computeHash(lease.getResult().rows().readTable()));
+        assertEquals(expectedTreeHashes.get(index), computeTreeHash(lease));
+      }
+    }
+  }
+
+  private static int computeTreeHash(ResultStore.Lease lease) {
+    ItemsetTree tree = requireNonNull(lease.getResult().rows().findSnapshotTree());
+    return IntStream.range(0, tree.getBatchCount())
+        .mapToObj(index -> computeHash(tree.readBatch(index).toTable(tree.getItemNames())))
+        .toList()
+        .hashCode();
+  }
+
   /** Returns the resident bytes afterwards. */
   private long readAllRows(int cut, ItemsetListing listing) {
     try (var lease = addResult(cut, listing)) {
@@ -110,7 +151,7 @@ class ResultStoreTest {
   }
 
   @Test
-  void smallPartOfAPlanIsPackedOnceMemoryIsShort() {
+  void smallPartOfAPlanIsPacked() {
     long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
     int rowCount = ITEM_COUNT / 20;
     for (int cut = 0; cut < 300; cut++) {
@@ -136,7 +177,7 @@ class ResultStoreTest {
         > MEMORY_BYTES / 3) {
       System.gc();
     }
-    assertTrue(store.getResidentBytes() > 10L * ITEM_COUNT, "the later results are stored as rows");
+    assertTrue(store.getResidentBytes() > 10L * ITEM_COUNT, "the later results have no base");
   }
 
   private ItemsetListing createListing(long[] counts, boolean exact) {

@@ -19,10 +19,10 @@ public final class SnapshotTree implements ItemsetTree {
   private final boolean exact;
   private final UnaryOperator<ItemsetTable> boundsMapper;
 
-  /** A bit for the root, for each listed itemset and for each of their ancestors. */
+  /** A bit for each listed itemset and for each of their ancestors. */
   private final long[] words;
 
-  /** The row of the first bit of each word. That of the root is {@link TreeRows#NO_PARENT}. */
+  /** The row of the first bit of each word. */
   private final int[] firstRows;
 
   private final BitSet unlistedIndexes = new BitSet();
@@ -39,8 +39,7 @@ public final class SnapshotTree implements ItemsetTree {
     snapshot = listing.snapshot();
     plan = snapshot.getPlan();
     exact = listing.exact();
-    words = snapshot.selectBits(listing.minEstimate());
-    words[0] |= 1L << Plan.ROOT;
+    words = snapshot.selectItemsets(listing.minEstimate(), Long.MAX_VALUE).copyWords();
     for (int index : listing.extraIndexes()) {
       words[index >>> 6] |= 1L << index;
     }
@@ -62,7 +61,6 @@ public final class SnapshotTree implements ItemsetTree {
     }
     itemNames = names.toArray(String[]::new);
     firstRows = new int[words.length + 1];
-    firstRows[0] = TreeRows.NO_PARENT;
     for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
       firstRows[wordIndex + 1] = firstRows[wordIndex] + Long.bitCount(words[wordIndex]);
       if (wordIndex + 1 == words.length
@@ -74,21 +72,17 @@ public final class SnapshotTree implements ItemsetTree {
 
   /** Visits the bits of one word, including those that it adds, and marks their items. */
   private void addAncestors(int wordIndex, boolean[] usedItems) {
-    for (long bits = getRowBits(wordIndex); bits != 0; ) {
+    for (long bits = words[wordIndex]; bits != 0; ) {
       int index = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
       bits &= bits - 1;
       usedItems[plan.getItem(index)] = true;
       int parent = plan.getParent(index);
-      if ((words[parent >>> 6] & (1L << parent)) == 0) {
+      if ((words[parent >>> 6] & (1L << parent)) == 0 && parent != Plan.ROOT) {
         words[parent >>> 6] |= 1L << parent;
         unlistedIndexes.set(parent);
         bits |= parent >>> 6 == wordIndex ? 1L << parent : 0;
       }
     }
-  }
-
-  private long getRowBits(int wordIndex) {
-    return wordIndex == 0 ? words[0] & ~(1L << Plan.ROOT) : words[wordIndex];
   }
 
   private int getRow(int planIndex) {
@@ -110,17 +104,13 @@ public final class SnapshotTree implements ItemsetTree {
   public TreeRows readBatch(int batchIndex) {
     int startWord = batchStartWords.getInt(batchIndex);
     int endWord = batchStartWords.getInt(batchIndex + 1);
-    int firstRow = Math.max(0, firstRows[startWord]);
-    int[] indexes = new int[firstRows[endWord] - firstRow];
-    for (int wordIndex = startWord, row = 0; wordIndex < endWord; wordIndex++) {
-      for (long bits = getRowBits(wordIndex); bits != 0; bits &= bits - 1) {
-        indexes[row++] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
-      }
-    }
+    int firstRow = firstRows[startWord];
+    int[] indexes = PlanSelection.listBits(words, startWord, endWord);
     int[] parents = new int[indexes.length];
     int[] items = new int[indexes.length];
     for (int row = 0; row < indexes.length; row++) {
-      parents[row] = getRow(plan.getParent(indexes[row]));
+      int parent = plan.getParent(indexes[row]);
+      parents[row] = parent == Plan.ROOT ? TreeRows.NO_PARENT : getRow(parent);
       items[row] = itemIndexes[plan.getItem(indexes[row])];
     }
     BitSet unlistedRows = new BitSet();

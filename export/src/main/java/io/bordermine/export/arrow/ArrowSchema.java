@@ -27,8 +27,9 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
     DOUBLE,
     STRING,
     STRING_LIST,
-    /** Indexes of 32 bits into the stream's dictionary of strings. */
-    DICTIONARY_STRING
+    /** Indexes into the stream's dictionary of strings. */
+    DICTIONARY_INT16,
+    DICTIONARY_INT32
   }
 
   public record NamedType(String name, ColumnType type) {}
@@ -64,18 +65,16 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
           case DOUBLE ->
               new TypeTable(
                   Type.FloatingPoint, FloatingPoint.createFloatingPoint(builder, Precision.DOUBLE));
-          case STRING, DICTIONARY_STRING -> new TypeTable(Type.Utf8, addEmptyTable(builder));
+          case STRING, DICTIONARY_INT16, DICTIONARY_INT32 ->
+              new TypeTable(Type.Utf8, addEmptyTable(builder));
           case STRING_LIST -> new TypeTable(Type.List, addEmptyTable(builder));
         };
     int dictionary =
-        column.type() == ColumnType.DICTIONARY_STRING
-            ? DictionaryEncoding.createDictionaryEncoding(
-                builder,
-                DICTIONARY_ID,
-                Int.createInt(builder, Integer.SIZE, true),
-                false,
-                DictionaryKind.DenseArray)
-            : 0;
+        switch (column.type()) {
+          case DICTIONARY_INT16 -> addDictionaryEncoding(builder, Short.SIZE);
+          case DICTIONARY_INT32 -> addDictionaryEncoding(builder, Integer.SIZE);
+          default -> 0;
+        };
     int[] children =
         column.type() == ColumnType.STRING_LIST
             ? new int[] {addField(builder, new NamedType("element", ColumnType.STRING))}
@@ -89,6 +88,15 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
         dictionary,
         Field.createChildrenVector(builder, children),
         0);
+  }
+
+  private static int addDictionaryEncoding(FlatBufferBuilder builder, int indexBits) {
+    return DictionaryEncoding.createDictionaryEncoding(
+        builder,
+        DICTIONARY_ID,
+        Int.createInt(builder, indexBits, true),
+        false,
+        DictionaryKind.DenseArray);
   }
 
   private static int addEmptyTable(FlatBufferBuilder builder) {

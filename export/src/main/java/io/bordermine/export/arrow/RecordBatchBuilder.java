@@ -2,7 +2,7 @@ package io.bordermine.export.arrow;
 
 import static io.bordermine.export.arrow.ArrowMessages.encodeBytes;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.flatbuffers.FlatBufferBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +20,10 @@ import org.apache.arrow.flatbuf.RecordBatch;
 /** Compresses the columns of one batch, which are added in the order of the schema. */
 public final class RecordBatchBuilder {
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int DEFAULT_HASH_LOG = 0;
+
+  /** The smallest table. In counts, a distant match costs more bits than it saves. */
+  private static final int COUNT_HASH_LOG = 6;
 
   private record Extent(int offset, int length) {}
 
@@ -38,6 +42,17 @@ public final class RecordBatchBuilder {
     addBuffer(Arrays.copyOf(values.toByteArray(), Math.ceilDiv(rowCount, Byte.SIZE)));
   }
 
+  /** Takes values that fit in 16 bits. */
+  public void addShorts(int[] values) {
+    addNode(rowCount);
+    short[] narrowed = new short[values.length];
+    for (int index = 0; index < values.length; index++) {
+      narrowed[index] = (short) values[index];
+    }
+    addBuffer(
+        encodeBytes(Short.BYTES * values.length, bytes -> bytes.asShortBuffer().put(narrowed)));
+  }
+
   public void addInts(int[] values) {
     addNode(rowCount);
     addIntBuffer(values);
@@ -45,7 +60,9 @@ public final class RecordBatchBuilder {
 
   public void addLongs(long[] values) {
     addNode(rowCount);
-    addBuffer(encodeBytes(Long.BYTES * values.length, bytes -> bytes.asLongBuffer().put(values)));
+    addBuffer(
+        encodeBytes(Long.BYTES * values.length, bytes -> bytes.asLongBuffer().put(values)),
+        COUNT_HASH_LOG);
   }
 
   /** Adds several columns, of which equal ones refer to the same bytes of the body. */
@@ -114,9 +131,16 @@ public final class RecordBatchBuilder {
     addBuffer(encodeBytes(Integer.BYTES * values.length, bytes -> bytes.asIntBuffer().put(values)));
   }
 
-  /** A compressed buffer starts with its uncompressed length. */
   private void addBuffer(byte[] bytes) {
-    byte[] frame = Zstd.compress(bytes, COMPRESSION_LEVEL);
+    addBuffer(bytes, DEFAULT_HASH_LOG);
+  }
+
+  /** A compressed buffer starts with its uncompressed length. */
+  private void addBuffer(byte[] bytes, int hashLog) {
+    byte[] frame;
+    try (var compressor = new ZstdCompressCtx()) {
+      frame = compressor.setLevel(COMPRESSION_LEVEL).setHashLog(hashLog).compress(bytes);
+    }
     byte[] part =
         encodeBytes(Long.BYTES + frame.length, buffer -> buffer.putLong(bytes.length).put(frame));
     buffers.add(new Extent(bodyLength, part.length));
