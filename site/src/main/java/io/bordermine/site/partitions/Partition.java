@@ -245,6 +245,7 @@ final class Partition {
       }
       return;
     }
+    dayRule = selectLater(dayRule, fields.hasDayRule() ? fields.getDayRule() : null);
     hasStoredBaskets |= insert.summary().getStoredCount() > 0;
     hasLoad |=
         fields.getOrigin() == Origin.ORIGIN_LOAD || fields.getOrigin() == Origin.ORIGIN_CLAIM;
