@@ -29,7 +29,7 @@ final class EarlyPolls {
   private static final double MIN_TARGET = 0.01;
 
   /** Slower items are left to the margin. */
-  private static final double MIN_RATE = 0.05 / TRIGGER_SECONDS;
+  static final double MIN_RATE = 0.05 / TRIGGER_SECONDS;
 
   /** More itemsets than this come from dense data, where polling early would multiply the plan. */
   private static final int MAX_ITEMSET_COUNT = 50_000;

@@ -3,12 +3,14 @@ package io.bordermine.coordinator.engine.counts;
 import io.bordermine.core.plan.Plan;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** How fast the supports of a tier's single items rise, from samples of its counts. Immutable. */
 public final class ItemTrend {
-  public static final ItemTrend UNKNOWN = new ItemTrend(null, null, null);
+  public static final ItemTrend UNKNOWN = new ItemTrend(null, null, null, null);
 
   /** A rate is measured over one to two such periods, which smooths the arrival of batches. */
   private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(5);
@@ -16,9 +18,18 @@ public final class ItemTrend {
   /** A larger relative change of the window is a bulk load, which does not go on at its rate. */
   private static final double MAX_WINDOW_CHANGE = 0.25;
 
+  /**
+   * Shares are measured over at least this time, which is short because a launch starts abruptly.
+   */
+  private static final Duration MIN_SHARE_PERIOD = Duration.ofMillis(500);
+
+  /** Lower shares are not stored. */
+  private static final double MIN_SHARE = 0.001;
+
   private final @Nullable Sample baseline;
   private final @Nullable Sample nextBaseline;
   private final @Nullable Sample current;
+  private final @Nullable Arrivals arrivals;
 
   /**
    * The supports at one time.
@@ -30,16 +41,32 @@ public final class ItemTrend {
   private record Sample(
       long timeNanos,
       double basketCount,
+      long insertedCount,
       double[] tracked,
       Map<String, Double> named,
       double quota) {
     double getCap(String name) {
       return named.getOrDefault(name, quota);
     }
+
+    double getSupportOrCap(int item, String name) {
+      return item < tracked.length ? tracked[item] : getCap(name);
+    }
   }
 
+  /**
+   * The baskets that were inserted shortly before the sample {@code end}.
+   *
+   * @param shares by item name, the fraction of those baskets that have the item
+   */
+  private record Arrivals(Sample end, double basketsPerSecond, Map<String, Double> shares) {}
+
   private ItemTrend(
-      @Nullable Sample baseline, @Nullable Sample nextBaseline, @Nullable Sample current) {
+      @Nullable Sample baseline,
+      @Nullable Sample nextBaseline,
+      @Nullable Sample current,
+      @Nullable Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.baseline = baseline;
     this.nextBaseline = nextBaseline;
     this.current = current;
@@ -64,11 +91,67 @@ public final class ItemTrend {
         .forEach((name, cap) -> named.put(name, cap / basketCount));
     Sample sample =
         new Sample(
-            timeNanos, basketCount, tracked, named, layout.getPresentQuotaSum() / basketCount);
+            timeNanos,
+            basketCount,
+            layout.countInsertedBaskets(),
+            tracked,
+            named,
+            layout.getPresentQuotaSum() / basketCount);
+    Arrivals latest = measureArrivals(sample, plan.getItemNames());
     if (nextBaseline == null || timeNanos - nextBaseline.timeNanos() > SAMPLE_PERIOD.toNanos()) {
-      return new ItemTrend(nextBaseline, sample, sample);
+      return new ItemTrend(nextBaseline, sample, sample, latest);
     }
-    return new ItemTrend(baseline == null ? nextBaseline : baseline, nextBaseline, sample);
+    return new ItemTrend(baseline == null ? nextBaseline : baseline, nextBaseline, sample, latest);
+  }
+
+  private Arrivals measureArrivals(Sample to, List<String> itemNames) {
+    if (arrivals == null || isBulkLoad(arrivals.end(), to)) {
+      return new Arrivals(to, 0, Map.of());
+    }
+    Sample from = arrivals.end();
+    long insertedCount = to.insertedCount() - from.insertedCount();
+    if (insertedCount == 0 || to.timeNanos() - from.timeNanos() < MIN_SHARE_PERIOD.toNanos()) {
+      return arrivals;
+    }
+    DoubleBinaryOperator computeShare =
+        (earlier, later) ->
+            Math.min(1, (later * to.basketCount() - earlier * from.basketCount()) / insertedCount);
+    Map<String, Double> shares = new HashMap<>();
+    to.named()
+        .forEach(
+            (name, cap) -> shares.put(name, computeShare.applyAsDouble(from.getCap(name), cap)));
+    for (int item = 0; item < to.tracked().length; item++) {
+      String name = itemNames.get(item);
+      double share =
+          computeShare.applyAsDouble(from.getSupportOrCap(item, name), to.tracked()[item]);
+      if (item >= from.tracked().length) {
+        // The earlier cap was above the count, so their difference hides a part of the increase.
+        shares.put(name, Math.max(share, getArrivalShare(name)));
+      } else if (share >= MIN_SHARE) {
+        shares.put(name, share);
+      }
+    }
+    shares.values().removeIf(share -> share < MIN_SHARE);
+    return new Arrivals(to, Math.max(0, insertedCount) / computeSeconds(from, to), shares);
+  }
+
+  /**
+   * Returns the fraction of the latest baskets that have the item, or 0 if it is small or unknown.
+   */
+  public double getArrivalShare(String name) {
+    return arrivals == null ? 0 : arrivals.shares().getOrDefault(name, 0.0);
+  }
+
+  public double getBasketsPerSecond() {
+    return arrivals == null ? 0 : arrivals.basketsPerSecond();
+  }
+
+  /**
+   * Returns whether the item with id {@code item}, in the plan or in its next step, is polled
+   * early.
+   */
+  public boolean isRising(int item, String name) {
+    return computeRate(item, name) >= EarlyPolls.MIN_RATE;
   }
 
   /** Returns the number of items whose counts the last sample has. */
@@ -76,27 +159,34 @@ public final class ItemTrend {
     return current == null ? 0 : current.tracked().length;
   }
 
-  /** Returns the relative increase a second of the tracked {@code item}. */
-  double computeRate(int item, String name) {
-    if (baseline == null || current == null) {
-      return 0;
-    }
-    double earlier =
-        item < baseline.tracked().length ? baseline.tracked()[item] : baseline.getCap(name);
-    return computeRate(earlier, current.tracked()[item], baseline, current);
-  }
-
-  /** Returns the same for the cap of an untracked item. */
-  double computeRate(String name) {
+  /** Returns the relative increase a second of {@code item}, or of its cap if it is not tracked. */
+  public double computeRate(int item, String name) {
     return baseline == null || current == null
         ? 0
-        : computeRate(baseline.getCap(name), current.getCap(name), baseline, current);
+        : computeRate(
+            baseline.getSupportOrCap(item, name),
+            current.getSupportOrCap(item, name),
+            baseline,
+            current);
+  }
+
+  /** Returns the same for an item that has no id yet. */
+  double computeRate(String name) {
+    return computeRate(Integer.MAX_VALUE, name);
   }
 
   private static double computeRate(double earlier, double later, Sample from, Sample to) {
-    // One batch must not count as a high rate merely because two samples were close together.
-    double seconds = Math.max(1, (to.timeNanos() - from.timeNanos()) / 1e9);
-    boolean isBulkLoad = Math.abs(to.basketCount() / from.basketCount() - 1) > MAX_WINDOW_CHANGE;
-    return later <= earlier || isBulkLoad ? 0 : (later - earlier) / later / seconds;
+    return later <= earlier || isBulkLoad(from, to)
+        ? 0
+        : (later - earlier) / later / computeSeconds(from, to);
+  }
+
+  /** One batch must not count as a high rate merely because two samples were close together. */
+  private static double computeSeconds(Sample from, Sample to) {
+    return Math.max(1, (to.timeNanos() - from.timeNanos()) / 1e9);
+  }
+
+  private static boolean isBulkLoad(Sample from, Sample to) {
+    return Math.abs(to.basketCount() / from.basketCount() - 1) > MAX_WINDOW_CHANGE;
   }
 }

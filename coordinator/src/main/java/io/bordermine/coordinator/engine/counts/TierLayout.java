@@ -32,6 +32,11 @@ public record TierLayout(
     return cut.positions().values().stream().mapToLong(SitePosition::expiredBaskets).sum();
   }
 
+  /** Returns the same for the inserted baskets. */
+  long countInsertedBaskets() {
+    return cut.positions().values().stream().mapToLong(SitePosition::insertedBaskets).sum();
+  }
+
   /** Returns the quotas of the sites that have the settled version or the newest. */
   public long getPresentQuotaSum() {
     return quotaSum - absent.getQuotaSum();

@@ -5,12 +5,14 @@ import io.bordermine.coordinator.engine.contributions.Contribution;
 import io.bordermine.coordinator.engine.contributions.Priority;
 import io.bordermine.coordinator.engine.contributions.SiteAdvancer;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
+import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ItemTrend;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
+import io.bordermine.coordinator.engine.prediction.NewItemPrediction;
 import io.bordermine.coordinator.engine.prediction.Prediction;
 import io.bordermine.coordinator.engine.prediction.Speculation;
 import io.bordermine.coordinator.engine.prediction.SupersetPrediction;
@@ -234,18 +236,43 @@ public final class Growth {
           } else if (maxExpansions < MAX_EXPANSIONS) {
             prepareStep(step::delta);
           } else {
-            long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
-            Supplier<PlanDelta> planner =
-                () -> SupersetPrediction.extendStep(outcome.snapshot(), step, maxPlanSize);
-            if (strategy.skipsPreparation()
-                && step.delta().expandedIndexes().length
-                    <= context.settings().maxReportedCandidates() / MAX_USUAL_CANDIDATES) {
-              takeStep(planner, NO_ESTIMATES);
-            } else {
-              prepareStep(planner);
-            }
+            pollCandidates(outcome, step, goal, strategy);
           }
         });
+  }
+
+  private void pollCandidates(
+      Outcome outcome, StepPlanner.Step step, StepPlanner.Goal goal, StepStrategy strategy) {
+    TierSnapshot snapshot = outcome.snapshot();
+    ItemTrend trend = outcome.statistics().trend();
+    long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
+    extendPlan(
+        () ->
+            NewItemPrediction.extendStep(
+                snapshot,
+                SupersetPrediction.extendStep(snapshot, step, maxPlanSize),
+                trend,
+                Floor.toCount(goal.support(), snapshot.getLayout().basketCount()),
+                Math.min(maxPlanSize, goal.siteCapacity())),
+        (plan, delta) -> {
+          // The sites count a new item's itemsets in their newest batches, which delays no refresh.
+          boolean skipsPreparation =
+              strategy.skipsPreparation()
+                  ? isUsualSize(step.delta())
+                  : isUsualSize(delta)
+                      && plan.getPlan().size() <= goal.siteCapacity()
+                      && NewItemPrediction.hasOnlyRisingItemsets(plan.getPlan(), delta, trend);
+          if (skipsPreparation) {
+            startVersion(plan, NO_ESTIMATES, Optional.empty());
+          } else {
+            startPreparation(plan, delta);
+          }
+        });
+  }
+
+  private boolean isUsualSize(PlanDelta delta) {
+    return delta.expandedIndexes().length
+        <= context.settings().maxReportedCandidates() / MAX_USUAL_CANDIDATES;
   }
 
   private <T> void continueWith(CompletableFuture<T> future, Consumer<T> action) {
@@ -347,40 +374,40 @@ public final class Growth {
   }
 
   private void prepareStep(Supplier<PlanDelta> planner) {
-    extendPlan(
-        planner,
-        (plan, delta) -> {
-          PlanVersion base = counts.getSettled();
-          AdvanceTask.Builder task =
-              AdvanceTask.newBuilder()
-                  .setBaseVersion(base.id())
-                  .setPlanVersion(plan.getVersion().id())
-                  .addAllDeltas(plan.getDeltasAfter(base))
-                  .setMaxExcessCount(
-                      delta.expandedIndexes().length == 0
-                          ? 0
-                          : context.settings().maxReportedCandidates())
-                  .setPrepareOnly(true);
-          Call call =
-              dispatcher.createCall(
-                  priority.createRequest().setAdvance(task),
-                  advancer.getScanRouting(),
-                  new PreparationHandler(delta.expandedIndexes().length));
-          counts
-              .getContributions()
-              .forEach((site, contribution) -> {
-                if (!base.isEmpty()
-                    && contribution.getSummedState().version().equals(base)
-                    && !site.isUnreachable()) {
-                  call.addSite(
-                      site,
-                      contribution.state().position(),
-                      advancer.selectTarget(site, contribution).getPosition());
-                }
-              });
-          call.start();
-          phase = new Preparing(plan, call, createBarrier(call::isPending, 0));
+    extendPlan(planner, this::startPreparation);
+  }
+
+  private void startPreparation(SharedPlan plan, PlanDelta delta) {
+    PlanVersion base = counts.getSettled();
+    AdvanceTask.Builder task =
+        AdvanceTask.newBuilder()
+            .setBaseVersion(base.id())
+            .setPlanVersion(plan.getVersion().id())
+            .addAllDeltas(plan.getDeltasAfter(base))
+            .setMaxExcessCount(
+                delta.expandedIndexes().length == 0
+                    ? 0
+                    : context.settings().maxReportedCandidates())
+            .setPrepareOnly(true);
+    Call call =
+        dispatcher.createCall(
+            priority.createRequest().setAdvance(task),
+            advancer.getScanRouting(),
+            new PreparationHandler(delta.expandedIndexes().length));
+    counts
+        .getContributions()
+        .forEach((site, contribution) -> {
+          if (!base.isEmpty()
+              && contribution.getSummedState().version().equals(base)
+              && !site.isUnreachable()) {
+            call.addSite(
+                site,
+                contribution.state().position(),
+                advancer.selectTarget(site, contribution).getPosition());
+          }
         });
+    call.start();
+    phase = new Preparing(plan, call, createBarrier(call::isPending, 0));
   }
 
   private final class PreparationHandler implements Call.Handler {

@@ -28,9 +28,10 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
                     && statistics
                         .filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support())
                         .isPresent());
-    return tier.failure() == null
-            && (needsMargin || statistics.filter(TierStatistics::hasEarlyPolls).isPresent())
-        ? Optional.of(new TierAction.GrowInBackground(tier.id(), needsMargin))
+    // A margin would make the sites read their whole windows, so the rising items go first.
+    boolean hasEarlyPolls = statistics.filter(TierStatistics::hasEarlyPolls).isPresent();
+    return tier.failure() == null && (needsMargin || hasEarlyPolls)
+        ? Optional.of(new TierAction.GrowInBackground(tier.id(), !hasEarlyPolls))
         : Optional.empty();
   }
 

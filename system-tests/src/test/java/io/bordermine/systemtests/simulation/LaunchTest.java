@@ -1,0 +1,203 @@
+package io.bordermine.systemtests.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.Progress;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.Threshold;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.workload.generator.Baskets;
+import io.bordermine.workload.generator.BatchKey;
+import io.bordermine.workload.generator.Chain;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A tier grows for items that are new in the arriving baskets. */
+@Tag("slow")
+class LaunchTest extends SimulatedClusterTest {
+  private static final int SITE_COUNT = 12;
+  private static final int BASKET_COUNT = 240_000;
+  private static final String SUPPORT = "0.15%";
+  private static final int COMMIT_INTERVAL_COUNT = 76;
+  private static final Duration COMMIT_PERIOD = Duration.ofSeconds(4);
+  private static final int ROUND_COUNT = 12;
+  private static final String STEPS = "bordermine.expansion.steps";
+  private static final String POLLS = "bordermine.polled.itemsets";
+
+  private final List<Long> waitsMillis = new ArrayList<>();
+  private final Set<Integer> blockedQueries = new TreeSet<>();
+
+  @Test
+  void oneRequestToEachSiteTracksANewItemWithItsFutureSupersets() {
+    startCluster(3);
+    insertAtEverySite("2000x tea jam / 2000x rye");
+    client.queryCounts("2%");
+    List<AdvanceTask> steps = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addTap(message -> {
+          if (message.service().equals(Uplink.SERVICE) && message.target().startsWith("site-")) {
+            AdvanceTask task =
+                assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
+                    .getRequest()
+                    .getAdvance();
+            if (task.getBaseVersion() != task.getPlanVersion()) {
+              steps.add(task);
+            }
+          }
+        });
+
+    for (int second = 0; second < 20; second++) {
+      insertAtEverySite(second < 3 ? "20x rye" : "10x oil tea jam / 10x oil rye");
+      runSeconds(1);
+    }
+
+    Map<String, Long> counts = client.queryCounts("2%");
+    assertEquals(510, counts.get("jam oil tea"));
+    assertEquals(510, counts.get("oil rye"));
+    assertEquals(
+        List.of(false, false, false), steps.stream().map(AdvanceTask::getPrepareOnly).toList());
+  }
+
+  /**
+   * As in the deep tier of the compressed day, one new item reaches the threshold within two
+   * seconds, and 1,500 others follow. One site is off, and one counts slowly.
+   */
+  @Test
+  void stepsStayAheadOfTheQueries() {
+    seed = Long.getLong("firstSeed", 1);
+    var chain = new Chain(seed, SITE_COUNT, BASKET_COUNT);
+    int absentIndex = buildTier(chain);
+    long stepCount = cluster.sumCounter(STEPS);
+    long pollCount = cluster.sumCounter(POLLS);
+
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      for (int index = 0; index < SITE_COUNT; index++) {
+        if (index != absentIndex) {
+          int firstInterval = Chain.WINDOW_INTERVALS + round * COMMIT_INTERVAL_COUNT;
+          var key =
+              new BatchKey(BatchKey.Kind.RELEASE, index, firstInterval, COMMIT_INTERVAL_COUNT);
+          SimulatedCluster.Site site = cluster.sites.get(index);
+          var _ =
+              client.sendWrite(site, client.createBatch(site, generateBaskets(chain, key)), true);
+        }
+        sendTimedQuery();
+        cluster.simulation.runFor(COMMIT_PERIOD.dividedBy(SITE_COUNT));
+      }
+    }
+    cluster.simulation.waitUntil(() -> !waitsMillis.contains(-1L), SimulatedCluster.TIMEOUT);
+
+    String summary =
+        "%d steps, %d polls; %d of %d waits above 2 s; mean %.0f ms; blocked: %s"
+            .formatted(
+                cluster.sumCounter(STEPS) - stepCount,
+                cluster.sumCounter(POLLS) - pollCount,
+                waitsMillis.stream().filter(wait -> wait > 2000).count(),
+                waitsMillis.size(),
+                waitsMillis.stream().mapToLong(Long::longValue).average().orElseThrow(),
+                blockedQueries.stream()
+                    .map(index -> index + ":" + waitsMillis.get(index))
+                    .toList());
+    System.out.println(summary);
+    assertTrue(blockedQueries.size() <= waitsMillis.size() / 8, summary);
+    client.runUntilConverged(
+        Threshold.parseSupport(SUPPORT), QueryEngine.Scope.ALL, Duration.ofSeconds(10));
+  }
+
+  /** Returns the index of the site that is off, which is the smallest. */
+  private int buildTier(Chain chain) {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(SITE_COUNT)
+            .withEngine(
+                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withTuning(SimulatedTuning.createEngineTuning(1000, 1 << 20))));
+    int smallestIndex = 0;
+    for (int index = 0; index < SITE_COUNT; index++) {
+      for (BatchKey key : chain.splitHistoryByDay(index, 0)) {
+        client.insertBatch(index, generateBaskets(chain, key));
+      }
+      smallestIndex =
+          chain.getSiteSize(index) < chain.getSiteSize(smallestIndex) ? index : smallestIndex;
+    }
+    client.queryCounts(SUPPORT);
+    runSeconds(20);
+    cluster.sites.get(smallestIndex).nodes().forEach(node -> node.machine.losePower());
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(30), Duration.ofMillis(60));
+    cluster.getLeader().machine.setMaxWorkerDelay(Duration.ofMillis(100));
+    cluster
+        .sites
+        .get((smallestIndex + 1) % SITE_COUNT)
+        .nodes()
+        .forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMillis(700)));
+    runSeconds(15);
+    return smallestIndex;
+  }
+
+  private static List<List<String>> generateBaskets(Chain chain, BatchKey key) {
+    Baskets baskets = chain.generateBatch(key);
+    return IntStream.range(0, baskets.size())
+        .mapToObj(
+            index -> Arrays.stream(baskets.getBasket(index)).mapToObj(Integer::toString).toList())
+        .toList();
+  }
+
+  /** Bypasses the history, whose check would mine the window again for each query. */
+  private void sendTimedQuery() {
+    var query =
+        new QueryEngine.Query(
+            Threshold.parseSupport(SUPPORT),
+            QueryEngine.AllowLag.SLOW,
+            SimulatedCluster.TIMEOUT,
+            true,
+            true,
+            QueryEngine.Scope.ALL,
+            QueryEngine.Restriction.NONE);
+    int index = waitsMillis.size();
+    long startNanos = cluster.simulation.getNanoTime();
+    waitsMillis.add(-1L);
+    var _ =
+        cluster
+            .getLeader()
+            .getEngine()
+            .submitQuery(
+                query,
+                new QueryEngine.Listener() {
+                  @Override
+                  public void onAnswer(Answer answer) {
+                    assertTrue(answer.unlistedUpperBound() < answer.minCount());
+                    waitsMillis.set(
+                        index,
+                        Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos).toMillis());
+                  }
+
+                  @Override
+                  public void onProgress(Progress progress) {
+                    if (progress.stage() == Progress.Stage.COUNTING) {
+                      blockedQueries.add(index);
+                    }
+                  }
+
+                  @Override
+                  public void onError(BordermineException error) {
+                    fail(error);
+                  }
+                });
+  }
+}
