@@ -17,6 +17,7 @@ import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.border.PlanOperations.Advance;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -144,6 +145,7 @@ final class TaskRunner {
 
   private static Reply.Builder encodeReport(Report report, SiteRange.Builder range) {
     return Reply.newBuilder()
+        .setMaxExcessIncrease(Arrays.stream(report.excesses().values()).reduce(0, Math::max))
         .addRanges(range)
         .setCounts(VectorCodec.encode(report.counts()))
         .setExcesses(VectorCodec.encode(report.excesses()))

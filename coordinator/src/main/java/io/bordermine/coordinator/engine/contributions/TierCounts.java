@@ -45,6 +45,9 @@ public final class TierCounts {
   /** Larger steps are added at a low priority, so that builds delay no other tier's answers. */
   private static final int MAX_FOREGROUND_STEP_BYTES = 1 << 20;
 
+  /** A deep tier adds this many deferred replies in about 0.1 s. */
+  private static final int MAX_FLUSHED_REPLY_COUNT = 8;
+
   private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
 
   private static final Duration ADOPTED_REPORT_LIFETIME = Duration.ofMinutes(1);
@@ -54,6 +57,7 @@ public final class TierCounts {
   private final SearchSpace space;
   private final SumsQueue queue;
   private final AbsentSites absentSites;
+  private final DeferredExcesses deferredExcesses;
   private final Map<Site, Contribution> contributions = new LinkedHashMap<>();
   private final Executor executor;
   private Map<SiteVector, SiteReport> decodedReports = Map.of();
@@ -96,6 +100,7 @@ public final class TierCounts {
               initial.setSizeCheck(this::checkSize);
               return initial;
             }));
+    this.deferredExcesses = new DeferredExcesses(context, this::addExcesses);
     this.absentSites = new AbsentSites(context, vectors, this);
   }
 
@@ -135,7 +140,18 @@ public final class TierCounts {
     return subset;
   }
 
+  /** Makes the sums of the next operation complete, which may take seconds after an expiry. */
+  private void flushDeferredExcesses() {
+    deferredExcesses.flushReplies();
+  }
+
+  /** Returns whether {@link #copySums} would delay the tier's queries. */
+  public boolean hasManyDeferredExcesses() {
+    return deferredExcesses.getReplyCount() > MAX_FLUSHED_REPLY_COUNT;
+  }
+
   public CompletableFuture<CountSums> copySums() {
+    flushDeferredExcesses();
     return readSums(CountSums::copy);
   }
 
@@ -321,10 +337,22 @@ public final class TierCounts {
                 && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES
             ? context.runtime().backgroundWorkers()
             : executor;
+    // Only the candidates of the newest version are certain not to be tracked by any site.
+    Reply added =
+        base.equals(plan.getVersion())
+            ? deferredExcesses.deferExcesses(reply, target.getQuota())
+            : reply;
     return queue.submit(
         SumsQueue.Mode.ADD,
         sums ->
-            CompletableFuture.runAsync(() -> sums.addAdvance(tree, base, target, reply), workers));
+            CompletableFuture.runAsync(() -> sums.addAdvance(tree, base, target, added), workers));
+  }
+
+  private CompletableFuture<Void> addExcesses(Reply reply) {
+    recordChange();
+    return queue.submit(
+        SumsQueue.Mode.ADD,
+        sums -> CompletableFuture.runAsync(() -> sums.addEncoded(reply), executor));
   }
 
   /** Adds what {@code decoder} returns on a worker. */
@@ -337,6 +365,7 @@ public final class TierCounts {
 
   /** Lets the sites move to {@code successor}, which extends the settled version by one delta. */
   public void startVersion(SharedPlan successor) {
+    flushDeferredExcesses();
     plan = successor;
     planSize = successor.getPlan().size();
     changedSites.addAll(contributions.keySet());
@@ -428,11 +457,13 @@ public final class TierCounts {
   private CompletableFuture<TierSnapshot> queueSnapshot() {
     if (snapshot == null) {
       CompletableFuture<TierLayout> layout = describeLayout();
+      long deferredIncrease = deferredExcesses.getMaxIncrease();
       snapshot =
           queue.submit(
               SumsQueue.Mode.READ,
               sums ->
-                  layout.thenApplyAsync(described -> new TierSnapshot(sums, described), executor));
+                  layout.thenApplyAsync(
+                      described -> new TierSnapshot(sums, described, deferredIncrease), executor));
       lastQueuedSnapshot = snapshot;
       long takenStructure = structureRevision;
       context
@@ -466,12 +497,19 @@ public final class TierCounts {
     return takeSnapshot();
   }
 
-  /** Runs {@code inspector} on a worker, with the sums and their snapshot. */
-  public <T> CompletableFuture<T> inspect(BiFunction<CountSums, TierSnapshot, T> inspector) {
+  /**
+   * Runs {@code inspector} on a worker, with the sums and their snapshot. They include the deferred
+   * excesses only if {@code flushes}.
+   */
+  public <T> CompletableFuture<T> inspect(
+      boolean flushes, BiFunction<CountSums, TierSnapshot, T> inspector) {
     // A read that waited for the bounds in the queue would delay all replies behind it.
     return continueAfter(
         prepareAbsentBounds(),
         () -> {
+          if (flushes) {
+            flushDeferredExcesses();
+          }
           CompletableFuture<TierSnapshot> current = queueSnapshot();
           return queue.submit(
               SumsQueue.Mode.READ,

@@ -20,21 +20,29 @@ public final class TierSnapshot {
   private final CountSnapshot counts;
   private final long untrackedBound;
   private final long pollableBound;
+  private final long deferredIncrease;
   private long uncertainBound;
 
   public TierSnapshot(CountSums sums, TierLayout layout) {
+    this(sums, layout, 0);
+  }
+
+  /** No candidate's excess exceeds its value in {@code sums} by more than {@code increase}. */
+  public TierSnapshot(CountSums sums, TierLayout layout, long increase) {
     this.layout = layout;
+    deferredIncrease = increase;
     counts = copyCounts(sums);
-    untrackedBound = CandidateSearch.createSound(sums, this).computeBound();
+    untrackedBound = CandidateSearch.createSound(sums, this).computeBound() + increase;
     pollableBound =
         layout.hasAbsentBaskets()
-            ? CandidateSearch.createWithoutWidths(sums, this).computeBound()
+            ? CandidateSearch.createWithoutWidths(sums, this).computeBound() + increase
             : untrackedBound;
   }
 
   /** Widens {@code rounded}, whose totals have the given errors. */
   public TierSnapshot(TierSnapshot rounded, IntToLongFunction maxErrors, long untrackedBound) {
     layout = rounded.layout;
+    deferredIncrease = 0;
     long[] estimates = rounded.counts.getColumns().getFirst().clone();
     long[] lowerBounds = new long[estimates.length];
     long[] upperBounds = new long[estimates.length];
@@ -142,6 +150,11 @@ public final class TierSnapshot {
   /** Returns the untracked bound without the absent sites' widths. Growth can lower it. */
   public long getPollableBound() {
     return pollableBound;
+  }
+
+  /** Returns the part of both bounds that ends by itself, once the deferred excesses are added. */
+  long getDeferredIncrease() {
+    return deferredIncrease;
   }
 
   /** Returns whether every itemset that may reach {@code minCount} has an exact count. */

@@ -23,7 +23,7 @@ public record TierStatistics(
             + snapshot.getAllowedWidth(Floor.toCount(support, layout.basketCount()), widening);
     return new TierStatistics(
         new SizeCurve(snapshot),
-        (double) bound / Math.max(1, layout.basketCount()),
+        (double) (bound - snapshot.getDeferredIncrease()) / Math.max(1, layout.basketCount()),
         (layout.getPresentQuotaSum() + bound - snapshot.getPollableBound())
             / StepPlanner.MAX_QUOTA_FRACTION
             / Math.max(1, layout.basketCount()),

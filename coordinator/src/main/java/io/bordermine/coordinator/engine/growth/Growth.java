@@ -218,13 +218,15 @@ public final class Growth {
     reservedSize = 0;
     timer = new StepTimer(context::nanoTime);
     continueWith(
-        counts.inspect((sums, snapshot) -> {
-          ItemTrend trend = earlierTrend.addSample(sums, snapshot, context.nanoTime());
-          return new Outcome(
-              snapshot,
-              new StepPlanner(sums, snapshot, goal, context.settings()).planStep(trend),
-              TierStatistics.compute(sums, snapshot, goal.support(), goal.widening(), trend));
-        }),
+        counts.inspect(
+            /* flushes= */ true,
+            (sums, snapshot) -> {
+              ItemTrend trend = earlierTrend.addSample(sums, snapshot, context.nanoTime());
+              return new Outcome(
+                  snapshot,
+                  new StepPlanner(sums, snapshot, goal, context.settings()).planStep(trend),
+                  TierStatistics.compute(sums, snapshot, goal.support(), goal.widening(), trend));
+            }),
         outcome -> {
           timer.endStage("deciding");
           listener.onDecision(outcome.decision(), outcome.statistics());

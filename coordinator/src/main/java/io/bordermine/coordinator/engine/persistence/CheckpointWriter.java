@@ -104,7 +104,10 @@ final class CheckpointWriter {
         || !tier.describe().equals(description)) {
       saveTier(hasNewStructure);
     }
-    if (tier.isServing() && saving.isDone() && context.nanoTime() >= nextSaveNanos) {
+    if (tier.isServing()
+        && saving.isDone()
+        && !counts.hasManyDeferredExcesses()
+        && context.nanoTime() >= nextSaveNanos) {
       backlog = backlog.add(vectors.takeBacklog(tier.getId()));
       if (sums.isEmpty() || backlog.byteCount() >= countLiveBytes()) {
         saving = saveSums();

@@ -37,13 +37,15 @@ final class StatisticsSampler {
     nextSampleNanos = Long.MAX_VALUE;
     long startNanos = context.nanoTime();
     context.continueWith(
-        counts.inspect((sums, snapshot) ->
-            TierStatistics.compute(
-                sums,
-                snapshot,
-                support,
-                widening,
-                trend.addSample(sums, snapshot, context.nanoTime()))),
+        counts.inspect(
+            /* flushes= */ false,
+            (sums, snapshot) ->
+                TierStatistics.compute(
+                    sums,
+                    snapshot,
+                    support,
+                    widening,
+                    trend.addSample(sums, snapshot, context.nanoTime()))),
         computed -> {
           receiver.accept(computed);
           nextSampleNanos =

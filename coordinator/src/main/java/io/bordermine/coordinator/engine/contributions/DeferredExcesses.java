@@ -1,0 +1,100 @@
+package io.bordermine.coordinator.engine.contributions;
+
+import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The excess changes that a tier's sums still lack. An expiry or a change of the quota moves many
+ * excesses by one rounding step. They are added one reply at a time, and meanwhile each reply's
+ * highest increase is added to the bound of every candidate. See
+ * journal/decisions/deferred-excesses.md.
+ */
+final class DeferredExcesses {
+  /** A reply is deferred from the size of a large plan divided by this. */
+  private static final int MIN_SIZE_DIVISOR = 8;
+
+  /** One rounding step is at most the quota divided by this. */
+  private static final int MAX_INCREASE_DIVISOR = 8;
+
+  /** The encoded changes take at most the tiers' memory divided by this. */
+  private static final int MAX_MEMORY_DIVISOR = 16;
+
+  private static final Duration START_DELAY = Duration.ofSeconds(3);
+
+  private final EngineContext context;
+  private final Function<Reply, CompletableFuture<Void>> adder;
+  private final Deque<Changes> pending = new ArrayDeque<>();
+  private long maxIncrease;
+  private long byteCount;
+  private boolean isAdding;
+
+  private record Changes(ByteString excesses, long maxIncrease) {}
+
+  /** {@code adder} queues the addition of a reply to the sums. */
+  DeferredExcesses(EngineContext context, Function<Reply, CompletableFuture<Void>> adder) {
+    this.context = context;
+    this.adder = adder;
+  }
+
+  /** Returns the part of a refresh that must be added at once, and keeps the rest. */
+  Reply deferExcesses(Reply reply, long quota) {
+    ByteString excesses = reply.getExcesses();
+    if (!reply.hasMaxExcessIncrease()
+        || reply.getMaxExcessIncrease() > quota / MAX_INCREASE_DIVISOR
+        || VectorCodec.readSize(excesses) <= context.tuning().largePlanSize() / MIN_SIZE_DIVISOR
+        || byteCount + excesses.size() > context.tuning().memoryBytes() / MAX_MEMORY_DIVISOR) {
+      return reply;
+    }
+    pending.add(new Changes(excesses, reply.getMaxExcessIncrease()));
+    maxIncrease += reply.getMaxExcessIncrease();
+    byteCount += excesses.size();
+    context.metrics().deferredReplies().increment();
+    scheduleAddition();
+    return reply.toBuilder().clearExcesses().build();
+  }
+
+  /** Returns by how much a candidate's excess may exceed its sum after the queued additions. */
+  long getMaxIncrease() {
+    return maxIncrease;
+  }
+
+  int getReplyCount() {
+    return pending.size();
+  }
+
+  /** Queues all additions. */
+  void flushReplies() {
+    while (!pending.isEmpty()) {
+      var _ = addOldestReply();
+    }
+  }
+
+  /** The delay lets the snapshots and replies of a burst go first. */
+  private void scheduleAddition() {
+    if (!isAdding) {
+      isAdding = true;
+      context.loop().schedule(START_DELAY, this::addRemainingReplies);
+    }
+  }
+
+  private void addRemainingReplies() {
+    isAdding = !pending.isEmpty();
+    if (isAdding) {
+      context.continueWith(addOldestReply(), _ -> addRemainingReplies(), _ -> pending.clear());
+    }
+  }
+
+  private CompletableFuture<Void> addOldestReply() {
+    Changes changes = pending.remove();
+    maxIncrease -= changes.maxIncrease();
+    byteCount -= changes.excesses().size();
+    return adder.apply(Reply.newBuilder().setExcesses(changes.excesses()).build());
+  }
+}

@@ -1,0 +1,37 @@
+# Deferred excess changes
+
+## Problem
+
+An expiry lowers a site's counts and its quota by 1%, which moves 570,000 of an average site's 2.7M deep excesses by one rounding step. For 600 sites the leader
+needs 24 core-seconds, mostly cache misses in the excess table, and a snapshot waits behind all of them. In a multiplied expiry that was 68% of the workers' time.
+A quota that rises by 1 during the day moves about as many.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the old quota of a site whose range is a pure expiry, and apply its changes before its next reply | At 150 times real time that reply comes within 4 s, and many ranges include an insert |
+| Add the increases at once, and defer the decreases | Sound without any margin, but nearly half of the changes are increases |
+| Round excesses to a quarter of the quota | Half the changes, for [6% larger plans](alpha-and-headroom.md) at all times, and stored vectors would be invalid |
+| Add the changes of 64 sites page by page | An estimated 7 core-seconds, most of them decoding. Still 2 s for the deep tier. |
+| Defer a whole reply, and add its highest increase to every candidate's bound meanwhile | Chosen |
+
+## Why it is sound
+
+The true excess sum of a candidate is its sum in the table plus its changes in the deferred replies, each of which is at most that reply's highest increase. That holds for any
+order of replies, and with inserts in between. An earlier attempt deferred later replies under the old quota without such a margin, and 626 of 200,000 bounds were unsound.
+
+The site names the highest increase, so the leader decodes nothing. A reply is deferred only if that is at most an eighth of the quota, which one rounding step is. With all sites
+deferred, the bound therefore rises by about 6% of the tier's support, within the 13% between floor and support.
+
+Only refreshes at the newest version are deferred, so their keys are tracked by no site, and the [residuals](absent-bounds-from-sums.md) stay exact. Everything is added before a
+step is planned or started, and before the sums are copied. If the margin makes an answer inexact, the query therefore asks for a step, and waits as long as it did before.
+The statistics omit the margin, so that it starts no growth by itself. A checkpoint waits for the queue. Followers add each reply at once.
+
+## Cost
+
+The work is the same. It starts after 3 s, and takes one worker at a time, behind the tier's other operations.
+
+## Tests
+
+`DeferredExcessesTest` raises a pair to the threshold only by deferred changes, and misses it if the margin is 0. Its seeded runs add expiries, absent sites and failovers.
