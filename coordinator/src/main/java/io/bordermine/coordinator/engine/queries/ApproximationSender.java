@@ -49,6 +49,11 @@ final class ApproximationSender {
     nextCheckNanos = execution.startNanos + FIRST_ANSWER_DELAY.toNanos();
   }
 
+  /** Returns whether an approximate answer is being computed or published. */
+  boolean isBusy() {
+    return approximating;
+  }
+
   /** Drops the answers in progress, which must not follow an exact one. */
   void cancelPendingAnswers() {
     answerCount++;

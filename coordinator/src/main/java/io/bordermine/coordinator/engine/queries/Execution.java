@@ -45,6 +45,9 @@ public abstract class Execution {
   private int probedSiteCount;
 
   private boolean closed;
+  private @Nullable Publication earlyPublication;
+
+  private record Publication(Cut cut, CompletableFuture<Cut> result) {}
 
   Execution(QuerySources sources, ClientRequest request, List<Site> sites) {
     this.sources = sources;
@@ -155,7 +158,15 @@ public abstract class Execution {
   /** Makes {@code cut} durable, and the lowest cut of later answers. */
   final CompletableFuture<Cut> publishCut(Cut cut, long timeMillis) {
     minimumCut = cut;
+    if (earlyPublication != null && earlyPublication.cut().equals(cut)) {
+      return earlyPublication.result();
+    }
     return sources.publisher().publish(cut, timeMillis);
+  }
+
+  /** Publishes {@code cut} now, so that an answer that names it later needs no further write. */
+  final void publishCutEarly(Cut cut, long timeMillis) {
+    earlyPublication = new Publication(cut, publishCut(cut, timeMillis));
   }
 
   final boolean hasAnsweredProbe(Site site) {

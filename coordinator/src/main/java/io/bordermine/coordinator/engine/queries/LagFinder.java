@@ -6,8 +6,12 @@ import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Finds the {@link Lag} of the tiers for one query. */
@@ -20,11 +24,16 @@ final class LagFinder {
   private final Execution query;
   private final QueryEngine.AllowLag allowLag;
 
-  /** The index of the last site that the query had to wait for. */
-  private int awaitedIndex;
+  private final Map<Long, OutdatedSites> outdatedByTier = new HashMap<>();
 
   private long nextFullSearchNanos;
   private List<String> acceptedSites = List.of();
+
+  /**
+   * The sites that a tier may still lack. A site that is current for the query stays so until the
+   * tier's settled version or structure changes, so all passes together visit it about once.
+   */
+  private record OutdatedSites(long settledId, long structureRevision, Deque<Site> sites) {}
 
   LagFinder(Execution query, QueryEngine.AllowLag allowLag) {
     this.query = query;
@@ -34,11 +43,18 @@ final class LagFinder {
 
   /** Returns the lag of {@code tier} if the query need not wait for any site. */
   Optional<Lag> findAcceptableLag(Tier tier) {
+    return findLag(tier, query.isPastSlowSiteDelay());
+  }
+
+  /** Returns the lag that {@code tier} will have after the delay if no further site arrives. */
+  Optional<Lag> predictLag(Tier tier) {
+    return findLag(tier, true);
+  }
+
+  private Optional<Lag> findLag(Tier tier, boolean isPastDelay) {
     long now = query.context.nanoTime();
     boolean mayHoldSlowSites =
-        allowLag != QueryEngine.AllowLag.NONE
-            && query.isPastSlowSiteDelay()
-            && now - nextFullSearchNanos >= 0;
+        allowLag != QueryEngine.AllowLag.NONE && isPastDelay && now - nextFullSearchNanos >= 0;
     Optional<Lag> lag = searchSites(tier, mayHoldSlowSites);
     if (mayHoldSlowSites && lag.isEmpty()) {
       nextFullSearchNanos = now + FULL_SEARCH_INTERVAL.toNanos();
@@ -57,10 +73,9 @@ final class LagFinder {
     List<String> sites = new ArrayList<>();
     List<String> unreachableSites = new ArrayList<>();
     boolean permitsExact = true;
-    // Starting at that site, all passes of a waiting query together visit each site about once.
-    for (int offset = 0; offset < query.sites.size(); offset++) {
-      int index = (awaitedIndex + offset) % query.sites.size();
-      Site site = query.sites.get(index);
+    Deque<Site> outdated = getOutdatedSites(tier);
+    for (int remainingCount = outdated.size(); remainingCount > 0; remainingCount--) {
+      Site site = outdated.removeFirst();
       Contribution contribution = counts.getContribution(site);
       if (contribution.position().isFresh(query.probeRound)
           && !counts.lacksSettledVersion(contribution)) {
@@ -72,10 +87,11 @@ final class LagFinder {
       } else if (mayHoldSlowSites) {
         permitsExact = permitsExact && isSlow(site, tier);
       } else {
-        awaitedIndex = index;
+        outdated.addFirst(site);
         return Optional.empty();
       }
       sites.add(site.getName());
+      outdated.addLast(site);
     }
     // If most sites are late, the cause is on this side, such as a pause of the coordinator.
     boolean areMostLate =
@@ -87,6 +103,22 @@ final class LagFinder {
                 sites.stream().sorted().toList(),
                 unreachableSites.stream().sorted().toList(),
                 permitsExact));
+  }
+
+  private Deque<Site> getOutdatedSites(Tier tier) {
+    TierCounts counts = tier.getCounts();
+    OutdatedSites outdated = outdatedByTier.get(tier.getId());
+    if (outdated == null
+        || outdated.settledId() != counts.getSettled().id()
+        || outdated.structureRevision() != counts.getStructureRevision()) {
+      outdated =
+          new OutdatedSites(
+              counts.getSettled().id(),
+              counts.getStructureRevision(),
+              new ArrayDeque<>(query.sites));
+      outdatedByTier.put(tier.getId(), outdated);
+    }
+    return outdated.sites();
   }
 
   /** A site that has just returned is busy and not slow. */

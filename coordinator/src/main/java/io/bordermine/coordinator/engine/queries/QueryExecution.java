@@ -43,6 +43,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private final LagFinder lagFinder;
   private final LagFinder fallbackLagFinder;
   private final QueryDemand demand;
+  private final EarlySnapshot earlySnapshot;
   private final ApproximationSender approximations;
   private State state = State.WAITING;
 
@@ -81,6 +82,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             : createDemand(query);
     this.demand = new QueryDemand(this, initial, lagFinder, evaluationsByTier::clear);
     this.onAnswer = onAnswer;
+    this.earlySnapshot = new EarlySnapshot(this, query.allowLag());
     this.approximations = new ApproximationSender(this, query.masksSmallCounts());
   }
 
@@ -126,6 +128,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   final boolean isWaiting() {
     return state == State.WAITING;
+  }
+
+  /** Returns whether no answer is in progress, which a newer cut would make too old. */
+  final boolean isIdle() {
+    return isWaiting() && !approximations.isBusy();
   }
 
   final boolean isAwaitingBasketCount() {
@@ -192,6 +199,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       demand.declareIfReady();
     } else if (isWaiting()) {
       awaitFinalAnswer(serving);
+      earlySnapshot.takeIfDue(serving.getFirst());
     }
     if (isPastSlowSiteDelay() && query.allowLag() != QueryEngine.AllowLag.NONE) {
       awaitLaggingAnswer(serving);
@@ -270,7 +278,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     state = State.EVALUATING;
     boolean isStepIncomplete = hasReachableSiteWithoutSettledVersion(counts);
     readSnapshot(
-        counts.takeSnapshot(),
+        earlySnapshot.claimSnapshot(tier, lag).orElseGet(counts::takeSnapshot),
         () -> {
           state = State.WAITING;
           evaluationsByTier.put(
