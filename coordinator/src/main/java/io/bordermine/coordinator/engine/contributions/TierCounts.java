@@ -48,6 +48,14 @@ public final class TierCounts {
   /** A deep tier adds this many deferred replies in about 0.1 s. */
   private static final int MAX_FLUSHED_REPLY_COUNT = 8;
 
+  /**
+   * Behind a backlog of replies, snapshots are queued this far apart, which is about 20 times their
+   * CPU time. A query that waited for the previous snapshot would wait for the backlog twice.
+   */
+  private static final long SNAPSHOT_INTERVAL_NANOS_PER_ITEMSET = 40;
+
+  private static final Duration MIN_SNAPSHOT_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
 
   private static final Duration ADOPTED_REPORT_LIFETIME = Duration.ofMinutes(1);
@@ -75,7 +83,9 @@ public final class TierCounts {
   /** The snapshot that is queued when its turn comes, of the revision at that time. */
   private @Nullable CompletableFuture<TierSnapshot> nextSnapshot;
 
-  private CompletableFuture<?> lastQueuedSnapshot = CompletableFuture.completedFuture(true);
+  /** Completes when the last queued snapshot does, or has waited long for earlier replies. */
+  private CompletableFuture<?> snapshotTurn = CompletableFuture.completedFuture(true);
+
   private @Nullable TierSnapshot lastSnapshot;
   private long lastSnapshotNanos;
 
@@ -435,7 +445,7 @@ public final class TierCounts {
     if (nextSnapshot != null) {
       return nextSnapshot;
     }
-    CompletableFuture<?> turn = CompletableFuture.allOf(lastQueuedSnapshot, prepareAbsentBounds());
+    CompletableFuture<?> turn = CompletableFuture.allOf(snapshotTurn, prepareAbsentBounds());
     if (turn.isDone()) {
       return queueSnapshot();
     }
@@ -464,7 +474,13 @@ public final class TierCounts {
               sums ->
                   layout.thenApplyAsync(
                       described -> new TierSnapshot(sums, described, deferredIncrease), executor));
-      lastQueuedSnapshot = snapshot;
+      CompletableFuture<Boolean> turn = snapshot.handle((_, _) -> true);
+      snapshotTurn = turn;
+      context
+          .loop()
+          .schedule(
+              MIN_SNAPSHOT_INTERVAL.plusNanos(SNAPSHOT_INTERVAL_NANOS_PER_ITEMSET * planSize),
+              () -> turn.complete(true));
       long takenStructure = structureRevision;
       context
           .loop()
