@@ -10,7 +10,20 @@ public record Cut(Map<String, SitePosition> positions) {
   public static final Cut EMPTY = new Cut(Map.of());
 
   public Cut {
-    positions = Collections.unmodifiableMap(new LinkedHashMap<>(new TreeMap<>(positions)));
+    positions =
+        Collections.unmodifiableMap(
+            new LinkedHashMap<>(isSorted(positions) ? positions : new TreeMap<>(positions)));
+  }
+
+  private static boolean isSorted(Map<String, SitePosition> positions) {
+    String previous = "";
+    for (String site : positions.keySet()) {
+      if (site.compareTo(previous) < 0) {
+        return false;
+      }
+      previous = site;
+    }
+    return true;
   }
 
   /** Returns the position of {@code site}, or the origin if the cut does not name it. */

@@ -10,6 +10,7 @@ import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.protocol.wire.SiteDirective;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ final class StatusReport {
 
   static EngineStatus create(
       QuerySources sources, int requestCount, Function<String, SiteDirective> directives) {
+    Map<Site, String> lateRequests = sources.dispatcher().describeLateRequests();
     return new EngineStatus(
         sources.directory().getMembership(),
         sources.publisher().getDurable(),
@@ -34,7 +36,8 @@ final class StatusReport {
             .toList(),
         sources.monitor().describeSets(),
         sources.directory().getSites().stream()
-            .map(site -> describeSite(sources, site, directives.apply(site.getName())))
+            .map(
+                site -> describeSite(sources, lateRequests, site, directives.apply(site.getName())))
             .toList());
   }
 
@@ -50,7 +53,7 @@ final class StatusReport {
   }
 
   private static EngineStatus.SiteStatus describeSite(
-      QuerySources sources, Site site, SiteDirective directive) {
+      QuerySources sources, Map<Site, String> lateRequests, Site site, SiteDirective directive) {
     List<EngineStatus.NodeStatus> copies =
         site.getCopies().stream()
             .filter(copy -> copy.isConnected() || isExpected(copy, site, directive))
@@ -66,13 +69,11 @@ final class StatusReport {
     String reason =
         site.isUnreachable()
             ? describeOutage(directive, copies) + describeUncertainty(sources, site)
-            : sources
-                .dispatcher()
-                .describeLateRequest(site)
-                .orElse(
-                    sources.publisher().isUncertain(site)
-                        ? "the restarted coordinator waits for the site to commit the end of its log"
-                        : "");
+            : lateRequests.getOrDefault(
+                site,
+                sources.publisher().isUncertain(site)
+                    ? "the restarted coordinator waits for the site to commit the end of its log"
+                    : "");
     EngineStatus.SiteHealth health =
         site.isUnreachable()
             ? EngineStatus.SiteHealth.UNREACHABLE

@@ -14,6 +14,9 @@ final class SoftBarrier {
   /** The slowest link takes about three times as long as a fast one for a large step. */
   private static final int MAX_DELAY_RATIO = 4;
 
+  /** While one site is known to be awaited, the others are visited this rarely. */
+  private static final long SCAN_INTERVAL_NANOS_PER_SITE = 50_000;
+
   private final EngineContext context;
   private final long startNanos;
   private final Predicate<Site> isPending;
@@ -21,6 +24,7 @@ final class SoftBarrier {
   private final long delayPerSiteNanos;
   private final List<Site> remainingSites;
   private long arrivedBaskets;
+  private long nextScanNanos;
   private OptionalLong deadlineNanos = OptionalLong.empty();
 
   /**
@@ -38,11 +42,17 @@ final class SoftBarrier {
     this.onMajority = onMajority;
     this.context = context;
     this.startNanos = context.nanoTime();
+    this.nextScanNanos = startNanos;
     this.isPending = isPending;
     this.remainingSites = new ArrayList<>(sites);
   }
 
   boolean isPassed() {
+    if (context.nanoTime() - nextScanNanos < 0
+        && remainingSites.stream()
+            .anyMatch(site -> isPending.test(site) && !site.isUnreachable())) {
+      return false;
+    }
     remainingSites.removeIf(site -> {
       boolean hasArrived = !isPending.test(site);
       arrivedBaskets += hasArrived ? site.getVerified().getPosition().getBasketCount() : 0;
@@ -58,6 +68,7 @@ final class SoftBarrier {
                   + MAX_DELAY_RATIO * (now - startNanos)
                   + context.tuning().minStepTimeout().toNanos());
     }
+    nextScanNanos = now + SCAN_INTERVAL_NANOS_PER_SITE * remainingSites.size();
     return awaited.isEmpty()
         || now - awaited.size() * delayPerSiteNanos > deadlineNanos.orElse(Long.MAX_VALUE);
   }

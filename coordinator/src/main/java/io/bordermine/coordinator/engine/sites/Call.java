@@ -242,12 +242,8 @@ public final class Call {
 
   /** Returns the copy to ask, if a request is due. */
   private Optional<SiteCopy> selectCopy(PendingSite pending, long now) {
-    List<SiteCopy> copies = listCopies(pending.site);
-    Predicate<SiteCopy> isSuspect =
-        copy -> now - copy.lastContactNanos() > SUSPECT_SILENCE.toNanos();
-    if (copies.stream().anyMatch(isSuspect) && !copies.stream().allMatch(isSuspect)) {
-      copies = copies.stream().filter(isSuspect.negate()).toList();
-    }
+    List<SiteCopy> copies = removeSuspectCopies(listCopies(pending.site), now);
+
     SiteCopy asked = pending.askedCopy;
     String node =
         asked == null
@@ -270,6 +266,20 @@ public final class Call {
           shouldAskOtherCopy(pending, copy) ? copies.get((index + 1) % copies.size()) : copy);
     }
     return copies.stream().findFirst();
+  }
+
+  /** Returns {@code copies} without the silent ones, unless all are silent. */
+  private static List<SiteCopy> removeSuspectCopies(List<SiteCopy> copies, long now) {
+    Predicate<SiteCopy> isResponsive =
+        copy -> now - copy.lastContactNanos() <= SUSPECT_SILENCE.toNanos();
+    // Each tick runs this for every pending site, so the usual case allocates nothing.
+    int responsiveCount = 0;
+    for (int index = 0; index < copies.size(); index++) {
+      responsiveCount += isResponsive.test(copies.get(index)) ? 1 : 0;
+    }
+    return responsiveCount == 0 || responsiveCount == copies.size()
+        ? copies
+        : copies.stream().filter(isResponsive).toList();
   }
 
   private boolean shouldAskOtherCopy(PendingSite pending, SiteCopy asked) {
@@ -345,18 +355,21 @@ public final class Call {
     }
   }
 
-  Optional<String> describeIfLate(Site site) {
-    PendingSite pending = pendingSites.get(site.getName());
-    if (pending == null
-        || request.getBackground()
+  /** Describes this request for each site that is late for it and has no description yet. */
+  void describeLateSites(Map<Site, String> descriptions) {
+    if (request.getBackground()
         || !context.hasElapsed(startNanos, routing.retryDelay().multipliedBy(2))) {
-      return Optional.empty();
+      return;
     }
-    return Optional.of(
-        "no reply to the %s request for %d ms%s"
-            .formatted(
-                request.getTaskCase().name().toLowerCase(Locale.ROOT),
-                TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNanos),
-                pending.lastRefusal.isEmpty() ? "" : ": " + pending.lastRefusal));
+    for (PendingSite pending : pendingSites.values()) {
+      descriptions.computeIfAbsent(
+          pending.site,
+          _ ->
+              "no reply to the %s request for %d ms%s"
+                  .formatted(
+                      request.getTaskCase().name().toLowerCase(Locale.ROOT),
+                      TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNanos),
+                      pending.lastRefusal.isEmpty() ? "" : ": " + pending.lastRefusal));
+    }
   }
 }

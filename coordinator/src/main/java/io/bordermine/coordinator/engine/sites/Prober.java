@@ -32,6 +32,20 @@ public final class Prober {
   private static final long ROUND_INTERVAL_NANOS_PER_SITE = 50_000;
 
   /**
+   * Sustained queries get rounds this multiple further apart, but no further than {@link
+   * #MAX_SUSTAINED_INTERVAL}, which is below the slowest link's round trip. A probe costs the
+   * leader about 60 µs.
+   */
+  private static final int SUSTAINED_INTERVAL_RATIO = 2;
+
+  private static final Duration MAX_SUSTAINED_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * This many rounds may come before their sustained times, so that a short burst does not wait.
+   */
+  private static final int BURST_ROUND_COUNT = 3;
+
+  /**
    * The probes of one round trip at that rate. With more outstanding, another round would only
    * lengthen the queues; see journal/measurements/scaling.md.
    */
@@ -50,6 +64,7 @@ public final class Prober {
 
   private long lastRound;
   private long nextRoundNanos;
+  private long sustainedRoundNanos;
   private boolean roundRequested;
 
   public Prober(EngineContext context, SiteDirectory directory, RequestDispatcher dispatcher) {
@@ -58,6 +73,7 @@ public final class Prober {
     this.dispatcher = dispatcher;
     this.routing = new Call.Routing(dispatcher.responsiveNodes, RETRY_DELAY, true);
     this.nextRoundNanos = context.nanoTime();
+    this.sustainedRoundNanos = nextRoundNanos;
   }
 
   /** Returns the number of a round whose probes are sent after this call. */
@@ -81,7 +97,12 @@ public final class Prober {
     }
     List<Site> sites = directory.getSites();
     roundRequested = false;
-    nextRoundNanos = now + ROUND_INTERVAL_NANOS_PER_SITE * sites.size();
+    long minIntervalNanos = ROUND_INTERVAL_NANOS_PER_SITE * sites.size();
+    long intervalNanos =
+        Math.min(SUSTAINED_INTERVAL_RATIO * minIntervalNanos, MAX_SUSTAINED_INTERVAL.toNanos());
+    sustainedRoundNanos = Math.max(sustainedRoundNanos, now) + intervalNanos;
+    nextRoundNanos =
+        Math.max(now + minIntervalNanos, sustainedRoundNanos - BURST_ROUND_COUNT * intervalNanos);
     lastRound++;
     sites.stream().filter(Site::isUnreachable).forEach(skippedSites::add);
     openRounds.values().removeIf(Call::isComplete);

@@ -85,8 +85,10 @@ public final class RequestDispatcher {
     List.copyOf(calls.values()).forEach(Call::forget);
   }
 
-  /** Describes the oldest foreground request that {@code site} is late for. */
-  public Optional<String> describeLateRequest(Site site) {
-    return dueCalls.stream().flatMap(call -> call.describeIfLate(site).stream()).findFirst();
+  /** Describes, for each site that is late for a foreground request, the oldest such request. */
+  public Map<Site, String> describeLateRequests() {
+    Map<Site, String> descriptions = new HashMap<>();
+    dueCalls.forEach(call -> call.describeLateSites(descriptions));
+    return descriptions;
   }
 }

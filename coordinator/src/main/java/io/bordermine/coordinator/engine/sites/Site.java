@@ -198,22 +198,29 @@ public final class Site {
    */
   public long getConfirmedMillis(SitePosition position) {
     for (SiteCopy copy : getCopies()) {
-      if (provesFreshness(copy.status())
-          && copy.status().getLoggedSequence() == verified.getSequence()) {
-        verified.confirm(
-            0,
+      if (copy.status().getLoggedSequence() == verified.getSequence()) {
+        long contactMillis =
             loop.currentTimeMillis()
-                - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.lastContactNanos()));
+                - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - copy.lastContactNanos());
+        if (contactMillis > verified.getTimeMillis() && provesFreshness(copy.status())) {
+          verified.confirm(0, contactMillis);
+        }
       }
     }
     if (position.sequence() >= verified.getSequence()) {
       return verified.getTimeMillis();
     }
-    return earlierPositions.stream()
-        .filter(earlier -> earlier.getSequence() <= position.sequence())
-        .mapToLong(VerifiedPosition::getTimeMillis)
-        .max()
-        .orElse(0);
+    long timeMillis = 0;
+    for (VerifiedPosition earlier : earlierPositions.reversed()) {
+      if (earlier.getSequence() <= position.sequence()) {
+        timeMillis = Math.max(timeMillis, earlier.getTimeMillis());
+        // A position is at least as fresh as its predecessors.
+        if (earlier.getSequence() == position.sequence() && earlier.getTimeMillis() > 0) {
+          break;
+        }
+      }
+    }
+    return timeMillis;
   }
 
   /**

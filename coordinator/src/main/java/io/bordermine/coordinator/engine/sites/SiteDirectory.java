@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,6 +37,9 @@ public final class SiteDirectory {
   private Map<String, Site> sitesByName = Map.of();
   private List<Site> sites = List.of();
 
+  /** The verified baskets of all sites. Each waiting query reads them in each pass. */
+  private OptionalLong basketCount = OptionalLong.empty();
+
   public SiteDirectory(EventLoop loop, ChildRegistry children, ClusterStateStore store) {
     this.loop = loop;
     this.children = children;
@@ -55,7 +59,7 @@ public final class SiteDirectory {
       Site site =
           findSite(member.site(), member.joinedVersion())
               .or(() -> takeJoiningSite(member.site(), logged))
-              .orElseGet(() -> new Site(loop, children, member, logged, changedSites::add));
+              .orElseGet(() -> new Site(loop, children, member, logged, this::onVerified));
       site.updateMember(member, logged);
       site.acceptVerified(state.published().getPosition(member.site()), 0);
       updated.put(member.site(), site);
@@ -63,6 +67,7 @@ public final class SiteDirectory {
     membership = state.membership();
     sitesByName = updated;
     sites = List.copyOf(updated.values());
+    basketCount = OptionalLong.empty();
     unreachableSites.keySet().retainAll(Set.copyOf(sites));
     sites.forEach(this::updateReachability);
   }
@@ -71,7 +76,7 @@ public final class SiteDirectory {
   public Site addJoiningSite(SiteAssignment assignment) {
     SiteDirective directive = assignment.getDirective();
     var member = new Membership.Member(assignment.getSite(), 0);
-    Site site = new Site(loop, children, member, directive, changedSites::add);
+    Site site = new Site(loop, children, member, directive, this::onVerified);
     site.acceptVerified(Positions.decode(directive.getKnownPosition()), 0);
     joiningSites.put(site.getName(), site);
     return site;
@@ -85,6 +90,11 @@ public final class SiteDirectory {
   private Optional<Site> takeJoiningSite(String name, SiteDirective logged) {
     return Optional.ofNullable(joiningSites.get(name))
         .filter(site -> site.continuesFrom(logged) && removeJoiningSite(site));
+  }
+
+  private void onVerified(Site site) {
+    changedSites.add(site);
+    basketCount = OptionalLong.empty();
   }
 
   /** Records whether {@code site} is reachable. Silence raises no event, so call it regularly. */
@@ -147,6 +157,17 @@ public final class SiteDirectory {
     Map<String, SitePosition> bySite = new LinkedHashMap<>();
     sites.forEach(site -> bySite.put(site.getName(), positions.apply(site)));
     return new Cut(bySite);
+  }
+
+  /** Returns the verified baskets of the members among {@code names}, or of all if it is empty. */
+  public long countVerifiedBaskets(Set<String> names) {
+    if (!names.isEmpty()) {
+      return countVerifiedBaskets(selectSites(names));
+    }
+    if (basketCount.isEmpty()) {
+      basketCount = OptionalLong.of(countVerifiedBaskets(sites));
+    }
+    return basketCount.getAsLong();
   }
 
   public static long countVerifiedBaskets(List<Site> sites) {

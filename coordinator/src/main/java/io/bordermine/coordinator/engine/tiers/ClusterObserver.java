@@ -68,7 +68,7 @@ final class ClusterObserver {
   ClusterView createView(BuildHistory history, Map<SearchSpace, SizeCurve> restrictedCurves) {
     return new ClusterView(
         directory.getSites().size(),
-        space -> SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())),
+        space -> directory.countVerifiedBaskets(space.sites()),
         loading,
         siteCapacity,
         history,

@@ -221,7 +221,7 @@ public final class TierManager {
   /** Returns the baskets in {@code space}. With a predicate, only a tier in service knows them. */
   public Optional<Long> findBasketCount(SearchSpace space) {
     if (!space.scope().limitsBaskets()) {
-      return Optional.of(SiteDirectory.countVerifiedBaskets(directory.selectSites(space.sites())));
+      return Optional.of(directory.countVerifiedBaskets(space.sites()));
     }
     return findBasketCountView(space).map(TierView::basketCount);
   }
