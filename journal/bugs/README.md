@@ -105,6 +105,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed; a limit for a direct upgrade from 0.2.0 or earlier | `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |
+| O140, O186 | [`replace-node` of a spare and `restore-site` succeeded without their effect](tests/t10-weaker-after-site-epochs.md) | Fixed | `LostNodeTest`, `SpareRecoveryTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
 | W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
 | W36 | [Separate tables counted again](loading/w36-separate-tables-count-again.md) | Fixed | `SnapshotLoadingTest.separateTablesKeepReceiptsWithOneId` |
@@ -371,3 +372,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | T8 | [Four tests were weaker than the redesigns required](tests/t8-weaker-after-redesign.md) | Fixed | `MonotonicCutTest`, `ClockJumpTest` |
 | T9 | [Simulations were weaker than before the sites' own epochs](tests/t9-weaker-simulations.md) | Fixed | `MembershipFaultsTest`, `SiteSimulationTest` |
 | T190 | [The test's operator accepted a lost addition, and its history did not record that](tests/t190-accepted-retirement.md) | Fixed | `MembershipFaultsTest` |
+| T10 | [Tests of a site's copies were weaker than in 0.4.0](tests/t10-weaker-after-site-epochs.md) | Fixed | `SpareRecoveryTest`, `WeakenedRulesTest` |

@@ -69,7 +69,7 @@ It checks one history and fresh reads, and then requires writes, reads and a vot
 
 `WeakenedRulesTest` compiles the package with one of eight rules weakened, and expects a violation. At first, 20,000 seeds missed the one that omits a lost machine's successors, and another took 49 s.
 A compound fault fixed that: one copy is cut off while the other's disk goes back one to three epochs, and a destroyed machine returns. All eight now show within 5 s.
-One weakening was never caught: a surveyed copy that keeps serving. It also stops on seeing a later generation, which covers the same histories, and both checks remain.
+A ninth, a surveyed copy that keeps serving, causes no stale read, because the copy also stops on seeing a later generation. The model checks that rule as an invariant ([T10](../bugs/tests/t10-weaker-after-site-epochs.md)).
 
 20,000 seeds pass: `bin/test -pl site -am -Dtest=EpochSimulationTest -Dbordermine.seeds=20000`, about 3 CPU-minutes.
 
@@ -108,5 +108,4 @@ the confirmation inside the site. Probing two voters from the coordinator would 
 | `replace-node` was refused while the spare had more than the survivor | It succeeds, and the spare's log wins |
 | `ConcurrentProcessesTest`: a new machine joined under a running one's name | It joins after `replace-node` or `restore-site`, and the former processes answer nothing |
 | `SpareRecoveryTest`: two old disks served while the spare was off | They wait for it. The cases of a late spare now use disks from an epoch without it. |
-| `restore-site` was refused while the spare's log was damaged | It is logged, and the site takes no write meanwhile |
 | The coordinator died between a replacement's two epochs (C56) | There is one epoch and no coordinator: `FailoverTest` |

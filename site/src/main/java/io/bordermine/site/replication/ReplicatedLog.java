@@ -370,7 +370,9 @@ public final class ReplicatedLog implements CommittedLog {
         .setHealth(copy.state().getHealth())
         .setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     if (!status.hasCommitted() && !epochs.isRecovering()) {
-      status.setKnownSequence(index.getTail().sequence());
+      status
+          .setKnownSequence(index.getTail().sequence())
+          .setRequiredSequence(index.getCommitted().sequence());
     }
   }
 

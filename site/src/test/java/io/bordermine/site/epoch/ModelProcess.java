@@ -127,6 +127,7 @@ final class ModelProcess {
       schedule(0, () -> {});
     }
     epochs.takeDiskTask().ifPresent(this::startDiskTask);
+    checkSurveyedCopy();
     if (epochs.isServing()) {
       site.exposeLog(machine.disk.getCommittedLog());
     }
@@ -137,6 +138,16 @@ final class ModelProcess {
       if (sent.getPhase() != previous) {
         site.onPhaseChange.run();
       }
+    }
+  }
+
+  /** The other two voters of an epoch with a spare may have gone on without this copy. */
+  private void checkSurveyedCopy() {
+    NodeState state = epochs.getState();
+    if (epochs.isServing()
+        && state.getPhase() == Phase.READING_LOG
+        && state.getEpoch().getSpareProcess() != 0) {
+      throw new ModelSite.Violation("a surveyed copy serves: " + this);
     }
   }
 

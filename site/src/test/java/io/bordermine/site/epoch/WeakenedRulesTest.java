@@ -37,6 +37,7 @@ class WeakenedRulesTest {
           a survey omits a machine without its successors | SurveyPlan | members.addAll(ended.getSuccessorsList()) | members.addAll(states.stream().map(NodeState::getMember).toList())
           restarted nodes await no coordinator | SurveyPlan | !directives.isReceived() && needsDirective() | false
           a copy with a spare reads alone | EpochState | return needsConfirmation; | return false;
+          a surveyed copy keeps serving | EpochState | serving &= !needsConfirmation; | ;
           a copy serves before it has reconciled | EpochState | return serving; | return own.getSurvivor() && Epochs.isInPair(own.getProcessId(), own.getEpoch());
           """)
   void simulationFindsAViolation(

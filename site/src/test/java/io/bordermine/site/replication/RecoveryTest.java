@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Old, empty and corrupt disks. */
 class RecoveryTest {
@@ -517,19 +519,26 @@ class RecoveryTest {
     assertBothLogs(List.of("a"));
   }
 
-  @Test
-  void divergentCommittedHistoriesOverwriteNothing() {
-    insertBatches(5);
+  /** A longer history shows that the running copy lacks an acknowledged write, so it stops too. */
+  @ParameterizedTest
+  @CsvSource({"5, 1, false", "5, 5, true", "1, 5, true"})
+  void divergentCommittedHistoriesOverwriteNothing(
+      int earlierCount, int currentCount, boolean primaryServes) {
+    insertBatches(earlierCount);
+    SitePosition earlier = replica.getCommitted();
     SimulatedDisk.Snapshot earlierHistory = replica.disk.takeSnapshot();
     primary.restartWith(SimulatedDisk::wipe);
     replica.restartWith(SimulatedDisk::wipe);
     site.waitUntilWritable();
-    site.insertBatch("new");
+    IntStream.range(0, currentCount).forEach(index -> site.insertBatch("new-" + index));
+    SitePosition current = primary.getCommitted();
     replica.restartWith(disk -> disk.restoreSnapshot(earlierHistory));
     site.waitUntil(() -> primary.getProblem().contains("different committed histories"));
-    assertFalse(replica.isServing());
-    assertEquals("new", primary.getLog().getIndex().getHeader(1).batchId());
-    assertEquals(5, replica.getLog().getIndex().getTail().sequence());
+    site.assertRefused(ErrorCode.REPLICA_UNAVAILABLE, primary.insertBatch("refused"));
+    assertFalse(site.simulation.runUntil(replica::isServing, SimulatedSite.TIMEOUT));
+    assertEquals(primaryServes ? current : null, primary.getLog().getState().committed());
+    assertEquals(current, primary.getLog().getIndex().getTail());
+    assertEquals(earlier, replica.getLog().getIndex().getTail());
   }
 
   @Test

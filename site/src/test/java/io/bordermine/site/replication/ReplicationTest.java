@@ -16,7 +16,6 @@ import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,13 +176,15 @@ class ReplicationTest {
   @Test
   void replicaDoesNotAnswerTheCertificateOfAnotherSite() {
     site.insertBatch("a");
+    primary.machine.crash();
+    // Only the connections of the former process, which close meanwhile, were authorized.
+    site.runSeconds(1);
     site.simulation.getNetwork().setIdentity("primary", OTHER_SITE);
+    List<byte[]> messages = recordMessagesFrom("replica", "");
     primary.restartWith(SimulatedDisk::wipe);
-    // The connections of the former process close meanwhile.
-    site.simulation.runFor(Duration.ofMillis(20));
-    List<byte[]> replies = recordMessagesFrom("replica", "");
     site.runSeconds(10);
-    assertEquals(0, replies.size());
+    // An empty message opens a connection.
+    assertEquals(List.of(0), messages.stream().map(message -> message.length).distinct().toList());
   }
 
   @Test
@@ -242,9 +243,7 @@ class ReplicationTest {
     site.simulation
         .getNetwork()
         .addTap(message -> {
-          if (message.source().equals(host)
-              && message.payload().length > 0
-              && message.service().startsWith(service)) {
+          if (message.source().equals(host) && message.service().startsWith(service)) {
             messages.add(message.payload());
           }
         });

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Applies every {@link Fault} to every role under load, with faults of different roles overlapping.
@@ -38,7 +39,8 @@ final class FaultHistoryTest {
   private record Injection(Fault fault, List<String> targets) {}
 
   @ParameterizedTest
-  @ValueSource(strings = {"--sites=3", "--sites=2 --coordinators=3 --aggregators=2"})
+  @ValueSource(
+      strings = {"--sites=3", "--sites=2 --coordinators=3 --aggregators=2", "--sites=2 --spares"})
   void everyPromiseHoldsUnderFaults(
       String options, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     logStep("-Dfaults.seed=" + SEED + " " + options + " in " + directory);
@@ -52,12 +54,12 @@ final class FaultHistoryTest {
         List<Fault> aggregatorFaults = shuffleFaults();
         List<Fault> coordinatorFaults = shuffleFaults();
         for (int round = 0; round < siteFaults.size(); round++) {
-          List<String> copies =
-              cluster.api.listCopies(chooseElement(random, cluster.api.listSites()));
+          List<String> nodes =
+              cluster.api.listNodes(chooseElement(random, cluster.api.listSites()));
           runRound(
               faults,
               List.of(
-                  selectTargets(siteFaults.get(round), shuffleElements(copies)),
+                  selectTargets(siteFaults.get(round), shuffleElements(nodes)),
                   selectTargets(
                       aggregatorFaults.get(round),
                       shuffleElements(cluster.api.listProcesses("aggregator"))),
@@ -89,8 +91,14 @@ final class FaultHistoryTest {
   /** Whatever the primary acknowledged while its messages were held is lost with its disk. */
   private void restartAllWithEmptyPrimary(ProxiedCluster cluster, ProcessFaults faults)
       throws Exception {
+    JsonNode sites =
+        cluster
+            .api
+            .sendGet(cluster.api.listProcesses("coordinator").getFirst(), "/v1/membership")
+            .parseLastLine()
+            .get("sites");
     String primary =
-        cluster.api.listCopies(chooseElement(random, cluster.api.listSites())).getFirst();
+        chooseElement(random, sites.valueStream().toList()).at("/primary/id").asString();
     logStep("restart of all processes, with an empty disk for " + primary);
     AutoCloseable healLinks = faults.injectFault(Fault.BLOCK_OUTBOUND, List.of(primary));
     Thread.sleep(MAX_DELAY_MILLIS / 2);

@@ -23,8 +23,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -111,12 +113,26 @@ final class HttpApi {
     return List.of(entry.get("primary").asString(), entry.get("replica").asString());
   }
 
+  /** Returns the process ids of the first copies, and then of the spares. */
+  List<String> listNodes(String site) {
+    JsonNode spares = cluster.get("sites").get(listSites().indexOf(site)).path("spares");
+    return Stream.concat(listCopies(site).stream(), spares.valueStream().map(JsonNode::asString))
+        .toList();
+  }
+
+  /** Returns {@code copy}, or any node of a site whose copies may move to a spare. */
+  String chooseNode(String site, String copy) {
+    List<String> nodes = listNodes(site);
+    return nodes.size() == 2 ? copy : nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+  }
+
   URI getUrl(String processId, String path) {
     return requireNonNull(urlsByProcess.get(processId)).resolve(path);
   }
 
   URI getBatchUrl(String site, String batchId) {
-    return getUrl(listCopies(site).getFirst(), "/v1/sites/" + site + "/batches/" + batchId);
+    return getUrl(
+        chooseNode(site, listCopies(site).getFirst()), "/v1/sites/" + site + "/batches/" + batchId);
   }
 
   Reply insertBatch(String site, String batchId, String text)

@@ -53,7 +53,9 @@ final class RecordedLoad implements AutoCloseable {
       Set<LogEntry> entries = ConcurrentHashMap.newKeySet();
       observedEntries.put(site, entries);
       for (String copy : api.listCopies(site)) {
-        clients.add(new Client("log of " + copy, () -> observeLogTail(site, copy, entries)));
+        clients.add(
+            new Client(
+                "log of " + copy, () -> observeLogTail(site, api.chooseNode(site, copy), entries)));
       }
     }
     for (int index = 0; index < ANALYST_COUNT; index++) {
@@ -118,12 +120,19 @@ final class RecordedLoad implements AutoCloseable {
     assertNoFailure();
     Map<String, List<LogEntry>> logs = new HashMap<>();
     for (String site : api.listSites()) {
-      List<String> copies = api.listCopies(site);
       ClusterFixture.waitUntil(
           "the copies of " + site + " have equal logs",
           () -> {
-            logs.put(site, parseLog(readLog(site, copies.getFirst(), 1)));
-            return parseLog(readLog(site, copies.getLast(), 1)).equals(logs.get(site));
+            List<List<LogEntry>> copyLogs = new ArrayList<>();
+            for (String node : api.listNodes(site)) {
+              Reply reply = readLog(site, node, 1);
+              // A spare lists nothing.
+              if (reply.status() != 503) {
+                copyLogs.add(parseLog(reply));
+                logs.put(site, copyLogs.getFirst());
+              }
+            }
+            return copyLogs.size() == 2 && copyLogs.getFirst().equals(copyLogs.getLast());
           });
     }
     CheckReport report = HistoryChecker.checkHistory(history, logs, batches);

@@ -3,6 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** New machines take the host names of a site's copies, whose processes have not ended. */
 @ParameterizedClass
@@ -83,8 +83,8 @@ class ConcurrentProcessesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void formerPairAnswersNothingAfterARestore(int stoppedCount) {
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void formerPairAnswersNothingAfterARestore(int stoppedCount, boolean resumesBeforeRestarts) {
     List<Copy> formerPair = List.of(primary, replica);
     formerPair.forEach(copy -> copy.machine.pause());
     List<Copy> clones = List.of(startClone(primary), startClone(replica));
@@ -98,12 +98,28 @@ class ConcurrentProcessesTest {
       former.machine.getDisk().setFull(true);
     }
     clones.stream().limit(stoppedCount).forEach(clone -> clone.machine.crash());
+    if (resumesBeforeRestarts) {
+      formerPair.forEach(copy -> copy.machine.resume());
+      assertFormerHistoryIsNotServed();
+    }
     restartAggregatorsAndLeader();
     formerPair.forEach(copy -> copy.machine.resume());
+    assertFormerHistoryIsNotServed();
     if (stoppedCount < clones.size()) {
       assertEquals(AFTER_WRITE, client.queryCounts("0.1"));
-    } else {
-      assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+      clones.stream().skip(stoppedCount).forEach(clone -> clone.machine.pause());
+      assertFormerHistoryIsNotServed();
+    }
+    assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
+  }
+
+  /** Observes 20 s, which includes the reconnection of a resumed process. */
+  private void assertFormerHistoryIsNotServed() {
+    for (int step = 0; step < 200; step++) {
+      cluster.simulation.runFor(Duration.ofMillis(100));
+      for (NodeStatus copy : client.getStatus().sites().getFirst().copies()) {
+        assertFalse(copy.serving() && copy.report().getHistoryId() == 0, copy::toString);
+      }
     }
   }
 

@@ -70,6 +70,24 @@ class LostNodeTest extends SpareSiteTest {
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementOfASpareUnderItsNameReturnsOnceTheFormerMachineIsNoMember(boolean startsLate) {
+    NodeEndpoint endpoint = site.toSiteNodes().spares().getFirst();
+    cluster.decommission(spare.machine);
+    Copy successor = cluster.replaceMachine(site, spare);
+    if (startsLate) {
+      assertRefused("is not running", successor, endpoint);
+    }
+    cluster.startIfStopped(successor.machine);
+    runSeconds(1);
+    replaceNode(successor, endpoint);
+    second.machine.crash();
+    cluster.startIfStopped(second.machine);
+    runSeconds(5);
+    assertTrue(site.isHealthy(), site::toString);
+  }
+
   @Test
   void twoLostMachinesNeedRestoreSite() {
     site.nodes().forEach(node -> node.machine.losePower());

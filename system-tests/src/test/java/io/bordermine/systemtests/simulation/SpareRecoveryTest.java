@@ -86,6 +86,7 @@ class SpareRecoveryTest extends SpareSiteTest {
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
     assertTrue(site.toString().contains("different committed histories"), site::toString);
     assertEquals(5, spare.getIngestion().getLog().getIndex().getTail().sequence());
+    assertRestoreRefused("committed sequence 5");
 
     restartWithEmptyDisk(spare);
     runSeconds(10);
@@ -121,7 +122,7 @@ class SpareRecoveryTest extends SpareSiteTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreTakesNoEffectWhileTheSparesLogIsDamaged(boolean truncated) {
+  void restoreIsRefusedWhileTheSparesLogIsDamaged(boolean truncated) {
     client.queryCounts("0.1");
     spare.machine.crash();
     SimulatedDisk disk = spare.machine.getDisk();
@@ -136,8 +137,13 @@ class SpareRecoveryTest extends SpareSiteTest {
     restartCopiesWithOldDisks();
     cluster.startIfStopped(spare.machine);
     runSeconds(30);
-    var _ = cluster.getLeader().getMembership().restoreSite(site.id());
-    assertFalse(simulation.runUntil(site::isHealthy, Duration.ofMinutes(1)));
+    assertRestoreRefused(truncated ? "committed sequence 3" : "has not read its log");
+    assertFalse(
+        simulation.runUntil(
+            () ->
+                site.nodes().stream()
+                    .anyMatch(node -> node.getIngestion().getLog().isReplicating()),
+            Duration.ofMinutes(1)));
     assertTrue(
         site.toString().contains(truncated ? "sequence 3" : "node " + spare.id), site::toString);
   }

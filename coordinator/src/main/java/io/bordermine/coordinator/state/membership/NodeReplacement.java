@@ -146,7 +146,7 @@ public record NodeReplacement(
 
   private Step planSpareChange() {
     if (requested != null) {
-      return listRequestedNode().orElseGet(Done::new);
+      return listRequestedNode().orElseGet(() -> planMachineChange(requested));
     }
     NodeEndpoint node = site.getNodes().findNode(nodeId).orElseThrow();
     if (commandMillis == Long.MAX_VALUE
@@ -161,6 +161,23 @@ public record NodeReplacement(
     return site.isLeaderNew()
         ? new Wait()
         : createLogStep(removeFromList().applyTo(site.record()), "removed lost node " + nodeId);
+  }
+
+  /** Until the pair drops the former machine of a spare, a survey would wait for it. */
+  private Step planMachineChange(NodeEndpoint node) {
+    if (!node.getId().equals(nodeId)) {
+      return new Done();
+    }
+    if (!site.isLeaderNew()) {
+      var _ = requireRunning(node);
+    }
+    // A machine that has just been switched off still seems to run.
+    boolean isCurrent =
+        site.hasRunWithin(node, commandMillis)
+            && site.streamRunningReports(node).count() == 1
+            && findNamedMember(site.getEpoch().getMembersList().stream()).stream()
+                .allMatch(this::runsAtRequestedAddress);
+    return isCurrent ? new Done() : new Wait();
   }
 
   /** In a site without writes, {@code node} may be a copy of an epoch that cannot start. */

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state.membership;
 
+import io.bordermine.coordinator.SiteEpochs;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
@@ -17,7 +18,7 @@ public final class SiteRestore {
   private SiteRestore() {}
 
   /**
-   * Returns the change, or throws if a silent node may hold records.
+   * Returns the change, or throws if a node may hold records that the new history would lack.
    *
    * @param configured the site's nodes in the configuration. One that runs takes the place of a
    *     silent node that the configuration no longer has.
@@ -46,6 +47,7 @@ public final class SiteRestore {
                     : "several machines run as node %s at %s of site %s; stop the former one")
                 .formatted(node.getId(), node.getHost(), site.status().site()));
       }
+      requireCompleteLog(site, reports.getFirst());
       epoch.addMembers(
           SiteMember.newBuilder().setId(reports.getFirst().getMemberId()).setNode(node));
     }
@@ -57,6 +59,33 @@ public final class SiteRestore {
             .clearEndedMemberships()
             .build(),
         "restored as a new member");
+  }
+
+  private static void requireCompleteLog(SiteView site, CopyStatus report) {
+    if (!report.hasCommitted() && !report.hasKnownSequence()) {
+      throw site.createRefusal(
+          "node %s has not read its log (%s). If its disk is lost, start it with an empty data directory"
+              .formatted(report.getNode(), report.getProblem()));
+    }
+    // A pair that waits for nothing makes its two logs equal, unless they conflict.
+    List<SiteMember> pair =
+        report.hasWait() ? List.of() : SiteEpochs.listCopies(report.getSiteEpoch());
+    long sequence =
+        site.streamRunningReports()
+            .filter(other -> pair.stream().anyMatch(copy -> SiteEpochs.isFromMember(other, copy)))
+            .mapToLong(CopyStatus::getLoggedSequence)
+            .min()
+            .orElseGet(() ->
+                site.streamRunningReports()
+                    .mapToLong(CopyStatus::getLoggedSequence)
+                    .max()
+                    .orElse(0));
+    if (report.getRequiredSequence() > sequence) {
+      throw site.createRefusal(
+          ("node %s has committed sequence %d, but the restored log would end at sequence %d. Unless the"
+                  + " nodes are still copying it, move that node's data directory away, and repeat the command")
+              .formatted(report.getNode(), report.getRequiredSequence(), sequence));
+    }
   }
 
   private static List<NodeEndpoint> selectNodes(SiteView site, List<NodeEndpoint> configured) {
