@@ -468,6 +468,22 @@ paths:
           description: The settings after the change
           content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade/finalize:
+    post:
+      tags: [coordinator]
+      summary: End a rolling upgrade (administrator); 412 names the nodes that prevent it
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: {ignoreOffline: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The release and the version of its formats
+          content: {application/json: {schema: {type: object, properties: {version: {type: string}, clusterVersion: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/membership/confirm-cut:
     post:
       tags: [coordinator]
@@ -739,6 +755,13 @@ paths:
           description: The endpoints
           content: {application/json: {schema: {$ref: "#/components/schemas/Endpoints"}}}
         default: {$ref: "#/components/responses/Error"}
+  /health/live:
+    get:
+      tags: [coordinator, site]
+      summary: Check that this process answers, even while it waits for others
+      security: []
+      responses:
+        "200": {description: The process runs}
   /health/ready:
     get:
       tags: [coordinator, site]
@@ -1128,6 +1151,11 @@ components:
         basketCount: {type: integer, format: int64}
         coordinator: {type: string}
         coordinatorUrls: {type: object, additionalProperties: {type: string}}
+        version: {type: string, description: The leader's release}
+        nodes:
+          description: The coordinators and aggregators; the version is null while one is not connected
+          type: array
+          items: {type: object, properties: {node: {type: string}, version: {type: [string, "null"]}}}
         publishedBasketCount: {type: [integer, "null"], format: int64, description: Null while a site is uncertain}
         activeQueryCount: {type: integer}
         warnings: {type: array, items: {type: string}, description: Such as the refusal of nodes of another release.}
@@ -1165,6 +1193,7 @@ components:
             type: object
             properties:
               node: {type: string}
+              version: {type: string}
               epoch: {type: integer, format: int64}
               serving: {type: boolean}
               sequence: {type: integer, format: int64}

@@ -1,5 +1,6 @@
 package io.bordermine.cli;
 
+import io.bordermine.runtime.Release;
 import io.bordermine.cli.backup.BackupCommand;
 import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
@@ -104,12 +105,10 @@ final class RootCommand {
     return CommandLine.ExitCode.USAGE;
   }
 
-  /** Reads the version of the build from the manifest of the jar. */
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = RootCommand.class.getPackage().getImplementationVersion();
-      return new String[] {"bordermine " + Objects.requireNonNullElse(version, "unpackaged")};
+      return new String[] {"bordermine " + Release.CURRENT.name()};
     }
   }
 }

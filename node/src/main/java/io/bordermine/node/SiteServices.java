@@ -39,6 +39,10 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
         .orElse("");
   }
 
+  public int getFinalizedVersion() {
+    return nodes.stream().mapToInt(node -> node.getIngestion().getLog().getFinalizedVersion()).max().orElse(0);
+  }
+
   public static SiteSettings createSettings(
       ClusterConfiguration cluster,
       String processId,

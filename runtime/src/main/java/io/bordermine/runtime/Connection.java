@@ -32,6 +32,11 @@ public interface Connection {
     return false;
   }
 
+  /** Returns the peers' highest common protocol version. Valid from the first received message on. */
+  default int getVersion() {
+    return Release.CURRENT.version();
+  }
+
   /** Returns the bytes written so far, with framing. */
   long getSentBytes();
 

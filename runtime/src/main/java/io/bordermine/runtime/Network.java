@@ -13,4 +13,12 @@ public interface Network {
    * this call, and a failure to connect is reported as a close.
    */
   Connection connect(Address address, EventLoop loop, Connection.Handler handler);
+
+  /**
+   * Returns a version that every peer implements, and below which no node is rolled back. It only
+   * rises. Nothing that is stored or relayed may need a later one.
+   */
+  default int getClusterVersion() {
+    return Release.CURRENT.version();
+  }
 }

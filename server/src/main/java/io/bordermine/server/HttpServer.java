@@ -37,7 +37,7 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@link Routes}, {@code /health/ready} and {@code /metrics} on one port. */
+/** Serves {@link Routes}, {@code /health} and {@code /metrics} on one port. */
 public final class HttpServer implements AutoCloseable {
   /** Platform threads, because handlers compute and virtual threads are not preempted. */
   private static final int MAX_THREADS = 3500;
@@ -88,6 +88,7 @@ public final class HttpServer implements AutoCloseable {
   HttpServer(Options options, Consumer<Routes> registration, int maxConnectionCount) {
     this.options = options;
     connections = new ConnectionLimit<>(maxConnectionCount, EndPoint::close);
+    routes.get("/health/live", Access.PUBLIC, context -> context.json(Map.of("live", true)));
     routes.get("/health/ready", Access.PUBLIC, this::serveReadiness);
     routes.get("/metrics", Access.MONITORING, this::serveMetrics);
     routes.get("/v1/endpoints", Access.MONITORING, this::serveEndpoints);

@@ -87,6 +87,7 @@ final class HttpServerTest {
         "{\"error\":{\"code\":\"SITE_UNREACHABLE\",\"message\":\"down\",\"sites\":[\"a\"]}}");
     assertResponse(sendGet("/absent"), "HTTP/1.1 404", "\"code\":\"NOT_FOUND\"");
     assertResponse(sendGet("/health/ready"), "HTTP/1.1 503", "catching up");
+    assertResponse(sendGet("/health/live"), "HTTP/1.1 200");
     assertResponse(sendGet("/metrics"), "route=\"GET /unavailable\",status=\"503\"");
   }
 

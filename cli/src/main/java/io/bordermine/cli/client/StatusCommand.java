@@ -1,5 +1,10 @@
 package io.bordermine.cli.client;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import java.util.ArrayList;
@@ -16,6 +21,7 @@ import tools.jackson.databind.JsonNode;
     description = "Prints the state of the cluster, and which sites delay answers and why.")
 public final class StatusCommand implements Runnable {
   private static final int MAX_LISTED_HEALTHY_SITES = 20;
+  private static final int MAX_NAMED_NODES = 5;
   private static final String ROW_FORMAT = "%-16s %-12s %9s %9s %12s  %s";
 
   @Option(names = "--all", description = "List the healthy sites of a large cluster too.")
@@ -44,6 +50,7 @@ public final class StatusCommand implements Runnable {
                 sites.size(),
                 sites.valueStream().filter(StatusCommand::hasProblem).count(),
                 status.path("membership").path("version")));
+    lines.addAll(formatVersions(status));
     status.path("warnings").forEach(warning -> lines.add("warning      " + warning.asString()));
     JsonNode age = status.path("cutAgeMs");
     lines.add("baskets      " + status.path("basketCount"));
@@ -67,6 +74,21 @@ public final class StatusCommand implements Runnable {
       lines.addAll(rows);
     }
     return String.join("\n", lines);
+  }
+
+  /** Returns a line for each release, which names some of its nodes if there are several. */
+  private List<String> formatVersions(JsonNode status) {
+    Map<String, Set<String>> nodesByVersion = new TreeMap<>();
+    Stream.concat(status.path("nodes").valueStream(), status.path("sites").valueStream().flatMap(site -> site.path("copies").valueStream()))
+        .filter(node -> node.hasNonNull("version"))
+        .forEach(node -> nodesByVersion.computeIfAbsent(node.path("version").asString(), _ -> new TreeSet<>()).add(node.path("node").asString()));
+    List<String> lines = new ArrayList<>();
+    nodesByVersion.forEach((version, nodes) -> {
+      int namedCount = all ? nodes.size() : Math.min(MAX_NAMED_NODES, nodes.size());
+      String names = String.join(", ", nodes.stream().limit(namedCount).toList()) + (namedCount < nodes.size() ? ", ..." : "");
+      lines.add("version      %s on %d nodes%s".formatted(version, nodes.size(), nodesByVersion.size() > 1 ? ": " + names : ""));
+    });
+    return lines;
   }
 
   private static String formatTier(JsonNode tier) {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       InitCommand.class,
       SettingsCommand.class,
+      FinalizeUpgradeCommand.class,
       MembershipCommands.Show.class,
       MembershipCommands.AddSite.class,
       MembershipCommands.RetireSite.class,

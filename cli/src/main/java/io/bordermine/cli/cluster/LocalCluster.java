@@ -95,7 +95,13 @@ public final class LocalCluster {
 
   /** Starts one process, which outlives this one, and returns without waiting. */
   public Process launchProcess(String processId) throws IOException {
+    return launchProcess(processId, System.getProperty("java.class.path"));
+  }
+
+  /** Does the same with the code of another build. */
+  public Process launchProcess(String processId, String classPath) throws IOException {
     List<String> command = createJavaCommand("@" + JvmOptions.getFile(directory, processId));
+    command.set(command.lastIndexOf("-cp") + 1, classPath);
     command.addFirst("nohup");
     command.addAll(List.of("node", "--cluster", getClusterFile().toString(), "--id", processId));
     Path logFile = getLogFile(processId);

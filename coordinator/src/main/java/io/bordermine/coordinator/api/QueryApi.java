@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api;
 
+import io.bordermine.coordinator.api.administration.UpgradeApi;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.administration.BackupEndpoints;
@@ -59,6 +60,7 @@ public final class QueryApi implements AutoCloseable {
   private final ResourceLimit requestMemory;
   private @Nullable SettingsService settings;
   private Supplier<List<String>> warningSource = List::of;
+  private Supplier<List<UpgradeApi.NodeRelease>> processSource = List::of;
   private Function<String, Optional<String>> nodeProblemSource = _ -> Optional.empty();
   private final ScheduledExecutorService reclaimer =
       Executors.newSingleThreadScheduledExecutor(
@@ -128,6 +130,11 @@ public final class QueryApi implements AutoCloseable {
     warningSource = source;
   }
 
+  /** Sets the coordinators and aggregators that the status lists. Must precede the registration. */
+  public void setProcessSource(Supplier<List<UpgradeApi.NodeRelease>> source) {
+    processSource = source;
+  }
+
   /** Sets why a node, given its id, cannot connect. Must precede the registration. */
   public void setNodeProblemSource(Function<String, Optional<String>> source) {
     nodeProblemSource = source;
@@ -149,7 +156,7 @@ public final class QueryApi implements AutoCloseable {
     var counts = new CountEndpoint(services);
     var comparisons = new ComparisonEndpoint(services, router.localId());
     var substitutes = new SubstitutesEndpoint(services, router.localId());
-    var status = new StatusEndpoint(engine, router, warningSource, nodeProblemSource);
+    var status = new StatusEndpoint(engine, router, warningSource, processSource, nodeProblemSource);
     var console = new ConsoleEndpoints(router);
 
     routes.post(

@@ -202,7 +202,7 @@ public final class ChildRegistry {
       message.getHeartbeat().getLastCommitsList().stream()
           .filter(report -> checkPermission(report.getSite()))
           .forEach(committedReports::recordStatus);
-      message.getHeartbeat().getCopiesList().forEach(this::recordStatus);
+      message.getHeartbeat().getCopiesList().forEach(status -> recordStatus(checkVersion(status)));
       if (listener == null) {
         return;
       }
@@ -224,6 +224,13 @@ public final class ChildRegistry {
         link.close();
       }
       return link.isOpen();
+    }
+
+    /** An aggregator may relay a node that the handshake would refuse. It must get no request. */
+    private CopyStatus checkVersion(CopyStatus status) {
+      return status.getMaxVersion() == 0 || status.getMaxVersion() >= runtime.network().getClusterVersion()
+          ? status
+          : status.toBuilder().clearCommitted().setProblem("its release precedes the finalized upgrade").build();
     }
 
     private void recordStatus(CopyStatus status) {

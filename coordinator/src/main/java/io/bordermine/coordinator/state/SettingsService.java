@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state;
 
+import io.bordermine.runtime.Release;
 import io.bordermine.coordinator.state.leadership.LeaderTerm;
 import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
@@ -41,6 +42,11 @@ public final class SettingsService {
     return lastKnown;
   }
 
+  /** Returns the last finalized version that this coordinator knows. */
+  public int getClusterVersion() {
+    return Math.max(Release.MIN_VERSION, getSettings().getClusterVersion());
+  }
+
   /** Fails with {@code UNAVAILABLE} on a follower, or while a site may hold later values. */
   public CompletableFuture<SharedSettings> confirmSettings() {
     return store.composeAsLeader(LeaderTerm::confirmSettings).thenApply(_ -> getSettings());
@@ -72,10 +78,16 @@ public final class SettingsService {
   /** Warns of a differing configuration until an administrator has stated any value. */
   public Optional<String> findWarning() {
     SharedSettings stored = getSettings();
-    return stored.getVersion() == 1 && !stored.toBuilder().clearVersion().build().equals(configured)
+    return stored.getVersion() == 1 && !stored.toBuilder().clearVersion().clearClusterVersion().build().equals(configured)
         ? Optional.of(
             "the stored settings (%s) apply, not those in the leader's cluster.json (%s). `bordermine cluster settings` with the intended values ends this warning"
                 .formatted(describeSettings(stored), describeSettings(configured)))
+        : Optional.empty();
+  }
+
+  public Optional<String> findUpgradeWarning() {
+    return getSettings().getVersion() > 0 && getClusterVersion() < Release.CURRENT.version()
+        ? Optional.of("the upgrade to release %s can be rolled back until `bordermine cluster finalize-upgrade`".formatted(Release.CURRENT.name()))
         : Optional.empty();
   }
 

@@ -1,5 +1,9 @@
 package io.bordermine.node.process;
 
+import io.micrometer.core.instrument.Gauge;
+import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.Release;
+import java.time.Duration;
 import io.bordermine.coordinator.state.StoreLayout;
 import io.bordermine.node.NodeContext;
 import io.bordermine.node.NodeTuning;
@@ -29,6 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one role of a cluster in this JVM. */
 public final class NodeProcess {
+  private static final Duration VERSION_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private NodeProcess() {}
 
   /** {@code file} is the absolute path of {@code cluster.json}. */
@@ -42,6 +48,7 @@ public final class NodeProcess {
         process.role() == Role.SITE ? MemberIdentity.readMemberId(cluster, file, dataDirectory) : 0;
     PidFile.acquireLock(file.resolveSibling(process.pidFile()));
     PidFile.acquireLock(dataDirectory.resolve("lock"));
+    var versionMarker = new ClusterVersionMarker(new FileDisk(dataDirectory));
     DirectoryIdentity.claimDirectory(
         dataDirectory, cluster.clusterId(), sites.isEmpty() ? List.of(processId) : sites);
     if (process.role() == Role.COORDINATOR) {
@@ -58,6 +65,9 @@ public final class NodeProcess {
             : NodeCredentials.loadAndWatch(
                 file.resolveSibling(cluster.caFile()).resolveSibling(""), process, sites, metrics);
     TcpNetwork network = createNetwork(cluster.clusterId(), credentials);
+    network.setClusterVersion(versionMarker.getVersion());
+    network.setProcessId(process.role() == Role.SITE ? "" : processId);
+    Gauge.builder("bordermine.cluster.version", network::getClusterVersion).register(metrics);
     ProcessExecutors executors = startExecutors(process.role(), sites.size());
     var platform =
         new SystemPlatform(cluster.clusterId(), dataDirectory, memberId, executors, network);
@@ -85,7 +95,12 @@ public final class NodeProcess {
         ProcessExecutors.prioritizeRequestThreads();
       }
       LoggerFactory.getLogger(NodeProcess.class).info("{} serves {}", processId, process.url());
-      Thread.currentThread().join();
+      while (true) {
+        // A node that learns of the version late only writes the earlier formats for longer.
+        versionMarker.raiseVersion(endpoints.finalizedVersion().getAsInt());
+        network.setClusterVersion(versionMarker.getVersion());
+        Thread.sleep(VERSION_POLL_INTERVAL);
+      }
     }
   }
 
@@ -123,6 +138,7 @@ public final class NodeProcess {
             new FileDescriptorMetrics(),
             new DiskSpaceMetrics(dataDirectory.toFile()))
         .forEach(binder -> binder.bindTo(metrics));
+    Gauge.builder("bordermine.build.info", () -> 1).tag("version", Release.CURRENT.name()).register(metrics);
     return metrics;
   }
 }

@@ -1,5 +1,7 @@
 package io.bordermine.node.process;
 
+import io.bordermine.coordinator.api.administration.UpgradeApi;
+import java.util.function.IntSupplier;
 import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.api.administration.MembershipApi;
 import io.bordermine.coordinator.api.administration.SettingsApi;
@@ -31,8 +33,9 @@ import java.util.stream.Collectors;
  * What the running components of a role give to the HTTP server.
  *
  * @param notReadyReason returns an empty string once the process has caught up
+ * @param finalizedVersion returns the last cluster version that the role has heard of, or 0
  */
-record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
+record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason, IntSupplier finalizedVersion) {
   static RoleEndpoints startCoordinator(
       NodeContext context, Path clusterFile, Path dataDirectory, TcpNetwork network)
       throws IOException {
@@ -55,7 +58,9 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
             dataDirectory,
             QueryApi.Limits.createDefault(),
             context.metrics());
+    Supplier<List<UpgradeApi.NodeRelease>> processSource = () -> listReleases(context.cluster(), network);
     queries.setSettings(services.settings());
+    queries.setProcessSource(processSource);
     queries.setWarningSource(() -> listWarnings(context.cluster(), network, services));
     queries.setNodeProblemSource(network.getClockHints()::findDescription);
     // Not at once, because a restarted coordinator first has to catch up.
@@ -72,8 +77,16 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
           queries.registerRoutes(routes);
           membership.registerRoutes(routes);
           new SettingsApi(services.settings(), router).registerRoutes(routes);
+          new UpgradeApi(services.engine(), services.settings(), router, processSource).registerRoutes(routes);
         },
-        services::getNotReadyReason);
+        services::getNotReadyReason, services.settings()::getClusterVersion);
+  }
+
+  private static List<UpgradeApi.NodeRelease> listReleases(ClusterConfiguration cluster, TcpNetwork network) {
+    return cluster.processes().stream()
+        .filter(process -> process.role() != Role.SITE)
+        .map(process -> new UpgradeApi.NodeRelease(process.id(), network.findRelease(process.id())))
+        .toList();
   }
 
   private static List<String> listWarnings(
@@ -91,14 +104,14 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason) {
 
   static RoleEndpoints startAggregator(NodeContext context) throws IOException {
     AggregatorServices.start(context);
-    return new RoleEndpoints(_ -> {}, () -> "");
+    return new RoleEndpoints(_ -> {}, () -> "", () -> 0);
   }
 
   static RoleEndpoints startSites(NodeContext context) throws IOException {
     var services = SiteServices.start(context);
     var routes = new SiteRoutes(services.shared().getDictionary());
     services.nodes().forEach(node -> routes.addSite(node.getIngestion()));
-    return new RoleEndpoints(routes::registerRoutes, services::getNotReadyReason);
+    return new RoleEndpoints(routes::registerRoutes, services::getNotReadyReason, services::getFinalizedVersion);
   }
 
   private static List<NodeEndpoint> readConfiguredNodes(Path clusterFile, String site) {

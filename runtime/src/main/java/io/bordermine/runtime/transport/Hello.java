@@ -1,5 +1,6 @@
 package io.bordermine.runtime.transport;
 
+import io.bordermine.runtime.Release;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
@@ -11,27 +12,18 @@ import java.net.ProtocolException;
  * The first frame in each direction. Peers use the highest protocol version that both speak.
  *
  * @param revocationHash the hash code of the serial numbers that the sender has as revoked
- * @param minVersion the sender's lowest protocol version
- * @param maxVersion the sender's highest one
+ * @param minVersion the sender's cluster version
+ * @param processId empty unless the sender is a coordinator or an aggregator
  */
-record Hello(String clusterId, String service, int revocationHash, int minVersion, int maxVersion) {
-  static final int MIN_VERSION = 5;
-  static final int MAX_VERSION = 5;
-
-  /** Earlier versions name no range, and each is that of release 0.VERSION.0. */
-  private static final int FIRST_VERSION_WITH_RANGE = 5;
-
+record Hello(
+    String clusterId, String service, int revocationHash, int minVersion, Release release, String processId) {
   /** The peers have no protocol version in common. */
   static final class VersionException extends ProtocolException {
-    VersionException(String peerVersions) {
+    VersionException(String peerVersions, int ownMinVersion) {
       super(
           "protocol version is %s, expected %s; follow the upgrade order in CHANGELOG.md"
-              .formatted(peerVersions, formatRange(MIN_VERSION, MAX_VERSION)));
+              .formatted(peerVersions, formatRange(ownMinVersion, Release.CURRENT.version())));
     }
-  }
-
-  Hello(String clusterId, String service, int revocationHash) {
-    this(clusterId, service, revocationHash, MIN_VERSION, MAX_VERSION);
   }
 
   ByteBuf encode() throws IOException {
@@ -40,7 +32,9 @@ record Hello(String clusterId, String service, int revocationHash, int minVersio
     output.writeUTF(clusterId);
     output.writeUTF(service);
     output.writeInt(revocationHash);
-    output.writeShort(maxVersion);
+    output.writeUTF(release.name());
+    output.writeShort(release.version());
+    output.writeUTF(processId);
     return output.buffer();
   }
 
@@ -48,8 +42,8 @@ record Hello(String clusterId, String service, int revocationHash, int minVersio
   static Hello decode(ByteBuf payload, String expectedClusterId) throws IOException {
     var input = new ByteBufInputStream(payload);
     int minVersion = input.readUnsignedShort();
-    if (minVersion < FIRST_VERSION_WITH_RANGE) {
-      throw new VersionException("%1$d (release 0.%1$d.0)".formatted(minVersion));
+    if (minVersion < Release.FIRST_VERSION) {
+      throw new VersionException("%1$d (release 0.%1$d.0)".formatted(minVersion), Release.MIN_VERSION);
     }
     var hello =
         new Hello(
@@ -57,7 +51,8 @@ record Hello(String clusterId, String service, int revocationHash, int minVersio
             input.readUTF(),
             input.readInt(),
             minVersion,
-            input.readUnsignedShort());
+            new Release(input.readUTF(), input.readUnsignedShort()),
+            input.readUTF());
     if (!hello.clusterId.equals(expectedClusterId)) {
       throw new ProtocolException(
           "clusterId is %s, expected %s".formatted(hello.clusterId, expectedClusterId));
@@ -66,10 +61,11 @@ record Hello(String clusterId, String service, int revocationHash, int minVersio
   }
 
   /** Returns the highest version that both this node and the sender speak. */
-  int selectVersion() throws VersionException {
-    int version = Math.min(maxVersion, MAX_VERSION);
-    if (version < Math.max(minVersion, MIN_VERSION)) {
-      throw new VersionException(formatRange(minVersion, maxVersion));
+  int selectVersion(int ownMinVersion) throws VersionException {
+    int version = Math.min(release.version(), Release.CURRENT.version());
+    if (version < Math.max(minVersion, ownMinVersion)) {
+      throw new VersionException(
+          "%s (release %.20s)".formatted(formatRange(minVersion, release.version()), release.name()), ownMinVersion);
     }
     return version;
   }

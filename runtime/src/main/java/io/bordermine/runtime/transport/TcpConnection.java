@@ -58,6 +58,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private volatile @Nullable Inbox inbox;
   private volatile boolean closed;
 
+  /** Until the peer's {@link Hello}, the lowest version that it may accept. */
+  private volatile int version;
+
   /** The service to request; empty on the accepting side. */
   private String requestedService = "";
 
@@ -72,6 +75,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     this.network = network;
     this.channel = channel;
     this.security = security;
+    version = network.getClusterVersion();
   }
 
   /** Makes this the connecting side. */
@@ -118,6 +122,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   @Override
+  public int getVersion() {
+    return version;
+  }
+
+  @Override
   public long getSentBytes() {
     return sentBytes.getCount();
   }
@@ -143,7 +152,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void channelActive(ChannelHandlerContext context) throws IOException {
-    var hello = new Hello(network.getClusterId(), requestedService, security.getRevocationHash());
+    Hello hello = network.createHello(requestedService, security.getRevocationHash());
     writeFrame(FrameType.HELLO, hello.encode());
     helloSent = true;
     flushLanes();
@@ -152,6 +161,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
       throws IOException, GeneralSecurityException {
+    closeIfOutdated();
     if (closed) {
       return;
     }
@@ -245,6 +255,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       return;
     }
     closed = true;
+    network.removeNamedPeer(this);
     lanesByPriority.forEach(Lane::clear);
     if (channel.isActive()) {
       writeFrame(FrameType.CLOSE, Unpooled.copiedBuffer("%.1000s".formatted(reason), UTF_8));
@@ -271,11 +282,14 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       // TCP can connect a socket to itself when nothing listens on a local ephemeral port.
       throw new ProtocolException("expected exactly one side to request a service");
     }
-    int version = hello.selectVersion();
+    version = hello.selectVersion(network.getClusterVersion());
     LOGGER.debug("using protocol version {} with {}", version, channel.remoteAddress());
     helloReceived = true;
     network.endHandshake(channel);
     security.identifyPeer(hello.revocationHash());
+    if (!hello.processId().isEmpty() && (security.hasRole("coordinator") || security.hasRole("aggregator"))) {
+      network.addNamedPeer(this, hello);
+    }
     if (security.isPeerRevoked()) {
       closeRevokedPeer();
     } else if (inbox == null) {
@@ -284,6 +298,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
           .ifPresentOrElse(
               listener -> attachHandler(listener.loop(), listener.acceptor()),
               () -> closeWithReason("no listener for service " + hello.service()));
+    }
+  }
+
+  private void closeIfOutdated() {
+    if (version < network.getClusterVersion()) {
+      closeWithReason("the cluster version has risen above protocol version " + version);
     }
   }
 
@@ -340,7 +360,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
     for (Lane lane : lanesByPriority) {
       boolean bulk = lane.frameType >= FrameType.BULK;
-      while (!closed && lane.hasChunk() && channel.isWritable() && (!bulk || window.isOpen())) {
+      while (lane.hasChunk() && channel.isWritable() && (!bulk || window.isOpen())) {
+        // After `hasChunk`, because a later message may already have the next version's format.
+        closeIfOutdated();
+        if (closed) {
+          break;
+        }
         ByteBuf chunk = lane.takeChunk();
         int length = chunk.readableBytes();
         if (bulk) {

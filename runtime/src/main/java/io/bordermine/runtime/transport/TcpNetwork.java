@@ -1,5 +1,7 @@
 package io.bordermine.runtime.transport;
 
+import java.util.Comparator;
+import io.bordermine.runtime.Release;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
@@ -48,6 +50,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final ProtocolMismatches mismatches = new ProtocolMismatches();
   private final ClockHints clockHints = new ClockHints();
   private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
+  private final Map<TcpConnection, Hello> namedPeers = new ConcurrentHashMap<>();
+  private volatile int clusterVersion = Release.MIN_VERSION;
+  private volatile String processId = "";
 
   record Listener(EventLoop loop, Function<Connection, Connection.Handler> acceptor) {}
 
@@ -139,6 +144,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
         return connectOverLink(
             address, loop, handler, addresses.test(address) ? link : null, NioSocketChannel::new);
       }
+
+      @Override
+      public int getClusterVersion() {
+        return clusterVersion;
+      }
     };
   }
 
@@ -146,6 +156,43 @@ public final class TcpNetwork implements Network, AutoCloseable {
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5000);
     handshakeThreads.close();
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  /** From now on, no message is exchanged with a peer of an earlier version. */
+  public void setClusterVersion(int version) {
+    clusterVersion = version;
+  }
+
+  /** Names this coordinator or aggregator to its peers; see {@link #findRelease}. */
+  public void setProcessId(String id) {
+    processId = id;
+  }
+
+  /** Returns the release of the coordinator or aggregator {@code id}, if it is connected. */
+  public Optional<Release> findRelease(String id) {
+    return id.equals(processId)
+        ? Optional.of(Release.CURRENT)
+        : namedPeers.values().stream()
+            .filter(hello -> hello.processId().equals(id))
+            .map(Hello::release)
+            .min(Comparator.comparingInt(Release::version));
+  }
+
+  Hello createHello(String service, int revocationHash) {
+    return new Hello(clusterId, service, revocationHash, clusterVersion, Release.CURRENT, processId);
+  }
+
+  void addNamedPeer(TcpConnection connection, Hello hello) {
+    namedPeers.put(connection, hello);
+  }
+
+  void removeNamedPeer(TcpConnection connection) {
+    namedPeers.remove(connection);
   }
 
   public ProtocolMismatches getProtocolMismatches() {

@@ -1,5 +1,6 @@
 package io.bordermine.runtime.transport;
 
+import io.bordermine.runtime.Release;
 import static io.bordermine.runtime.transport.TransportFixture.CLUSTER_ID;
 import static io.bordermine.runtime.transport.TransportFixture.FAST_TICK;
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
@@ -137,8 +138,9 @@ final class TcpNetworkTest {
 
   @Test
   void usesTheHighestCommonProtocolVersion() throws Exception {
-    var later = new Hello(CLUSTER_ID, "service", 0, Hello.MAX_VERSION, Hello.MAX_VERSION + 2);
-    assertEquals(Hello.MAX_VERSION, later.selectVersion());
+    int version = Release.CURRENT.version();
+    Hello later = createHello(version, version + 2);
+    assertEquals(version, later.selectVersion(Release.MIN_VERSION));
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       byte[] withLaterField = ByteBufUtil.getBytes(later.encode().writeLong(1));
       socket.getOutputStream().write(createFrame(FrameType.HELLO, withLaterField));
@@ -148,12 +150,29 @@ final class TcpNetworkTest {
   }
 
   @Test
+  void higherClusterVersionEndsAnOpenConnectionBeforeItsNextMessage() throws Exception {
+    TcpNetwork sender = fixture.createNetwork(null);
+    var connecting = fixture.openConnection(sender, address);
+    connecting.connection().send(new byte[1]);
+    var accepted = fixture.takeAccepted();
+    accepted.takeMessage();
+    sender.setClusterVersion(Release.CURRENT.version() + 1);
+    connecting.connection().send(new byte[2]);
+    assertContains("cluster version", accepted.takeCloseReason());
+    assertEquals(0, accepted.events().messages().size());
+  }
+
+  private static Hello createHello(int minVersion, int maxVersion) {
+    return new Hello(CLUSTER_ID, "service", 0, minVersion, new Release("0." + maxVersion + ".0", maxVersion), "");
+  }
+
+  @Test
   void refusesDisjointRangeOfProtocolVersions() throws Exception {
-    byte[] hello = ByteBufUtil.getBytes(new Hello(CLUSTER_ID, "service", 0, 90, 92).encode());
+    byte[] hello = ByteBufUtil.getBytes(createHello(90, 92).encode());
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, hello));
       assertContains(
-          "protocol version is 90 to 92, expected 5",
+          "protocol version is 90 to 92 (release 0.92.0), expected 5",
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
   }
@@ -217,7 +236,7 @@ final class TcpNetworkTest {
 
   @Test
   void keepsServingAfterRandomFrames() throws Exception {
-    byte[] hello = ByteBufUtil.getBytes(new Hello(CLUSTER_ID, "service", 0).encode());
+    byte[] hello = ByteBufUtil.getBytes(createHello(Release.MIN_VERSION, Release.CURRENT.version()).encode());
     for (int iteration = 0; iteration < 200; iteration++) {
       var frames = new ByteArrayOutputStream();
       for (int index = 0; index < 8; index++) {

@@ -23,6 +23,10 @@ final class CoordinatorRecordStore {
   private final ChangeMarkFile mark;
   private final LeadershipRecord leadership;
   private volatile SharedSettings initialSettings;
+
+  /** The leader's cluster version, for a spare, which stores no mark. */
+  private volatile int announcedVersion;
+
   private CoordinatorRecord peerRecord = CoordinatorRecord.getDefaultInstance();
 
   CoordinatorRecordStore(Disk disk, SiteSettings settings, DiskQueue queue, CopyState state) {
@@ -50,6 +54,11 @@ final class CoordinatorRecordStore {
     return stored.hasSettings() ? stored.getSettings() : initialSettings;
   }
 
+  /** Thread-safe. */
+  int getFinalizedVersion() {
+    return Math.max(announcedVersion, getSettings().getClusterVersion());
+  }
+
   /** Returns the durable record, for the other copy. */
   CoordinatorRecord getRecord() {
     return CoordinatorRecord.newBuilder()
@@ -70,6 +79,7 @@ final class CoordinatorRecordStore {
 
   /** After a failed write, the leader sees the former echo and repeats {@code message}. */
   void applyLeaderMessage(SiteAssignment message) {
+    announcedVersion = message.getLastChange().getSettings().getClusterVersion();
     if (message.getRememberLeadership()) {
       leadership.storeLeadership(message);
     }

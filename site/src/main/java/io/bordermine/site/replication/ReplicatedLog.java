@@ -1,5 +1,6 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.runtime.Release;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.protocol.NodeAddresses;
@@ -212,6 +213,11 @@ public final class ReplicatedLog implements CommittedLog {
     return copy.coordinatorRecord().getSettings().getVersion() > 0;
   }
 
+  /** Returns the last cluster version that the coordinators have finalized, as far as known, or 0. */
+  public int getFinalizedVersion() {
+    return copy.coordinatorRecord().getFinalizedVersion();
+  }
+
   public ClockReadings getClocks() {
     return copy.clocks();
   }
@@ -368,6 +374,8 @@ public final class ReplicatedLog implements CommittedLog {
     status
         .setAddress(NodeAddresses.formatAddress(copy.settings().node()))
         .setHealth(copy.state().getHealth())
+        .setRelease(Release.CURRENT.name())
+        .setMaxVersion(Release.CURRENT.version())
         .setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
     if (!status.hasCommitted() && !epochs.isRecovering()) {
       status

@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.membership;
 
+import java.util.LongSummaryStatistics;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
 /**
  * Sends and records writes and queries. A request that the client reports as failed fails the test.
  */
-final class BackgroundLoad implements AutoCloseable {
+public final class BackgroundLoad implements AutoCloseable {
   private static final String MIN_SUPPORT = "0.1";
 
   final History history = new History();
@@ -46,7 +47,7 @@ final class BackgroundLoad implements AutoCloseable {
   private final AtomicLong nextBatchIndex = new AtomicLong();
   private final List<Worker> analysts;
 
-  BackgroundLoad(ClusterFixture cluster) {
+  public BackgroundLoad(ClusterFixture cluster) {
     this.cluster = cluster;
     analyst = cluster.createClient();
     analyst.getSites().forEach(this::startWriter);
@@ -66,7 +67,7 @@ final class BackgroundLoad implements AutoCloseable {
   }
 
   /** Waits until every worker has completed a request that it sent after this call. */
-  void waitForProgress(String description) throws Exception {
+  public void waitForProgress(String description) throws Exception {
     long startNanos = System.nanoTime();
     Map<Worker, Long> startCounts =
         streamWorkers()
@@ -81,8 +82,24 @@ final class BackgroundLoad implements AutoCloseable {
         description, (System.nanoTime() - startNanos) / 1_000_000);
   }
 
+  /** Returns the numbers and the longest durations of the requests that ended after {@code startNanos}. */
+  public String describeRequestsSince(long startNanos) {
+    LongSummaryStatistics writes =
+        history.getWrites().stream()
+            .filter(write -> write.completedNanos() > startNanos)
+            .mapToLong(write -> write.completedNanos() - write.sentNanos())
+            .summaryStatistics();
+    LongSummaryStatistics queries =
+        history.getQueries().stream()
+            .filter(query -> query.answers().getLast().receivedNanos() > startNanos)
+            .mapToLong(query -> query.answers().getLast().receivedNanos() - query.sentNanos())
+            .summaryStatistics();
+    return "%d writes in at most %d ms, %d exact queries in at most %d ms"
+        .formatted(writes.getCount(), writes.getMax() / 1_000_000, queries.getCount(), queries.getMax() / 1_000_000);
+  }
+
   /** Stops the load and checks everything that it sent and received. */
-  void checkHistory() {
+  public void checkHistory() {
     analysts.forEach(Worker::stop);
     List.copyOf(writers.keySet()).forEach(this::stopWriter);
     CheckReport report = HistoryChecker.checkHistory(history, logs, batches);

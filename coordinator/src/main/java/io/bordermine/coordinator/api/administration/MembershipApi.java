@@ -108,10 +108,7 @@ public record MembershipApi(
 
   private CompletableFuture<MembershipService.Snapshot> confirmCut(Context context)
       throws IOException {
-    if (context.contentLength() <= 0 && context.header("Transfer-Encoding") == null) {
-      return membership.confirmCut(false);
-    }
-    RequestParameters parameters = RequestParameters.readBody(context);
+    RequestParameters parameters = RequestParameters.readOptionalBody(context);
     boolean formerDisksDeleted = parameters.getBoolean("formerDisksDeleted");
     parameters.rejectUnknownNames();
     return membership.confirmCut(formerDisksDeleted);

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api.administration;
 
+import io.bordermine.runtime.Release;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
@@ -27,6 +28,7 @@ public record StatusEndpoint(
     QueryEngine engine,
     LeaderRouter router,
     Supplier<List<String>> warningSource,
+    Supplier<List<UpgradeApi.NodeRelease>> processSource,
     Function<String, Optional<String>> nodeProblemSource) {
   private record SiteJson(
       String site,
@@ -38,7 +40,9 @@ public record StatusEndpoint(
       List<CopyJson> copies) {}
 
   private record CopyJson(
-      String node, long epoch, boolean serving, long sequence, long silenceMs, String problem) {}
+      String node, String version, long epoch, boolean serving, long sequence, long silenceMs, String problem) {}
+
+  private record ProcessJson(String node, Optional<String> version) {}
 
   public void handleStatus(Context context) throws InterruptedException, ExecutionException {
     Requests.rejectQueryParameters(context);
@@ -49,6 +53,8 @@ public record StatusEndpoint(
     EngineStatus status = ClientConnection.of(context).awaitResult(engine.getStatus());
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", router.localId()));
     reply.put("coordinatorUrls", new TreeMap<>(router.urlsById()));
+    reply.put("version", Release.CURRENT.name());
+    reply.put("nodes", processSource.get().stream().map(process -> new ProcessJson(process.node(), process.release().map(Release::name))).toList());
     reply.putAll(
         ReplyFields.describeCut(status.published(), status.cutTimeMillis(), status.membership()));
     reply.put("basketCount", status.countLatestBaskets());
@@ -104,6 +110,7 @@ public record StatusEndpoint(
   private CopyJson describeCopy(EngineStatus.NodeStatus copy) {
     return new CopyJson(
         copy.node(),
+        copy.report().getRelease(),
         copy.epoch(),
         copy.serving(),
         copy.sequence(),

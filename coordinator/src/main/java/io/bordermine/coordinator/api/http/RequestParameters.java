@@ -58,6 +58,13 @@ public final class RequestParameters {
     return readBody(context, MAX_BODY_BYTES);
   }
 
+  /** Takes an absent body for an empty object. */
+  public static RequestParameters readOptionalBody(Context context) throws IOException {
+    return context.contentLength() <= 0 && context.header("Transfer-Encoding") == null
+        ? new RequestParameters("the request body", JSON.createObjectNode())
+        : readBody(context);
+  }
+
   public static RequestParameters readBody(Context context, int maxBytes) throws IOException {
     if (!Requests.getQueryParameters(context).isEmpty()) {
       throw createError(context.path() + " takes its parameters in the JSON body, not in the URL");

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state.leadership;
 
+import io.bordermine.runtime.Release;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.ChangeHistory;
@@ -116,7 +117,9 @@ public final class ChangeWitnesses {
     SharedSettings settings = change.hasSettings() ? change.getSettings() : history.settings();
     for (ChangeMark lost : losses) {
       if (lost.getSettings().getVersion() > settings.getVersion()) {
-        settings = lost.getSettings();
+        // A site that reports a version which this leader lacks must not stop every process.
+        int clusterVersion = Math.min(lost.getSettings().getClusterVersion(), Release.CURRENT.version());
+        settings = lost.getSettings().toBuilder().setClusterVersion(clusterVersion).build();
         change.setSettings(settings);
       }
     }

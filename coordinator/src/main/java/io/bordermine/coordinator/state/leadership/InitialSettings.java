@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state.leadership;
 
+import io.bordermine.runtime.Release;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 final class InitialSettings {
   private InitialSettings() {}
 
-  /** Returns the values that expire and disclose the least, and the most common zone. */
+  /** Returns the values that expire and disclose the least, the most common zone and the lowest version. */
   static SharedSettings mergeConfigurations(SharedSettings local, List<CopyStatus> reports) {
     List<SharedSettings> all =
         Stream.concat(
@@ -35,6 +36,7 @@ final class InitialSettings {
                     SharedSettings::getTimeZone, LinkedHashMap::new, Collectors.counting()));
     return SharedSettings.newBuilder()
         .setVersion(1)
+        .setClusterVersion(reports.stream().mapToInt(CopyStatus::getMaxVersion).reduce(Release.CURRENT.version(), Math::min))
         .setWindowDays(days.getMin() == 0 ? 0 : days.getMax())
         .setTimeZone(
             Collections.max(countsByZone.entrySet(), Map.Entry.comparingByValue()).getKey())

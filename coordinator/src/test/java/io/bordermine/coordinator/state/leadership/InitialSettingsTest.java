@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.state.leadership;
 
+import io.bordermine.runtime.Release;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.protocol.wire.CopyStatus;
@@ -16,9 +17,10 @@ class InitialSettingsTest {
     var report =
         CopyStatus.newBuilder()
             .setInitialSettings(createSettings(siteDays, "Europe/Berlin", 8))
+            .setMaxVersion(Release.CURRENT.version() - 1)
             .build();
     assertEquals(
-        createSettings(expectedDays, "Europe/Berlin", 8).setVersion(1).build(),
+        createSettings(expectedDays, "Europe/Berlin", 8).setVersion(1).setClusterVersion(Release.CURRENT.version() - 1).build(),
         InitialSettings.mergeConfigurations(
             createSettings(leaderDays, "UTC", 2).build(), List.of(report, report)));
   }
