@@ -26,6 +26,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The generator](decisions/generator.md)
 - [Sites advance independently in plan version](decisions/independent-plan-versions.md)
 - [An `ingest` that names its keys](decisions/ingest-command.md)
+- [Following a directory](decisions/following-a-directory.md)
 - [Repeating an ingestion without counting twice](decisions/ingest-resumption.md)
 - [Detecting the layout of a file](decisions/input-detection.md)
 - [A strict grammar in place of guessing](decisions/input-grammar.md)
@@ -64,6 +65,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Shared results outside the heap](decisions/shared-results.md)
 - [Dating and expiring batches with wrong clocks](decisions/site-clocks.md)
 - [Each site starts its own epochs](decisions/site-epochs.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Ingestion speed and memory](decisions/site-ingestion.md)
 - [The site log's format](decisions/site-log-format.md)
 - [Memory and restart of a site node](decisions/site-memory.md)

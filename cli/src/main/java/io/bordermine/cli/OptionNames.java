@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Rewrites the API fields in an error message as the options that set them. */
-final class OptionNames {
+public final class OptionNames {
   /** The first alternative consumes quoted values, which are the user's own text. */
   private static final Pattern FIELD =
       Pattern.compile(
@@ -23,7 +23,7 @@ final class OptionNames {
 
   private OptionNames() {}
 
-  static String replaceFields(String message) {
+  public static String replaceFields(String message) {
     return FIELD
         .matcher(message)
         .replaceAll(match -> Matcher.quoteReplacement(formatOption(match)));

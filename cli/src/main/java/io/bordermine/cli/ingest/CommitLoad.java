@@ -1,5 +1,7 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.client.WriteReply;
+import io.bordermine.client.PartitionEntry;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.ingest.LoadCounts.Outcome;
@@ -25,11 +27,13 @@ final class CommitLoad extends SiteLoad {
 
   private record StagedPart(Commit commit, int number) {}
 
+  private final DateOptions dates;
   private @Nullable Load checkedLoad;
   private List<LoadAction> actions = List.of();
 
-  CommitLoad(SiteInput input) {
+  CommitLoad(SiteInput input, DateOptions dates) {
     super(input);
+    this.dates = dates;
   }
 
   @Override
@@ -60,9 +64,17 @@ final class CommitLoad extends SiteLoad {
   }
 
   @Override
+  void previewWrites(SiteRequests requests) {
+    Load load = requireNonNull(checkedLoad);
+    planCommits(load.getOperation()).forEach(commit -> countBatches(commit, Outcome.INSERTED));
+    listOverwritten(load, requests).forEach(stored -> counts.addCount(stored.date(), Outcome.REMOVED, stored.basketCount()));
+  }
+
+  @Override
   public void sendWrites(SiteRequests requests) {
     Load load = requireNonNull(checkedLoad);
     List<Commit> commits = planCommits(load.getOperation());
+    List<PartitionEntry> overwritten = listOverwritten(load, requests);
     requests.sendRequests(
         commits.stream()
             .flatMap(commit ->
@@ -82,12 +94,38 @@ final class CommitLoad extends SiteLoad {
           Partition batch = commit.batches.getLast();
           RequestBody body = spool.encodeBody(batch.baskets());
           int partCount = commit.batches.size() - 1;
-          counts.addWrite(
+          countCommit(commit, overwritten,
               partCount == 0
                   ? loader.writeBatch(load, commit.id, batch.date(), body)
                   : loader.commitParts(load, commit.id, partCount, batch.date(), body));
           counts.addSentBaskets(batch.baskets().size());
         });
+  }
+
+  private List<PartitionEntry> listOverwritten(Load load, SiteRequests requests) {
+    return load.getOperation() == Operation.OVERWRITE
+        ? requests.sendRequest(client -> client.getLoader(site).listPartitions(dates.getFromDate(), dates.getToDate())).stream()
+            .filter(stored -> stored.basketCount() > 0 && (stored.date() == null) == (dates.getToDate() == null))
+            .toList()
+        : List.of();
+  }
+
+  /** The reply has only sums. What a concurrent write has changed counts for the last date. */
+  private void countCommit(Commit commit, List<PartitionEntry> overwritten, WriteReply reply) {
+    countBatches(commit, reply.basketCount() > 0 ? Outcome.INSERTED : Outcome.PRESENT);
+    long removedCount = reply.removedCount();
+    for (PartitionEntry stored : overwritten) {
+      long count = Math.min(removedCount, stored.basketCount());
+      if (count > 0) {
+        counts.addCount(stored.date(), Outcome.REMOVED, count);
+      }
+      removedCount -= count;
+    }
+    counts.addCount(commit.batches.getLast().date(), Outcome.REMOVED, removedCount);
+  }
+
+  private void countBatches(Commit commit, Outcome outcome) {
+    commit.batches.forEach(batch -> counts.addCount(batch.date(), outcome, batch.baskets().size()));
   }
 
   /** Also counts the baskets that need no request. */
@@ -120,7 +158,7 @@ final class CommitLoad extends SiteLoad {
   }
 
   private void countStored(int index) {
-    counts.addCount(
+    counts.addCount(partitions.get(index).date(),
         actions.get(index) == LoadAction.SKIP ? Outcome.PRESENT : Outcome.SUPERSEDED,
         partitions.get(index).baskets().size());
   }

@@ -1,5 +1,7 @@
 package io.bordermine.cli.ingest;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,22 +28,31 @@ final class DayRules {
   private final InputOptions options;
   private final List<String> sites;
   private final SiteRequests readerRequests;
+  private final @Nullable Set<String> blockedSites;
   private final boolean waitsForSites;
   private final Map<String, CompletableFuture<DayRule>> fetches = new HashMap<>();
   private final Map<String, DayRule> siteRules = new ConcurrentHashMap<>();
   private final Map<String, DayRule> assumedRules = new ConcurrentHashMap<>();
   private DayRule lastRule = new DayRule(null, LocalTime.MIDNIGHT);
 
-  /** {@code sites} are those whose rules the input may need. */
-  DayRules(InputOptions options, List<String> sites, SiteRequests requests) {
+  /**
+   * {@code sites} are those whose rules the input may need. {@code blockedSites} is null unless the
+   * input can wait. Those are then not asked, and no site's failure ends the reading.
+   */
+  DayRules(InputOptions options, List<String> sites, @Nullable Set<String> blockedSites, SiteRequests requests) {
+    this.blockedSites = blockedSites;
     this.options = options;
     this.sites = sites;
-    waitsForSites = sites.size() == 1;
+    waitsForSites = sites.size() == 1 && blockedSites == null;
     readerRequests = waitsForSites ? requests : requests.withProbeTimeout();
   }
 
   /** Returns the rule that dates the rows of {@code site}. */
   synchronized io.bordermine.formats.DayRule resolveReaderRule(String site) {
+    if (blockedSites != null && blockedSites.contains(site) && !statesWholeRule()) {
+      assumedRules.put(site, lastRule);
+      return createReaderRule(lastRule);
+    }
     // A file with a second site may have hundreds, which are asked concurrently.
     for (String next : fetches.isEmpty() || fetches.containsKey(site) ? List.of(site) : sites) {
       fetches.computeIfAbsent(next, _ -> readerRequests.startRequest(createRequest(next)));
@@ -50,7 +61,7 @@ final class DayRules {
       lastRule = SiteRequests.joinTask(requireNonNull(fetches.get(site)));
       siteRules.put(site, lastRule);
     } catch (BordermineException e) {
-      if (waitsForSites || !SiteRequests.isUnavailable(e)) {
+      if (blockedSites == null && (waitsForSites || !SiteRequests.isUnavailable(e))) {
         throw new BordermineException(e.getCode(), "site " + site + ": " + e.getMessage());
       }
       assumedRules.put(site, lastRule);
@@ -81,6 +92,14 @@ final class DayRules {
               .formatted(rule.timeZone(), rule.dayStart()));
     }
     return (options.hasTimeColumn() ? load.withTimeColumn() : load).withDayRule(rule);
+  }
+
+  List<String> listAssumedSites() {
+    return assumedRules.keySet().stream().sorted().toList();
+  }
+
+  private boolean statesWholeRule() {
+    return options.getTimeZone() != null && options.getDayStart() != null;
   }
 
   private static io.bordermine.formats.DayRule createReaderRule(DayRule rule) {

@@ -1,5 +1,7 @@
 package io.bordermine.cli.ingest;
 
+import tools.jackson.databind.node.JsonNodeFactory;
+import java.util.function.LongSupplier;
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.client.BordermineClient;
@@ -54,25 +56,51 @@ public final class IngestCommand implements Runnable {
       description = "For direction marks and joiners in ASCII items. Default: refuse them.")
   private @Nullable ItemFormatting itemFormatting;
 
+  @Option(names = "--dry-run", description = "Print what each site and date would get, and change nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--json", description = "Print the counts of each site and date as JSON.")
+  private boolean json;
+
+  @Mixin private FollowOptions follow;
   @Mixin private InputOptions input;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     options.validateOptions();
+    follow.validateOptions();
     Validation.checkRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
-    try (BordermineClient client = connection.createSiteClient(options.site);
-        var spool = new InputSpool(keepsIds(), options.batchId != null)) {
-      checkDistinctFiles();
-      var requests = new SiteRequests(client, connection.getRetryTimeout(), parallelism);
-      sendLoads(requests, planLoads(requests, spool));
+    try {
+      if (follow.enabled) {
+        try (DirectoryFeed feed = openFeed(System::nanoTime)) {
+          feed.runUntilInterrupted();
+        }
+      } else {
+        loadFiles();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private boolean keepsIds() {
-    return !options.spread && !input.hasSeparateTables();
+  DirectoryFeed openFeed(LongSupplier nanoTime) throws IOException {
+    Validation.checkArgument(
+        !dryRun && !options.spread && !options.replaceDates && options.batchId == null,
+        "--follow excludes --dry-run, --spread, --replace-dates and --batch-id");
+    var settings = new DirectoryFeed.Settings(connection, options, input, itemFormatting, parallelism, json);
+    return new DirectoryFeed(follow.openDirectory(files), settings, nanoTime);
+  }
+
+  private void loadFiles() throws IOException {
+    List<String> sites = connection.getSettings().siteUrls().keySet().stream().sorted().toList();
+    var loader = new InputLoader(options, input, itemFormatting, sites, null);
+    try (BordermineClient client = connection.createSiteClient(options.site);
+        InputSpool spool = loader.createSpool()) {
+      checkDistinctFiles();
+      var requests = new SiteRequests(client, connection.getRetryTimeout(), parallelism);
+      sendLoads(requests, loader.planLoads(files, options.source, requests, spool));
+    }
   }
 
   /** Baskets without ids would count once for each path that leads to their file. */
@@ -102,37 +130,8 @@ public final class IngestCommand implements Runnable {
     }
   }
 
-  private SortedMap<String, SiteLoad> planLoads(SiteRequests requests, InputSpool spool)
-      throws IOException {
-    List<String> sites = connection.getSettings().siteUrls().keySet().stream().sorted().toList();
-    var siteSelector = new SiteSelector(options.site, Set.copyOf(sites));
-    List<String> ruleSites =
-        options.site != null ? List.of(options.site) : options.spread ? sites.subList(0, 1) : sites;
-    var dayRules = new DayRules(input, ruleSites, requests);
-    var rules =
-        new LoadRules(
-            cell ->
-                dayRules.resolveReaderRule(
-                    options.spread ? sites.getFirst() : siteSelector.selectSite(cell)),
-            options.dates.getFromDate(),
-            options.dates.getToDate());
-    int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
-    try (ExecutorService parsers = Executors.newCachedThreadPool()) {
-      var collector = new InputCollector(options, keepsIds(), siteSelector, spool);
-      var context = new ScanContext(parsers, parserThreads, () -> false);
-      for (BasketReader reader : input.createReaders(files, itemFormatting, context)) {
-        try (var _ = new ProgressLine(() -> formatProgress(reader))) {
-          collector.readTable(reader, rules);
-        }
-        reader.getReport().forEach(System.err::println);
-      }
-      return new LoadPlanner(options, sites, spool.finishInput(), dayRules)
-          .planLoads(collector, input.hasSeparateTables());
-    }
-  }
-
   private void sendLoads(SiteRequests requests, SortedMap<String, SiteLoad> loads) {
-    var tasks = new SiteTasks<>(requests, loads, IngestCommand::formatCounts);
+    var tasks = new SiteTasks<>(requests, loads, LoadReport::formatSum);
     SortedMap<String, BordermineException> failures;
     try (var _ = new ProgressLine(() -> countSentBaskets(loads.values()) + " baskets sent")) {
       if (options.spread) {
@@ -141,25 +140,26 @@ public final class IngestCommand implements Runnable {
       } else {
         tasks.checkReachableSites();
       }
-      if (options.spread && !options.replaceDates) {
+      if (options.spread && !options.replaceDates && !dryRun) {
         // Of two concurrent commands, the one that the first site refuses has claimed nothing.
         tasks.runFirstSiteFirst(SiteLoad::claimPartitions);
       }
-      failures = tasks.sendWrites();
+      failures = dryRun ? tasks.runAfterChecks(SiteLoad::previewWrites) : tasks.sendWrites();
+    }
+    var report = new LoadReport(loads, failures);
+    if (json) {
+      System.out.println(report.addFields(JsonNodeFactory.instance.objectNode().put("dryRun", dryRun)));
+      SiteTasks.throwFailures(failures);
+      return;
+    }
+    if (dryRun) {
+      System.out.println("Dry run: nothing is stored. The command would give:");
+      report.printDates();
     }
     tasks.reportOutcomes(failures);
   }
 
   private static long countSentBaskets(Collection<SiteLoad> loads) {
     return loads.stream().mapToLong(load -> load.counts.getSentCount()).sum();
-  }
-
-  private static String formatCounts(Collection<SiteLoad> loads) {
-    return LoadCounts.formatSum(loads.stream().map(load -> load.counts).toList());
-  }
-
-  private static String formatProgress(BasketReader reader) {
-    double progress = reader.getProgress();
-    return Double.isNaN(progress) ? "reading" : "%.0f%% read".formatted(100 * progress);
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the tables of a command into one spool, and assigns each basket to its partition. */
 final class InputCollector {
-  private record Key(String site, @Nullable LocalDate date) {}
+  record Key(String site, @Nullable LocalDate date) {}
 
   private final LoadOptions options;
   private final boolean keepsIds;
@@ -32,7 +32,7 @@ final class InputCollector {
       new TreeMap<>(
           Comparator.comparing(Key::site)
               .thenComparing(Key::date, Comparator.nullsFirst(Comparator.naturalOrder())));
-  private final Map<String, Long> returnCounts = new HashMap<>();
+  private final Map<Key, Long> returnCounts = new HashMap<>();
   private @Nullable Path firstPath;
   private List<String> idFields = List.of();
 
@@ -62,8 +62,8 @@ final class InputCollector {
     return idFields;
   }
 
-  /** Returns, by site, the number of receipts that only return items. */
-  Map<String, Long> getReturnCounts() {
+  /** Returns the number of receipts that only return items. */
+  Map<Key, Long> getReturnCounts() {
     return returnCounts;
   }
 
@@ -76,7 +76,7 @@ final class InputCollector {
 
   private void addEmptyReceipt(EmptyReceipt receipt) {
     if (keepsIds && receipt.isReturn()) {
-      returnCounts.merge(siteSelector.selectSite(receipt.site()), 1L, Long::sum);
+      returnCounts.merge(new Key(siteSelector.selectSite(receipt.site()), receipt.date() == null ? statedDate : receipt.date()), 1L, Long::sum);
     } else if (keepsIds) {
       addBaskets(receipt.site(), receipt.date(), () -> spool.addVoid(receipt.id()));
     }

@@ -1,12 +1,18 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.client.WriteReply;
+import java.time.LocalDate;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** What has become of the baskets of one site. Thread-safe. */
+/** What has become of the baskets of one site, by date. A null date is none. Thread-safe. */
 final class LoadCounts {
   /** In the order of the output. */
   enum Outcome {
@@ -26,7 +32,8 @@ final class LoadCounts {
     }
   }
 
-  private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
+  private final SortedMap<@Nullable LocalDate, Map<Outcome, Long>> countsByDate =
+      new TreeMap<>(Comparator.nullsFirst(Comparator.<LocalDate>naturalOrder()));
   private long sentCount;
 
   /** Counts progress, which includes the baskets that are only staged. */
@@ -38,36 +45,45 @@ final class LoadCounts {
     return sentCount;
   }
 
-  synchronized void addCount(Outcome outcome, long count) {
-    counts.merge(outcome, count, Long::sum);
+  synchronized void addCount(@Nullable LocalDate date, Outcome outcome, long count) {
+    countsByDate.computeIfAbsent(date, _ -> new EnumMap<>(Outcome.class)).merge(outcome, count, Long::sum);
   }
 
-  synchronized long getCount(Outcome outcome) {
-    return counts.getOrDefault(outcome, 0L);
+  /** Requires that no request is running. */
+  synchronized SortedMap<@Nullable LocalDate, Map<Outcome, Long>> getCountsByDate() {
+    return countsByDate;
   }
 
   /** Counts a request of this run. After a retry, {@code reply} is that of the first attempt. */
-  void addWrite(WriteReply reply) {
-    addSkipped(reply);
-    addCount(Outcome.INSERTED, reply.basketCount() - reply.replacedCount());
-    addCount(Outcome.REPLACED, reply.replacedCount());
-    addCount(Outcome.REMOVED, reply.removedCount());
+  void addWrite(@Nullable LocalDate date, WriteReply reply) {
+    addSkipped(date, reply);
+    addCount(date, Outcome.INSERTED, reply.basketCount() - reply.replacedCount());
+    addCount(date, Outcome.REPLACED, reply.replacedCount());
+    addCount(date, Outcome.REMOVED, reply.removedCount());
   }
 
   /** Counts the lines of a request that have changed no basket. */
-  void addSkipped(WriteReply reply) {
+  void addSkipped(@Nullable LocalDate date, WriteReply reply) {
     long supersededCount = reply.outdatedCount() + reply.voidedCount();
-    addCount(Outcome.PRESENT, reply.skippedCount() - supersededCount);
-    addCount(Outcome.SUPERSEDED, supersededCount);
-    addCount(Outcome.UNMATCHED, reply.unmatchedCount());
+    addCount(date, Outcome.PRESENT, reply.skippedCount() - supersededCount);
+    addCount(date, Outcome.SUPERSEDED, supersededCount);
+    addCount(date, Outcome.UNMATCHED, reply.unmatchedCount());
   }
 
-  static String formatSum(Collection<LoadCounts> sites) {
+  static Map<Outcome, Long> sumCounts(Collection<LoadCounts> sites) {
+    Map<Outcome, Long> sums = new EnumMap<>(Outcome.class);
+    for (LoadCounts site : sites) {
+      site.getCountsByDate().values().forEach(counts -> counts.forEach((outcome, count) -> sums.merge(outcome, count, Long::sum)));
+    }
+    return sums;
+  }
+
+  static String formatCounts(Map<Outcome, Long> counts) {
     var text = new StringJoiner(", ");
     for (Outcome outcome : Outcome.values()) {
-      long sum = sites.stream().mapToLong(site -> site.getCount(outcome)).sum();
-      if (sum > 0 || outcome == Outcome.INSERTED || outcome == Outcome.PRESENT) {
-        text.add(sum + " " + outcome.label);
+      long count = counts.getOrDefault(outcome, 0L);
+      if (count > 0 || outcome == Outcome.INSERTED || outcome == Outcome.PRESENT) {
+        text.add(count + " " + outcome.label);
       }
     }
     return text.toString();

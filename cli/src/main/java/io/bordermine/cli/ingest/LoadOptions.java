@@ -11,6 +11,8 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code ingest} that select the partitions and the operation. */
 final class LoadOptions {
+  static final String SOURCE_PATTERN = "[\\w.-]{1,64}";
+
   @Option(names = "--site", paramLabel = "SITE", description = "Default: the site column.")
   @Nullable String site;
 
@@ -23,7 +25,7 @@ final class LoadOptions {
       names = "--source",
       paramLabel = "NAME",
       description = "Add the input to what its dates have, once, under this name.")
-  private @Nullable String source;
+  @Nullable String source;
 
   @Option(
       names = "--replace",
@@ -63,7 +65,7 @@ final class LoadOptions {
     Validation.checkArgument(
         batchId == null || (site != null && source == null),
         "--batch-id needs --site and excludes --source");
-    if (source != null && !source.matches("[\\w.-]{1,64}")) {
+    if (source != null && !source.matches(SOURCE_PATTERN)) {
       throw Validation.createError(
           "--source must have 1 to 64 ASCII letters, digits, '.', '_' or '-', but is '%s'"
               .formatted(source));
@@ -79,7 +81,6 @@ final class LoadOptions {
       load = load.withDates(fromDate, toDate);
     }
     load = idFields.isEmpty() ? load : load.withIdFields(idFields);
-    load = source == null ? load : load.withSource(source);
     load = additional ? load.withAdditional() : load;
     return changeDayRule ? load.withDayRuleChange() : load;
   }

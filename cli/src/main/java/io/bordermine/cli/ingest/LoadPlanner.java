@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import org.jspecify.annotations.Nullable;
 import io.bordermine.cli.ingest.LoadCounts.Outcome;
 import io.bordermine.cli.ingest.SiteLoad.SiteInput;
 import io.bordermine.client.Load;
@@ -21,16 +22,16 @@ import java.util.TreeMap;
  * @param clusterSites sorted; empty if only the URL of one site is known
  */
 record LoadPlanner(
-    LoadOptions options, List<String> clusterSites, SpooledInput spool, DayRules dayRules) {
+    LoadOptions options, @Nullable String source, List<String> clusterSites, SpooledInput spool, DayRules dayRules) {
 
   /** With {@code separateTables}, equal ids are different receipts. */
   SortedMap<String, SiteLoad> planLoads(InputCollector input, boolean separateTables) {
     List<Partition> partitions = new ArrayList<>(input.listPartitions());
-    Map<String, Long> repeatCounts = new HashMap<>();
+    Map<InputCollector.Key, Long> repeatCounts = new HashMap<>();
     for (Partition partition :
         separateTables || !spool.hasIds() ? List.<Partition>of() : partitions) {
       long repeatCount = RepeatedReceipts.removeRepeats(spool, partition);
-      repeatCounts.merge(getRuleSite(partition.site()), repeatCount, Long::sum);
+      repeatCounts.merge(new InputCollector.Key(getRuleSite(partition.site()), partition.date()), repeatCount, Long::sum);
     }
     if (options.spread) {
       partitions = Spread.divideBaskets(partitions, clusterSites);
@@ -54,16 +55,16 @@ record LoadPlanner(
   }
 
   /** A site that has only returns gets a line of output, and no request. */
-  private void addCounts(Map<String, SiteLoad> loads, Outcome outcome, Map<String, Long> counts) {
-    counts.forEach((site, count) ->
+  private void addCounts(Map<String, SiteLoad> loads, Outcome outcome, Map<InputCollector.Key, Long> counts) {
+    counts.forEach((key, count) ->
         loads
             .computeIfAbsent(
-                site,
-                _ ->
+                key.site(),
+                site ->
                     new ReceiptLoad(
                         new SiteInput(site, List.of(), spool, _ -> Load.of(Operation.INSERT))))
             .counts
-            .addCount(outcome, count));
+            .addCount(key.date(), outcome, count));
   }
 
   private void prepareOverwrite(List<Partition> partitions) {
@@ -84,6 +85,7 @@ record LoadPlanner(
 
   private Load createLoad(List<String> idFields, List<Partition> partitions, Set<String> sites) {
     Load load = options.createLoad(idFields);
+    load = source == null ? load : load.withSource(source);
     if (options.replaceDates && sites.equals(Set.copyOf(clusterSites))) {
       load = load.withAllSites();
     }
@@ -107,7 +109,7 @@ record LoadPlanner(
     }
     return load.getOperation() == Operation.INSERT || load.getOperation() == Operation.UPSERT
         ? new ReceiptLoad(input)
-        : new CommitLoad(input);
+        : new CommitLoad(input, options.dates);
   }
 
   /** The first site stands for a whole spread input. */

@@ -65,11 +65,28 @@ final class ReceiptLoad extends SiteLoad {
 
   @Override
   public void sendWrites(SiteRequests requests) {
-    unchangedReplies.values().forEach(counts::addSkipped);
+    sendBatches(requests, false);
+  }
+
+  @Override
+  void previewWrites(SiteRequests requests) {
+    sendBatches(requests, true);
+  }
+
+  private void sendBatches(SiteRequests requests, boolean dryRun) {
+    List<Batch> changed = new ArrayList<>();
+    for (Batch batch : batches) {
+      WriteReply unchanged = unchangedReplies.get(batch.id);
+      if (unchanged == null) {
+        changed.add(batch);
+      } else {
+        counts.addSkipped(batch.content.date(), unchanged);
+      }
+    }
     requests.sendRequests(
-        batches.stream().filter(batch -> !unchangedReplies.containsKey(batch.id)).toList(),
+        changed,
         (client, batch) -> {
-          counts.addWrite(sendBatch(client, batch, false));
+          counts.addWrite(batch.content.date(), sendBatch(client, batch, dryRun));
           counts.addSentBaskets(batch.content.baskets().size());
         });
   }

@@ -48,15 +48,26 @@ final class SingleBatchLoad extends SiteLoad {
   }
 
   @Override
+  void previewWrites(SiteRequests requests) {
+    WriteReply reply = requireNonNull(preview);
+    if (reply.duplicate()) {
+      // A repeat sends no write.
+      sendWrites(requests);
+    } else {
+      counts.addWrite(partition.date(), reply);
+    }
+  }
+
+  @Override
   public void sendWrites(SiteRequests requests) {
     Load load = requireNonNull(checkedLoad);
     WriteReply reply = requireNonNull(preview);
     if (!reply.duplicate()) {
-      counts.addWrite(
+      counts.addWrite(partition.date(),
           requests.sendRequest(
               client -> client.getLoader(site).writeBatch(load, batchId, partition.date(), body)));
     } else if (reply.basketCount() == 0) {
-      counts.addSkipped(reply);
+      counts.addSkipped(partition.date(), reply);
     } else {
       countRepeat(reply, requests.sendRequest(client -> client.getBatch(site, batchId)));
     }
@@ -65,11 +76,11 @@ final class SingleBatchLoad extends SiteLoad {
   /** A repeat gets the first reply, whose baskets may have left the window since. */
   private void countRepeat(WriteReply reply, BatchEntry batch) {
     if (batch.isExpired()) {
-      counts.addCount(Outcome.EXPIRED, reply.basketCount() + reply.skippedCount());
+      counts.addCount(partition.date(), Outcome.EXPIRED, reply.basketCount() + reply.skippedCount());
       return;
     }
-    counts.addSkipped(reply);
-    counts.addCount(Outcome.PRESENT, batch.basketCount());
-    counts.addCount(Outcome.SUPERSEDED, reply.basketCount() - batch.basketCount());
+    counts.addSkipped(partition.date(), reply);
+    counts.addCount(partition.date(), Outcome.PRESENT, batch.basketCount());
+    counts.addCount(partition.date(), Outcome.SUPERSEDED, reply.basketCount() - batch.basketCount());
   }
 }

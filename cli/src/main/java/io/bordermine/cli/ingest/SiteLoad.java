@@ -34,6 +34,9 @@ abstract class SiteLoad implements SiteTask {
     loadFactory = input.loadFactory;
   }
 
+  /** Counts what {@link #sendWrites} would do, and changes nothing. */
+  abstract void previewWrites(SiteRequests requests);
+
   /** Reserves the partitions of a spread input, between the checks and the writes. */
   void claimPartitions(SiteRequests requests) {}
 

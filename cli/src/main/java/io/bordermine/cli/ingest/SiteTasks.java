@@ -85,6 +85,11 @@ final class SiteTasks<T extends SiteTask> {
 
   /** Writes to each site independently, and returns the failures. */
   SortedMap<String, BordermineException> sendWrites() {
+    return runAfterChecks(SiteTask::sendWrites);
+  }
+
+  /** Runs {@code step} at each site that accepts its task, and returns the failures. */
+  SortedMap<String, BordermineException> runAfterChecks(BiConsumer<T, SiteRequests> step) {
     return SiteRequests.runAtSites(
         tasks.keySet(),
         site -> {
@@ -92,7 +97,7 @@ final class SiteTasks<T extends SiteTask> {
           if (uncheckedSites.contains(site)) {
             task.checkWrites(requests);
           }
-          task.sendWrites(requests);
+          step.accept(task, requests);
         });
   }
 
@@ -117,11 +122,14 @@ final class SiteTasks<T extends SiteTask> {
     return SiteRequests.runAtSites(sites, site -> step.accept(requireNonNull(tasks.get(site))));
   }
 
-  /** Joins {@code failures}, if there are any, under the code of the first. */
-  private static void throwFailures(SortedMap<String, BordermineException> failures) {
-    if (failures.isEmpty()) {
-      return;
+  static void throwFailures(SortedMap<String, BordermineException> failures) {
+    if (!failures.isEmpty()) {
+      throw joinFailures(failures);
     }
+  }
+
+  /** Joins {@code failures} under the code of the first. */
+  static BordermineException joinFailures(SortedMap<String, BordermineException> failures) {
     String message =
         failures.entrySet().stream()
             .limit(MAX_REPORTED_FAILURES)
@@ -130,7 +138,7 @@ final class SiteTasks<T extends SiteTask> {
     if (failures.size() > MAX_REPORTED_FAILURES) {
       message += "\n  and %d more sites".formatted(failures.size() - MAX_REPORTED_FAILURES);
     }
-    throw new BordermineException(failures.firstEntry().getValue().getCode(), message);
+    return new BordermineException(failures.firstEntry().getValue().getCode(), message);
   }
 
   private static String formatFailure(Map.Entry<String, BordermineException> failure) {

@@ -85,6 +85,10 @@ abstract class CommandFixture {
 
   /** Returns the standard output. A word with a dot or a slash is a file. */
   String runCommand(String commandLine) {
+    return captureOutput(parseCommand(commandLine));
+  }
+
+  Runnable parseCommand(String commandLine) {
     List<String> words = new ArrayList<>();
     for (String word : commandLine.split(" +", -1)) {
       words.add(word.matches("[^-].*[./].*") ? directory.resolve(word).toString() : word);
@@ -100,13 +104,17 @@ abstract class CommandFixture {
           case "adopt" -> new AdoptCommand();
           default -> throw new IllegalArgumentException(commandLine);
         };
+    new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(words.toArray(String[]::new));
+    return command;
+  }
+
+  String captureOutput(Runnable command) {
     PrintStream original = System.out;
     var output = new ByteArrayOutputStream();
     System.setOut(new PrintStream(output, true, UTF_8));
     try {
-      new CommandLine(command)
-          .setCaseInsensitiveEnumValuesAllowed(true)
-          .parseArgs(words.toArray(String[]::new));
       command.run();
     } finally {
       System.setOut(original);
@@ -159,7 +167,7 @@ abstract class CommandFixture {
     }
   }
 
-  private List<Integer> readLogSizes() {
+  List<Integer> readLogSizes() {
     return Stream.of("a", "b", "c").map(site -> sites.getClient().readLog(site, 1).size()).toList();
   }
 

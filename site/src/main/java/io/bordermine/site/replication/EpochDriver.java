@@ -60,6 +60,7 @@ final class EpochDriver implements Duties.Listener {
   private volatile CopyStatus status = CopyStatus.getDefaultInstance();
   private volatile RecordId knownRecord = RecordId.ORIGIN;
   private volatile boolean spareReady;
+  private volatile boolean primaryHeard;
 
   EpochDriver(Copy copy, TimedDisk disk, WriteQueue writes) {
     this.copy = copy;
@@ -121,6 +122,11 @@ final class EpochDriver implements Duties.Listener {
   /** Returns whether this node is the spare, or could succeed it. Any thread may call it. */
   boolean isSpareReady() {
     return spareReady;
+  }
+
+  /** Returns whether the primary of {@link #getDuty} is another process that runs. Any thread may call it. */
+  boolean isPrimaryHeard() {
+    return primaryHeard;
   }
 
   boolean isRecovering() {
@@ -260,6 +266,7 @@ final class EpochDriver implements Duties.Listener {
       epoch = stored;
     }
     copy.state().setEpoch(epoch.getNumber(), epochs.isServing(), epochs.findWait().isPresent());
+    primaryHeard = epochs.listHeardPeers().stream().anyMatch(peer -> peer.getProcessId() == duty.epoch().getPrimaryProcess());
     duties.applyDuty(duty, stored);
     epochs.takeDiskTask().ifPresent(this::startDiskTask);
   }

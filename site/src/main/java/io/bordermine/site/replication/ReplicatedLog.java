@@ -1,5 +1,9 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.BordermineException;
+import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.site.epoch.EpochState;
 import io.bordermine.runtime.Release;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
@@ -181,9 +185,21 @@ public final class ReplicatedLog implements CommittedLog {
     return epochs.getDuty().role() == SiteRole.PRIMARY;
   }
 
-  /** Returns the base URL of the primary that this node replicates or follows, or "". */
+  /**
+   * Returns the base URL of the primary that this node replicates or follows, or "" if there is
+   * none. Throws if that primary is silent, because a client would only wait for it.
+   */
   public String getPrimaryUrl() {
-    return Epochs.getPrimary(epochs.getDuty().epoch()).getNode().getUrl();
+    EpochState.Duty duty = epochs.getDuty();
+    NodeEndpoint primary = Epochs.getPrimary(duty.epoch()).getNode();
+    if ((duty.role() == SiteRole.REPLICA || duty.role() == SiteRole.FOLLOWER) && !epochs.isPrimaryHeard()) {
+      throw new BordermineException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the primary of site %s, node %s at %s, is down or cut off from node %s; repeat the request"
+              .formatted(copy.settings().getSite(), primary.getId(), primary.getUrl(), copy.settings().node().getId()),
+          List.of(copy.settings().getSite()));
+    }
+    return primary.getUrl();
   }
 
   /** Returns whether this node votes as the spare, or is a further spare that has caught up. */

@@ -1,5 +1,8 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.core.BordermineException;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -76,6 +79,21 @@ class FailoverTest {
       lost.start();
     }
     site.waitUntil(() -> lost.getLog().getRole() == SiteRole.VOTING_SPARE);
+  }
+
+  @Test
+  void replicaNamesItsDeadPrimaryInsteadOfRedirecting() {
+    SimulatedSite pair = SimulatedSite.startPair(0);
+    assertDoesNotThrow(pair.replica.getService()::getRedirectUrl);
+    pair.primary.machine.losePower();
+    pair.runSeconds(4);
+    var failure = assertThrows(BordermineException.class, pair.replica.getService()::getRedirectUrl);
+    assertEquals(ErrorCode.REPLICA_UNAVAILABLE, failure.getCode());
+    assertTrue(String.valueOf(failure.getMessage()).matches(".*node primary .* is down.*"), failure::toString);
+
+    pair.primary.start();
+    pair.waitUntilWritable();
+    assertDoesNotThrow(pair.replica.getService()::getRedirectUrl);
   }
 
   @Test

@@ -1,0 +1,251 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.formats.InputSettings.ItemFormatting;
+import io.bordermine.cli.options.InputOptions;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.bordermine.cli.OptionNames;
+import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Loads the files of a {@link FollowedDirectory} one by one. Each site gets its files in their order. */
+final class DirectoryFeed implements Closeable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Covers a failover. After it, a site's files wait and the others load. */
+  private static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The causes that lie in the file. Any other, such as a revoked token, lets it wait. */
+  private static final Set<ErrorCode> REFUSALS =
+      EnumSet.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.BATCH_CONFLICT, ErrorCode.LIMIT_EXCEEDED, ErrorCode.OUTSIDE_WINDOW);
+
+  private final FollowedDirectory directory;
+  private final Settings settings;
+  private final LongSupplier nanoTime;
+  private final SiteOutages outages = new SiteOutages();
+
+  /** The sites that each waiting file lacks, so that it is not read again meanwhile. */
+  private final Map<FollowedDirectory.Entry, Set<String>> awaitedSites = new HashMap<>();
+
+  private ClientSettings clientSettings;
+  private BordermineClient client;
+
+  record Settings(
+      ConnectionOptions connection, LoadOptions options, InputOptions input, @Nullable ItemFormatting itemFormatting, int parallelism, boolean json) {}
+
+  private enum Status {
+    DONE,
+    WAITING,
+    REJECTED
+  }
+
+  DirectoryFeed(FollowedDirectory directory, Settings settings, LongSupplier nanoTime) {
+    this.directory = directory;
+    this.settings = settings;
+    this.nanoTime = nanoTime;
+    clientSettings = settings.connection.getSettings();
+    client = settings.connection.createSiteClient(settings.options.site);
+    String site = settings.options.site;
+    Validation.checkArgument(site == null || client.getSites().contains(site), "the cluster has no site " + site);
+  }
+
+  void runUntilInterrupted() throws IOException {
+    try {
+      while (true) {
+        runPass();
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Attempts each ready file that a site can take. */
+  void runPass() throws IOException {
+    List<FollowedDirectory.Entry> entries = directory.listReadyFiles(nanoTime.getAsLong());
+    awaitedSites.keySet().retainAll(new HashSet<>(entries));
+    if (entries.isEmpty()) {
+      return;
+    }
+    reloadSettings();
+    Duration retryTimeout = Collections.min(List.of(MAX_RETRY_TIMEOUT, clientSettings.retryTimeout()));
+    var requests = new SiteRequests(client, retryTimeout, settings.parallelism);
+    outages.probeSites(requests, nanoTime.getAsLong());
+    Set<String> blockedSites = outages.getBlockedSites();
+    for (FollowedDirectory.Entry entry : entries) {
+      Set<String> awaited = awaitedSites.get(entry);
+      if (awaited == null || !blockedSites.containsAll(awaited)) {
+        loadFile(entry, requests, blockedSites);
+        blockedSites = outages.getBlockedSites();
+      }
+    }
+  }
+
+  /** Picks up an added site or a new token. A file that is being replaced changes nothing yet. */
+  private void reloadSettings() {
+    try {
+      ClientSettings current = settings.connection.getSettings();
+      if (!current.equals(clientSettings)) {
+        BordermineClient former = client;
+        client = settings.connection.createSiteClient(settings.options.site);
+        clientSettings = current;
+        former.close();
+      }
+    } catch (BordermineException | UncheckedIOException e) {
+      directory.warnOnce("the earlier connection settings remain: " + e.getMessage());
+    }
+  }
+
+  private void loadFile(FollowedDirectory.Entry entry, SiteRequests requests, Set<String> blockedSites) throws IOException {
+    List<String> sites = clientSettings.siteUrls().keySet().stream().sorted().toList();
+    var loader = new InputLoader(settings.options, settings.input, settings.itemFormatting, sites, blockedSites);
+    Set<String> loadedSites = new TreeSet<>(directory.readLoadedSites(entry));
+    try (InputSpool spool = loader.createSpool()) {
+      SortedMap<String, SiteLoad> loads;
+      try {
+        loads = loader.planLoads(List.of(directory.getPath(entry)), createSource(entry), requests, spool);
+      } catch (BordermineException e) {
+        handleReadFailure(entry, loadedSites, e);
+        return;
+      }
+      if (directory.isUnchanged(entry)) {
+        loads.keySet().removeAll(loadedSites);
+        sendLoads(entry, loads, loadedSites, requests.withSiteCount(loads.size()), blockedSites);
+      }
+    }
+  }
+
+  /** Baskets without ids need a key for each file. */
+  private @Nullable String createSource(FollowedDirectory.Entry entry) {
+    String prefix = settings.options.source;
+    if (prefix == null) {
+      return null;
+    }
+    String source = prefix + "." + entry.name().toString().replace('/', '.');
+    return source.matches(LoadOptions.SOURCE_PATTERN) ? source : UUID.nameUUIDFromBytes(source.getBytes(UTF_8)).toString();
+  }
+
+  private void handleReadFailure(FollowedDirectory.Entry entry, Set<String> loadedSites, BordermineException failure) throws IOException {
+    var report = new LoadReport(new TreeMap<>(), new TreeMap<>());
+    if (SiteRequests.isUnavailable(failure)) {
+      Set<String> blockedSites = outages.getBlockedSites();
+      failure.getSites().stream()
+          .filter(site -> !blockedSites.contains(site))
+          .forEach(site -> outages.recordFailure(site, nanoTime.getAsLong()));
+      awaitedSites.put(entry, Set.copyOf(failure.getSites()));
+      printOutcome(entry, Status.WAITING, report, failure);
+    } else if (directory.isUnchanged(entry)) {
+      rejectFile(entry, loadedSites, report, failure);
+    }
+  }
+
+  private void sendLoads(
+      FollowedDirectory.Entry entry, SortedMap<String, SiteLoad> loads, Set<String> loadedSites, SiteRequests requests, Set<String> blockedSites)
+      throws IOException {
+    Set<String> awaited = new TreeSet<>(loads.keySet());
+    loads.keySet().removeAll(blockedSites);
+    SiteRequests probes = requests.withProbeTimeout();
+    SortedMap<String, BordermineException> failures =
+        SiteRequests.runAtSites(
+            loads.keySet(),
+            // A site that has passed its probe may only be slow.
+            site -> requireNonNull(loads.get(site)).checkWrites(outages.hasFailed(site) ? requests : probes));
+    if (selectRefusals(failures).isEmpty()) {
+      List<String> checkedSites = loads.keySet().stream().filter(site -> !failures.containsKey(site)).toList();
+      failures.putAll(SiteRequests.runAtSites(checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));
+      checkedSites.stream().filter(site -> !failures.containsKey(site)).forEach(site -> {
+        loadedSites.add(site);
+        outages.recordSuccess(site);
+      });
+    }
+    SortedMap<String, BordermineException> refusals = selectRefusals(failures);
+    failures.keySet().stream()
+        .filter(site -> !refusals.containsKey(site))
+        .forEach(site -> outages.recordFailure(site, nanoTime.getAsLong()));
+    awaited.removeAll(loadedSites);
+    var report = new LoadReport(loads, failures);
+    if (!refusals.isEmpty()) {
+      rejectFile(entry, loadedSites, report, SiteTasks.joinFailures(refusals));
+    } else if (awaited.isEmpty()) {
+      directory.moveFile(entry, loadedSites, null);
+      printOutcome(entry, Status.DONE, report, null);
+    } else {
+      if (!loadedSites.isEmpty()) {
+        directory.writeLoadedSites(entry, loadedSites);
+      }
+      awaitedSites.put(entry, awaited);
+      printOutcome(
+          entry,
+          Status.WAITING,
+          report,
+          failures.isEmpty()
+              ? new BordermineException(ErrorCode.UNAVAILABLE, "site " + awaited.iterator().next() + " takes no writes")
+              : SiteTasks.joinFailures(failures));
+    }
+  }
+
+  private static SortedMap<String, BordermineException> selectRefusals(SortedMap<String, BordermineException> failures) {
+    SortedMap<String, BordermineException> refusals = new TreeMap<>(failures);
+    refusals.values().removeIf(failure -> !REFUSALS.contains(failure.getCode()));
+    return refusals;
+  }
+
+  private void rejectFile(FollowedDirectory.Entry entry, Set<String> loadedSites, LoadReport report, BordermineException refusal) throws IOException {
+    directory.moveFile(
+        entry,
+        loadedSites,
+        formatFailure(refusal) + (loadedSites.isEmpty() ? "" : "\nThese sites have loaded the file: " + String.join(", ", loadedSites)));
+    printOutcome(entry, Status.REJECTED, report, refusal);
+  }
+
+  private static String formatFailure(BordermineException failure) {
+    return failure.getCode() + ": " + OptionNames.replaceFields(String.valueOf(failure.getMessage()));
+  }
+
+  private void printOutcome(FollowedDirectory.Entry entry, Status status, LoadReport report, @Nullable BordermineException failure) {
+    String statusName = status.name().toLowerCase(Locale.ROOT);
+    if (settings.json) {
+      ObjectNode line = JsonNodeFactory.instance.objectNode().put("file", entry.name().toString()).put("status", statusName);
+      if (failure != null) {
+        line.set("error", LoadReport.describeError(failure));
+      }
+      System.out.println(report.addFields(line));
+    } else {
+      System.out.println(
+          "%s: %s, %s%s"
+              .formatted(entry.name(), statusName, LoadReport.formatSum(report.loads().values()), failure == null ? "" : "; " + formatFailure(failure)));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (directory) {
+      client.close();
+    }
+  }
+}

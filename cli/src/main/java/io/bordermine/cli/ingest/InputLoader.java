@@ -1,0 +1,77 @@
+package io.bordermine.cli.ingest;
+
+import io.bordermine.cli.options.InputOptions;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.formats.InputSettings.ItemFormatting;
+import io.bordermine.formats.LoadRules;
+import io.bordermine.formats.reader.BasketReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads files into a spool, and plans the load of each site.
+ *
+ * @param sites those of the cluster, sorted
+ * @param blockedSites see {@link DayRules}
+ */
+record InputLoader(
+    LoadOptions options, InputOptions input, @Nullable ItemFormatting itemFormatting, List<String> sites, @Nullable Set<String> blockedSites) {
+  InputSpool createSpool() throws IOException {
+    return new InputSpool(keepsIds(), options.batchId != null);
+  }
+
+  private boolean keepsIds() {
+    return !options.spread && !input.hasSeparateTables();
+  }
+
+  /** {@code source} takes the place of {@code --source}. */
+  SortedMap<String, SiteLoad> planLoads(List<Path> files, @Nullable String source, SiteRequests requests, InputSpool spool)
+      throws IOException {
+    var siteSelector = new SiteSelector(options.site, Set.copyOf(sites));
+    List<String> ruleSites =
+        options.site != null ? List.of(options.site) : options.spread ? sites.subList(0, 1) : sites;
+    var dayRules = new DayRules(input, ruleSites, blockedSites, requests);
+    var rules =
+        new LoadRules(
+            cell ->
+                dayRules.resolveReaderRule(
+                    options.spread ? sites.getFirst() : siteSelector.selectSite(cell)),
+            options.dates.getFromDate(),
+            options.dates.getToDate());
+    int parserThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    try (ExecutorService parsers = Executors.newCachedThreadPool()) {
+      var collector = new InputCollector(options, keepsIds(), siteSelector, spool);
+      var context = new ScanContext(parsers, parserThreads, () -> false);
+      for (BasketReader reader : input.createReaders(files, itemFormatting, context)) {
+        try (var _ = new ProgressLine(() -> formatProgress(reader))) {
+          collector.readTable(reader, rules);
+        }
+        reader.getReport().forEach(System.err::println);
+      }
+      return new LoadPlanner(options, source, sites, spool.finishInput(), dayRules)
+          .planLoads(collector, input.hasSeparateTables());
+    } catch (BordermineException e) {
+      List<String> assumedSites = dayRules.listAssumedSites();
+      if (blockedSites == null || assumedSites.isEmpty()) {
+        throw e;
+      }
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "the day rule of site %s is unknown, and the input fails with an assumed one: %s".formatted(assumedSites.getFirst(), e.getMessage()),
+          assumedSites);
+    }
+  }
+
+  private static String formatProgress(BasketReader reader) {
+    double progress = reader.getProgress();
+    return Double.isNaN(progress) ? "reading" : "%.0f%% read".formatted(100 * progress);
+  }
+}

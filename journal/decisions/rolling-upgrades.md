@@ -1,0 +1,44 @@
+# Rolling upgrades
+
+## Problem
+
+Each release up to 0.4.0 had its own protocol version and refused all others, so an upgrade stopped exact answers until its last site, and none could be undone.
+
+## Design
+
+A release has a *version*, and also implements that of the release before it. Two numbers say what a node may use:
+
+| Number | Source | Governs |
+|---|---|---|
+| `Connection.getVersion` | The highest that both peers name in `Hello` | Messages between two nodes |
+| `Network.getClusterVersion` | `cluster finalize-upgrade` | Whatever is stored, or relayed by an aggregator, or copied into another node's files |
+
+The cluster version is one of the coordinators' settings, so [marks](replicated-marks.md) carry it to every site, and restore it after a loss of the coordinators' disks. A new cluster starts with
+the lowest version of its nodes. Each process polls it once a second, and then, in this order, creates `cluster-version-N`, closes its connections of earlier versions, and writes the new formats.
+A node that learns late, or whose disk is full, only writes the old formats for longer.
+
+A node of the old release stops in one of three ways after the finalization: its directory has that file; a peer refuses its `Hello`; or, behind an aggregator, the leader asks it nothing and its next assignment ends it.
+
+| Option | Why not |
+|---|---|
+| Only the negotiated version | A node could not know whether its files must survive a rollback |
+| Finalize automatically once all nodes are new | The last restart would end the chance to roll back |
+| Spread the cluster version in `Hello` | Any site's certificate could then end every rollback, and open connections never repeat it |
+| Notify the process from the stores, without polling | Needs a hook in the Raft state machine and in each site, and gains a second |
+| Require every node for the finalization | Of 1,200 machines some are always off. They are safe to ignore, since they are refused, so that is an option. |
+| The version as a file's content | One flipped bit would refuse every release |
+| A unit that names the release's directory | Every upgrade would rewrite the bundles. The launcher resolves a link once, so a running process keeps its jars. |
+
+*Limit.* A node that is rolled back while `finalize-upgrade` runs, behind an aggregator, may get requests until its next heartbeat or assignment.
+
+## To change a format
+
+Raise the version in `Release`, and `MIN_VERSION` to the former one. Read both forms, and write the new one only if the governing number allows it. A Protocol Buffers field that an old node may ignore needs neither.
+
+## Measurements
+
+`RollingUpgradeTest` compiles a next release in which the messages between a site's nodes and the epoch files start with a field that this release cannot parse. It upgrades three coordinators,
+two aggregators and two sites with spares, rolls back, and upgrades again. While the releases are mixed, it pauses, kills and wipes a coordinator and a site process of each. No request of the Java client may fail,
+and the history is checked.
+
+MEASUREMENTS
