@@ -1187,6 +1187,9 @@ components:
         latestSequence: {type: integer, format: int64}
         basketCount: {type: integer, format: int64}
         blockingReason: {type: string}
+        lastInsertTime: {type: [string, "null"], format: date-time}
+        lastBatchDate: {type: [string, "null"], format: date, description: The highest date with baskets}
+        feedProblem: {type: string, description: Why the feed seems to have stopped; empty if it does not}
         copies:
           type: array
           items:

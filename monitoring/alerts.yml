@@ -38,6 +38,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} refuses writes until both copies are connected."
+      # Lower the 3 days to suit the feeds. A site that has never been fed has the time 0.
+      - alert: FeedStale
+        expr: time() - max by (site) (bordermine_last_insert_timestamp_seconds) > 3 * 86400
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has received no basket for 3 days."
       - alert: CorruptBatches
         expr: bordermine_log_corrupt_batches > 0
         for: 5m

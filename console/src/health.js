@@ -9,22 +9,30 @@ import { renderTable } from "./table.js";
  * @property {string} health
  * @property {number} basketCount
  * @property {string} blockingReason
+ * @property {string} feedProblem
+ * @property {string | null} lastBatchDate
  * @property {{node: string, problem: string}[]} copies
  */
 
-/** A degraded site answers queries, but one of its nodes has a problem. */
+/** A degraded site answers queries, but its feed or one of its nodes has a problem. */
 const STATES = ["healthy", "degraded", "slow", "unreachable"];
 
 /** A spare does not serve, so only `problem` shows whether a node is faulty. @param {Site} site */
-function summarizeSite({ site, health, blockingReason, copies }) {
+function summarizeSite({ site, health, blockingReason, feedProblem, copies }) {
   const faulty = copies.filter((copy) => copy.problem);
   const offline = faulty.filter((copy) => /^not (connected|serving)/.test(copy.problem));
-  const state = health === "healthy" && faulty.length > 0 ? "degraded" : health;
+  const state = health === "healthy" && (faulty.length > 0 || feedProblem) ? "degraded" : health;
   const nodes = (offline.length > 0 ? offline : faulty).map((copy) => copy.node).join(", ");
   /** @type {Record<string, string>} */
   const descriptions = {
     healthy: "Healthy",
-    degraded: `Answers queries. ${offline.length > 0 ? "Offline" : "Needs attention"}: ${nodes}`,
+    degraded: [
+      "Answers queries",
+      nodes && `${offline.length > 0 ? "Offline" : "Needs attention"}: ${nodes}`,
+      feedProblem && `Its feed may have stopped: ${feedProblem}`,
+    ]
+      .filter(Boolean)
+      .join(". "),
     slow: "Replies slowly",
     unreachable: "Cannot be reached",
   };
@@ -79,7 +87,9 @@ export function renderHealth(status) {
   if (key !== renderedKey) renderStates(sites);
   renderedKey = key;
   sites.forEach(({ site, state, details }, index) => {
-    const baskets = formatQuantity(status.sites[index].basketCount, "basket");
+    const { basketCount, lastBatchDate } = status.sites[index];
+    const baskets =
+      formatQuantity(basketCount, "basket") + (lastBatchDate ? ` until ${lastBatchDate}` : "");
     getElement("health-grid").children[index].setAttribute(
       "title",
       `${site}: ${state}, ${baskets}\n${details}`.trim(),

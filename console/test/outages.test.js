@@ -50,7 +50,7 @@ async function interruptExport(injectFault) {
   });
 }
 
-test("counts a site with an idle spare as healthy, and names an offline node", async (context) => {
+test("names a stopped feed and an offline node, but no idle spare", async (context) => {
   // After an earlier pause of the site, the node that resumed last may have become the spare.
   const spareId = await retryOperation(async () => {
     const status = JSON.stringify(await callLeader("GET", "/v1/status"));
@@ -60,6 +60,8 @@ test("counts a site with an idle spare as healthy, and names an offline node", a
     return nodeId;
   });
   await openConsole("threshold=10%");
+  await waitForText("#health-details", "feed may have stopped: no basket after 2024-03-04");
+  await insertTemporaryBaskets(context, "north", "2024-03-11", [[1, ["tea"]]]);
   await waitForText("#health-summary", "2 healthy");
 
   const resumeSpare = pauseProcesses(context, spareId);

@@ -41,4 +41,4 @@ Raise the version in `Release`, and `MIN_VERSION` to the former one. Read both f
 two aggregators and two sites with spares, rolls back, and upgrades again. While the releases are mixed, it pauses, kills and wipes a coordinator and a site process of each. No request of the Java client may fail,
 and the history is checked.
 
-MEASUREMENTS
+Its first run changed no format, because the next build computed its version as one above its own. The check of the epoch files caught that, and the test now also requires a new message.

@@ -1,5 +1,6 @@
 package io.bordermine.cli;
 
+import io.bordermine.cli.options.OptionNames;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import java.io.IOException;

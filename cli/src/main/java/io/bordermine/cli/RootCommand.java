@@ -1,6 +1,5 @@
 package io.bordermine.cli;
 
-import io.bordermine.runtime.Release;
 import io.bordermine.cli.backup.BackupCommand;
 import io.bordermine.cli.backup.RestoreCommand;
 import io.bordermine.cli.client.CatalogCommand;
@@ -23,9 +22,9 @@ import io.bordermine.cli.mine.MineCommand;
 import io.bordermine.cli.workload.DemoCommand;
 import io.bordermine.cli.workload.GenerateCommand;
 import io.bordermine.cli.workload.ReplayCommand;
+import io.bordermine.runtime.Release;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;

@@ -2,6 +2,7 @@ package io.bordermine.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.bordermine.cli.options.OptionNames;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -2,10 +2,16 @@ package io.bordermine.node;
 
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteFeed;
 import io.bordermine.runtime.EventLoop;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +23,14 @@ final class ClusterMetrics {
   private final QueryEngine engine;
   private final EventLoop loop;
   private final MeterRegistry registry;
+  private final MultiGauge lastInserts;
   private volatile @Nullable EngineStatus latest;
 
   ClusterMetrics(QueryEngine engine, EventLoop loop, MeterRegistry registry) {
     this.engine = engine;
     this.loop = loop;
     this.registry = registry;
+    lastInserts = MultiGauge.builder("bordermine.last.insert.timestamp.seconds").register(registry);
   }
 
   void start() {
@@ -79,6 +87,15 @@ final class ClusterMetrics {
 
   private void recordStatus(@Nullable EngineStatus status) {
     latest = status;
+    // Prometheus may not reach a site behind NAT.
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    for (EngineStatus.SiteStatus site :
+        status == null ? List.<EngineStatus.SiteStatus>of() : status.sites()) {
+      SiteFeed.of(site)
+          .map(feed -> feed.lastInsertTime().orElse(Instant.EPOCH).toEpochMilli() / 1e3)
+          .ifPresent(seconds -> rows.add(MultiGauge.Row.of(Tags.of("site", site.site()), seconds)));
+    }
+    lastInserts.register(rows, /* overwrite= */ true);
     loop.schedule(POLL_INTERVAL, this::pollStatus);
   }
 }

@@ -61,7 +61,11 @@ public record CoordinatorServices(
 
   /** Returns what the leader's status reports about its stored state. */
   public List<String> listWarnings() {
-    return Stream.of(store.findLossWarning(), engine.describeUncertainty(), settings.findWarning(), settings.findUpgradeWarning())
+    return Stream.of(
+            store.findLossWarning(),
+            engine.describeUncertainty(),
+            settings.findWarning(),
+            settings.findUpgradeWarning())
         .flatMap(Optional::stream)
         .toList();
   }

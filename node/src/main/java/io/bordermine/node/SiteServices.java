@@ -40,7 +40,10 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
   }
 
   public int getFinalizedVersion() {
-    return nodes.stream().mapToInt(node -> node.getIngestion().getLog().getFinalizedVersion()).max().orElse(0);
+    return nodes.stream()
+        .mapToInt(node -> node.getIngestion().getLog().getFinalizedVersion())
+        .max()
+        .orElse(0);
   }
 
   public static SiteSettings createSettings(

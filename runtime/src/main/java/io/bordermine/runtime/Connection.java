@@ -32,7 +32,9 @@ public interface Connection {
     return false;
   }
 
-  /** Returns the peers' highest common protocol version. Valid from the first received message on. */
+  /**
+   * Returns the peers' highest common protocol version. Valid from the first received message on.
+   */
   default int getVersion() {
     return Release.CURRENT.version();
   }

@@ -11,11 +11,14 @@ import org.junit.jupiter.api.Test;
 class ReleaseTest {
   @Test
   void hasTheNameOfTheBuild() throws IOException {
-    assertTrue(Files.readString(Path.of("pom.xml")).contains("<version>" + Release.CURRENT.name() + "</version>"));
+    assertTrue(
+        Files.readString(Path.of("pom.xml"))
+            .contains("<version>" + Release.CURRENT.name() + "</version>"));
   }
 
   @Test
   void implementsThePreviousVersion() {
-    assertEquals(Math.max(Release.FIRST_VERSION, Release.CURRENT.version() - 1), Release.MIN_VERSION);
+    assertEquals(
+        Math.max(Release.FIRST_VERSION, Release.CURRENT.version() - 1), Release.MIN_VERSION);
   }
 }

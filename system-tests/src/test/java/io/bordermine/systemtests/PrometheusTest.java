@@ -47,7 +47,10 @@ final class PrometheusTest {
         var client = SecurityTest.createAdministratorClient(directory)) {
       Process prometheus = startPrometheus();
       try {
+        waitForAlert("FeedStale");
         LocalClusterTest.insertAndQuery(client, 1);
+        waitForSeries(
+            "count(time() - bordermine_last_insert_timestamp_seconds < 600) == 3 unless on() ALERTS{alertname='FeedStale'}");
         waitForSeries("sum(bordermine_ready) == 3");
         waitForSeries("bordermine_leader unless on() ALERTS{severity='critical'}");
         List<String> names =

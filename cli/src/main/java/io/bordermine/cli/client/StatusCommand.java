@@ -1,14 +1,14 @@
 package io.bordermine.cli.client;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.client.ApiRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 public final class StatusCommand implements Runnable {
   private static final int MAX_LISTED_HEALTHY_SITES = 20;
   private static final int MAX_NAMED_NODES = 5;
-  private static final String ROW_FORMAT = "%-16s %-12s %9s %9s %12s  %s";
+  private static final String ROW_FORMAT = "%-16s %-12s %9s %9s %12s  %-10s  %-17s  %s";
 
   @Option(names = "--all", description = "List the healthy sites of a large cluster too.")
   private boolean all;
@@ -70,7 +70,14 @@ public final class StatusCommand implements Runnable {
       lines.add(
           "\n"
               + ROW_FORMAT.formatted(
-                  "site", "health", "published", "latest", "baskets", "problem"));
+                  "site",
+                  "health",
+                  "published",
+                  "latest",
+                  "baskets",
+                  "last date",
+                  "last insert",
+                  "problem"));
       lines.addAll(rows);
     }
     return String.join("\n", lines);
@@ -79,14 +86,23 @@ public final class StatusCommand implements Runnable {
   /** Returns a line for each release, which names some of its nodes if there are several. */
   private List<String> formatVersions(JsonNode status) {
     Map<String, Set<String>> nodesByVersion = new TreeMap<>();
-    Stream.concat(status.path("nodes").valueStream(), status.path("sites").valueStream().flatMap(site -> site.path("copies").valueStream()))
+    Stream.concat(
+            status.path("nodes").valueStream(),
+            status.path("sites").valueStream().flatMap(site -> site.path("copies").valueStream()))
         .filter(node -> node.hasNonNull("version"))
-        .forEach(node -> nodesByVersion.computeIfAbsent(node.path("version").asString(), _ -> new TreeSet<>()).add(node.path("node").asString()));
+        .forEach(node ->
+            nodesByVersion
+                .computeIfAbsent(node.path("version").asString(), _ -> new TreeSet<>())
+                .add(node.path("node").asString()));
     List<String> lines = new ArrayList<>();
     nodesByVersion.forEach((version, nodes) -> {
       int namedCount = all ? nodes.size() : Math.min(MAX_NAMED_NODES, nodes.size());
-      String names = String.join(", ", nodes.stream().limit(namedCount).toList()) + (namedCount < nodes.size() ? ", ..." : "");
-      lines.add("version      %s on %d nodes%s".formatted(version, nodes.size(), nodesByVersion.size() > 1 ? ": " + names : ""));
+      String names =
+          String.join(", ", nodes.stream().limit(namedCount).toList())
+              + (namedCount < nodes.size() ? ", ..." : "");
+      lines.add(
+          "version      %s on %d nodes%s"
+              .formatted(version, nodes.size(), nodesByVersion.size() > 1 ? ": " + names : ""));
     });
     return lines;
   }
@@ -116,6 +132,9 @@ public final class StatusCommand implements Runnable {
             site.path("publishedSequence"),
             site.path("latestSequence"),
             site.path("basketCount"),
+            site.path("lastBatchDate").stringValue("-"),
+            // To the minute.
+            site.path("lastInsertTime").stringValue("-").replaceFirst(":[^:]*Z", "Z"),
             describeProblems(site))
         .stripTrailing();
   }
@@ -135,7 +154,8 @@ public final class StatusCommand implements Runnable {
     }
     problems.removeIf(blockingReason::contains);
     problems.addFirst(blockingReason);
-    problems.remove("");
+    problems.add(site.path("feedProblem").asString(""));
+    problems.removeIf(String::isEmpty);
     return String.join("; ", problems);
   }
 }

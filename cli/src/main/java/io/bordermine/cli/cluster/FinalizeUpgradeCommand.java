@@ -19,14 +19,18 @@ final class FinalizeUpgradeCommand implements Runnable {
 
   @Option(
       names = "--ignore-offline",
-      description = "Do not wait for nodes that are not connected. They are refused until they run the new release.")
+      description =
+          "Do not wait for nodes that are not connected. They are refused until they run the new release.")
   private boolean ignoreOffline;
 
   @Override
   public void run() {
     JsonNode reply =
         connection.callCoordinator(
-            new ApiRequest("POST", "/v1/upgrade/finalize", RequestBody.ofJson(Map.of("ignoreOffline", ignoreOffline))));
+            new ApiRequest(
+                "POST",
+                "/v1/upgrade/finalize",
+                RequestBody.ofJson(Map.of("ignoreOffline", ignoreOffline))));
     System.out.printf(
         "The upgrade to release %s is final; the cluster version is %s.%n",
         reply.path("version").asString(), reply.path("clusterVersion"));

@@ -1,16 +1,16 @@
 package io.bordermine.cli.ingest;
 
-import io.bordermine.client.WriteReply;
-import io.bordermine.client.PartitionEntry;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.ingest.LoadCounts.Outcome;
 import io.bordermine.client.Load;
 import io.bordermine.client.Load.Operation;
 import io.bordermine.client.LoadAction;
+import io.bordermine.client.PartitionEntry;
 import io.bordermine.client.PartitionInput;
 import io.bordermine.client.RequestBody;
 import io.bordermine.client.SiteLoader;
+import io.bordermine.client.WriteReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,8 @@ final class CommitLoad extends SiteLoad {
   void previewWrites(SiteRequests requests) {
     Load load = requireNonNull(checkedLoad);
     planCommits(load.getOperation()).forEach(commit -> countBatches(commit, Outcome.INSERTED));
-    listOverwritten(load, requests).forEach(stored -> counts.addCount(stored.date(), Outcome.REMOVED, stored.basketCount()));
+    listOverwritten(load, requests)
+        .forEach(stored -> counts.addCount(stored.date(), Outcome.REMOVED, stored.basketCount()));
   }
 
   @Override
@@ -94,7 +95,9 @@ final class CommitLoad extends SiteLoad {
           Partition batch = commit.batches.getLast();
           RequestBody body = spool.encodeBody(batch.baskets());
           int partCount = commit.batches.size() - 1;
-          countCommit(commit, overwritten,
+          countCommit(
+              commit,
+              overwritten,
               partCount == 0
                   ? loader.writeBatch(load, commit.id, batch.date(), body)
                   : loader.commitParts(load, commit.id, partCount, batch.date(), body));
@@ -104,8 +107,12 @@ final class CommitLoad extends SiteLoad {
 
   private List<PartitionEntry> listOverwritten(Load load, SiteRequests requests) {
     return load.getOperation() == Operation.OVERWRITE
-        ? requests.sendRequest(client -> client.getLoader(site).listPartitions(dates.getFromDate(), dates.getToDate())).stream()
-            .filter(stored -> stored.basketCount() > 0 && (stored.date() == null) == (dates.getToDate() == null))
+        ? requests
+            .sendRequest(client ->
+                client.getLoader(site).listPartitions(dates.getFromDate(), dates.getToDate()))
+            .stream()
+            .filter(stored ->
+                stored.basketCount() > 0 && (stored.date() == null) == (dates.getToDate() == null))
             .toList()
         : List.of();
   }
@@ -158,7 +165,8 @@ final class CommitLoad extends SiteLoad {
   }
 
   private void countStored(int index) {
-    counts.addCount(partitions.get(index).date(),
+    counts.addCount(
+        partitions.get(index).date(),
         actions.get(index) == LoadAction.SKIP ? Outcome.PRESENT : Outcome.SUPERSEDED,
         partitions.get(index).baskets().size());
   }

@@ -1,7 +1,5 @@
 package io.bordermine.cli.ingest;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,9 +14,11 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes {@code --time-zone} and {@code --day-start} with each site's stored rule. The rule of
@@ -39,7 +39,11 @@ final class DayRules {
    * {@code sites} are those whose rules the input may need. {@code blockedSites} is null unless the
    * input can wait. Those are then not asked, and no site's failure ends the reading.
    */
-  DayRules(InputOptions options, List<String> sites, @Nullable Set<String> blockedSites, SiteRequests requests) {
+  DayRules(
+      InputOptions options,
+      List<String> sites,
+      @Nullable Set<String> blockedSites,
+      SiteRequests requests) {
     this.blockedSites = blockedSites;
     this.options = options;
     this.sites = sites;

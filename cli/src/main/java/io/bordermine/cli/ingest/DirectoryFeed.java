@@ -1,17 +1,17 @@
 package io.bordermine.cli.ingest;
 
-import io.bordermine.formats.InputSettings.ItemFormatting;
-import io.bordermine.cli.options.InputOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.cli.OptionNames;
 import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.options.OptionNames;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Loads the files of a {@link FollowedDirectory} one by one. Each site gets its files in their order. */
+/**
+ * Loads the files of a {@link FollowedDirectory} one by one. Each site gets its files in their
+ * order.
+ */
 final class DirectoryFeed implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -42,7 +45,11 @@ final class DirectoryFeed implements Closeable {
 
   /** The causes that lie in the file. Any other, such as a revoked token, lets it wait. */
   private static final Set<ErrorCode> REFUSALS =
-      EnumSet.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.BATCH_CONFLICT, ErrorCode.LIMIT_EXCEEDED, ErrorCode.OUTSIDE_WINDOW);
+      EnumSet.of(
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.BATCH_CONFLICT,
+          ErrorCode.LIMIT_EXCEEDED,
+          ErrorCode.OUTSIDE_WINDOW);
 
   private final FollowedDirectory directory;
   private final Settings settings;
@@ -56,7 +63,12 @@ final class DirectoryFeed implements Closeable {
   private BordermineClient client;
 
   record Settings(
-      ConnectionOptions connection, LoadOptions options, InputOptions input, @Nullable ItemFormatting itemFormatting, int parallelism, boolean json) {}
+      ConnectionOptions connection,
+      LoadOptions options,
+      InputOptions input,
+      @Nullable ItemFormatting itemFormatting,
+      int parallelism,
+      boolean json) {}
 
   private enum Status {
     DONE,
@@ -71,7 +83,8 @@ final class DirectoryFeed implements Closeable {
     clientSettings = settings.connection.getSettings();
     client = settings.connection.createSiteClient(settings.options.site);
     String site = settings.options.site;
-    Validation.checkArgument(site == null || client.getSites().contains(site), "the cluster has no site " + site);
+    Validation.checkArgument(
+        site == null || client.getSites().contains(site), "the cluster has no site " + site);
   }
 
   void runUntilInterrupted() throws IOException {
@@ -93,7 +106,8 @@ final class DirectoryFeed implements Closeable {
       return;
     }
     reloadSettings();
-    Duration retryTimeout = Collections.min(List.of(MAX_RETRY_TIMEOUT, clientSettings.retryTimeout()));
+    Duration retryTimeout =
+        Collections.min(List.of(MAX_RETRY_TIMEOUT, clientSettings.retryTimeout()));
     var requests = new SiteRequests(client, retryTimeout, settings.parallelism);
     outages.probeSites(requests, nanoTime.getAsLong());
     Set<String> blockedSites = outages.getBlockedSites();
@@ -121,14 +135,20 @@ final class DirectoryFeed implements Closeable {
     }
   }
 
-  private void loadFile(FollowedDirectory.Entry entry, SiteRequests requests, Set<String> blockedSites) throws IOException {
+  private void loadFile(
+      FollowedDirectory.Entry entry, SiteRequests requests, Set<String> blockedSites)
+      throws IOException {
     List<String> sites = clientSettings.siteUrls().keySet().stream().sorted().toList();
-    var loader = new InputLoader(settings.options, settings.input, settings.itemFormatting, sites, blockedSites);
+    var loader =
+        new InputLoader(
+            settings.options, settings.input, settings.itemFormatting, sites, blockedSites);
     Set<String> loadedSites = new TreeSet<>(directory.readLoadedSites(entry));
     try (InputSpool spool = loader.createSpool()) {
       SortedMap<String, SiteLoad> loads;
       try {
-        loads = loader.planLoads(List.of(directory.getPath(entry)), createSource(entry), requests, spool);
+        loads =
+            loader.planLoads(
+                List.of(directory.getPath(entry)), createSource(entry), requests, spool);
       } catch (BordermineException e) {
         handleReadFailure(entry, loadedSites, e);
         return;
@@ -147,10 +167,14 @@ final class DirectoryFeed implements Closeable {
       return null;
     }
     String source = prefix + "." + entry.name().toString().replace('/', '.');
-    return source.matches(LoadOptions.SOURCE_PATTERN) ? source : UUID.nameUUIDFromBytes(source.getBytes(UTF_8)).toString();
+    return source.matches(LoadOptions.SOURCE_PATTERN)
+        ? source
+        : UUID.nameUUIDFromBytes(source.getBytes(UTF_8)).toString();
   }
 
-  private void handleReadFailure(FollowedDirectory.Entry entry, Set<String> loadedSites, BordermineException failure) throws IOException {
+  private void handleReadFailure(
+      FollowedDirectory.Entry entry, Set<String> loadedSites, BordermineException failure)
+      throws IOException {
     var report = new LoadReport(new TreeMap<>(), new TreeMap<>());
     if (SiteRequests.isUnavailable(failure)) {
       Set<String> blockedSites = outages.getBlockedSites();
@@ -165,7 +189,11 @@ final class DirectoryFeed implements Closeable {
   }
 
   private void sendLoads(
-      FollowedDirectory.Entry entry, SortedMap<String, SiteLoad> loads, Set<String> loadedSites, SiteRequests requests, Set<String> blockedSites)
+      FollowedDirectory.Entry entry,
+      SortedMap<String, SiteLoad> loads,
+      Set<String> loadedSites,
+      SiteRequests requests,
+      Set<String> blockedSites)
       throws IOException {
     Set<String> awaited = new TreeSet<>(loads.keySet());
     loads.keySet().removeAll(blockedSites);
@@ -174,14 +202,21 @@ final class DirectoryFeed implements Closeable {
         SiteRequests.runAtSites(
             loads.keySet(),
             // A site that has passed its probe may only be slow.
-            site -> requireNonNull(loads.get(site)).checkWrites(outages.hasFailed(site) ? requests : probes));
+            site ->
+                requireNonNull(loads.get(site))
+                    .checkWrites(outages.hasFailed(site) ? requests : probes));
     if (selectRefusals(failures).isEmpty()) {
-      List<String> checkedSites = loads.keySet().stream().filter(site -> !failures.containsKey(site)).toList();
-      failures.putAll(SiteRequests.runAtSites(checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));
-      checkedSites.stream().filter(site -> !failures.containsKey(site)).forEach(site -> {
-        loadedSites.add(site);
-        outages.recordSuccess(site);
-      });
+      List<String> checkedSites =
+          loads.keySet().stream().filter(site -> !failures.containsKey(site)).toList();
+      failures.putAll(
+          SiteRequests.runAtSites(
+              checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));
+      checkedSites.stream()
+          .filter(site -> !failures.containsKey(site))
+          .forEach(site -> {
+            loadedSites.add(site);
+            outages.recordSuccess(site);
+          });
     }
     SortedMap<String, BordermineException> refusals = selectRefusals(failures);
     failures.keySet().stream()
@@ -204,33 +239,53 @@ final class DirectoryFeed implements Closeable {
           Status.WAITING,
           report,
           failures.isEmpty()
-              ? new BordermineException(ErrorCode.UNAVAILABLE, "site " + awaited.iterator().next() + " takes no writes")
+              ? new BordermineException(
+                  ErrorCode.UNAVAILABLE, "site " + awaited.iterator().next() + " takes no writes")
               : SiteTasks.joinFailures(failures));
     }
   }
 
-  private static SortedMap<String, BordermineException> selectRefusals(SortedMap<String, BordermineException> failures) {
+  private static SortedMap<String, BordermineException> selectRefusals(
+      SortedMap<String, BordermineException> failures) {
     SortedMap<String, BordermineException> refusals = new TreeMap<>(failures);
     refusals.values().removeIf(failure -> !REFUSALS.contains(failure.getCode()));
     return refusals;
   }
 
-  private void rejectFile(FollowedDirectory.Entry entry, Set<String> loadedSites, LoadReport report, BordermineException refusal) throws IOException {
+  private void rejectFile(
+      FollowedDirectory.Entry entry,
+      Set<String> loadedSites,
+      LoadReport report,
+      BordermineException refusal)
+      throws IOException {
     directory.moveFile(
         entry,
         loadedSites,
-        formatFailure(refusal) + (loadedSites.isEmpty() ? "" : "\nThese sites have loaded the file: " + String.join(", ", loadedSites)));
+        formatFailure(refusal)
+            + (loadedSites.isEmpty()
+                ? ""
+                : "\nThese sites have loaded the file: " + String.join(", ", loadedSites)));
     printOutcome(entry, Status.REJECTED, report, refusal);
   }
 
   private static String formatFailure(BordermineException failure) {
-    return failure.getCode() + ": " + OptionNames.replaceFields(String.valueOf(failure.getMessage()));
+    return failure.getCode()
+        + ": "
+        + OptionNames.replaceFields(String.valueOf(failure.getMessage()));
   }
 
-  private void printOutcome(FollowedDirectory.Entry entry, Status status, LoadReport report, @Nullable BordermineException failure) {
+  private void printOutcome(
+      FollowedDirectory.Entry entry,
+      Status status,
+      LoadReport report,
+      @Nullable BordermineException failure) {
     String statusName = status.name().toLowerCase(Locale.ROOT);
     if (settings.json) {
-      ObjectNode line = JsonNodeFactory.instance.objectNode().put("file", entry.name().toString()).put("status", statusName);
+      ObjectNode line =
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("file", entry.name().toString())
+              .put("status", statusName);
       if (failure != null) {
         line.set("error", LoadReport.describeError(failure));
       }
@@ -238,7 +293,11 @@ final class DirectoryFeed implements Closeable {
     } else {
       System.out.println(
           "%s: %s, %s%s"
-              .formatted(entry.name(), statusName, LoadReport.formatSum(report.loads().values()), failure == null ? "" : "; " + formatFailure(failure)));
+              .formatted(
+                  entry.name(),
+                  statusName,
+                  LoadReport.formatSum(report.loads().values()),
+                  failure == null ? "" : "; " + formatFailure(failure)));
     }
   }
 

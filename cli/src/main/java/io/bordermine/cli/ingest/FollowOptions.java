@@ -15,10 +15,15 @@ final class FollowOptions {
   private static final int DEFAULT_AGE_SECONDS = 30;
   private static final int MAX_AGE_SECONDS = 86_400;
 
-  @Option(names = "--follow", description = "Keep running, and load each file that appears in the directory by itself.")
+  @Option(
+      names = "--follow",
+      description = "Keep running, and load each file that appears in the directory by itself.")
   boolean enabled;
 
-  @Option(names = "--done-directory", paramLabel = "DIR", description = "With --follow: receives the loaded files.")
+  @Option(
+      names = "--done-directory",
+      paramLabel = "DIR",
+      description = "With --follow: receives the loaded files.")
   private @Nullable Path doneDirectory;
 
   @Option(
@@ -30,7 +35,10 @@ final class FollowOptions {
   @Option(
       names = "--min-file-age-seconds",
       paramLabel = "N",
-      description = "With --follow: how long a file must stay unchanged. Default: " + DEFAULT_AGE_SECONDS + ".")
+      description =
+          "With --follow: how long a file must stay unchanged. Default: "
+              + DEFAULT_AGE_SECONDS
+              + ".")
   private @Nullable Integer minAgeSeconds;
 
   void validateOptions() {
@@ -44,9 +52,11 @@ final class FollowOptions {
       throw Validation.createError("--follow needs --done-directory and --rejected-directory");
     }
     Validation.checkArgument(
-        paths.size() == 1 && Files.isDirectory(paths.getFirst()), "--follow takes one existing directory, but got " + paths);
+        paths.size() == 1 && Files.isDirectory(paths.getFirst()),
+        "--follow takes one existing directory, but got " + paths);
     int seconds = Objects.requireNonNullElse(minAgeSeconds, DEFAULT_AGE_SECONDS);
     Validation.checkRange("--min-file-age-seconds", seconds, 0, MAX_AGE_SECONDS);
-    return new FollowedDirectory(paths.getFirst(), doneDirectory, rejectedDirectory, Duration.ofSeconds(seconds));
+    return new FollowedDirectory(
+        paths.getFirst(), doneDirectory, rejectedDirectory, Duration.ofSeconds(seconds));
   }
 }

@@ -43,7 +43,8 @@ final class FollowedDirectory implements Closeable {
   static final String MESSAGE_SUFFIX = ".error.txt";
 
   /** Hidden files, and those that a transfer renames once they are complete. */
-  private static final String SKIPPED_NAME = "(?s)[._].*|.*\\.(?i:tmp|part|partial|filepart|crdownload)";
+  private static final String SKIPPED_NAME =
+      "(?s)[._].*|.*\\.(?i:tmp|part|partial|filepart|crdownload)";
 
   private static final String PROGRESS_SUFFIX = ".json";
 
@@ -59,19 +60,25 @@ final class FollowedDirectory implements Closeable {
   /** One version of a file. {@code name} is relative to the directory. */
   record Entry(Path name, long size, FileTime modifiedTime, String fileKey) {
     static Entry of(Path name, BasicFileAttributes attributes) {
-      return new Entry(name, attributes.size(), attributes.lastModifiedTime(), String.valueOf(attributes.fileKey()));
+      return new Entry(
+          name,
+          attributes.size(),
+          attributes.lastModifiedTime(),
+          String.valueOf(attributes.fileKey()));
     }
 
     /** Omits the file key, whose device number may change at a reboot. */
     String computeId() {
-      return UUID.nameUUIDFromBytes((name + "\n" + size + "\n" + modifiedTime).getBytes(UTF_8)).toString();
+      return UUID.nameUUIDFromBytes((name + "\n" + size + "\n" + modifiedTime).getBytes(UTF_8))
+          .toString();
     }
   }
 
   /** {@code refusal} is set once a refused file is about to move. */
   private record Progress(String name, Set<String> loadedSites, @Nullable String refusal) {}
 
-  FollowedDirectory(Path directory, Path doneDirectory, Path rejectedDirectory, Duration minAge) throws IOException {
+  FollowedDirectory(Path directory, Path doneDirectory, Path rejectedDirectory, Duration minAge)
+      throws IOException {
     this.directory = directory.toRealPath();
     this.doneDirectory = Files.createDirectories(doneDirectory).toRealPath();
     this.rejectedDirectory = Files.createDirectories(rejectedDirectory).toRealPath();
@@ -84,7 +91,9 @@ final class FollowedDirectory implements Closeable {
     TableFiles.checkNotVersioned(directory);
     stateDirectory = this.directory.resolve(".bordermine");
     FileDisk.createDirectories(stateDirectory);
-    lock = FileChannel.open(stateDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock =
+        FileChannel.open(
+            stateDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!tryLock()) {
       lock.close();
       throw Validation.createError("another command follows " + directory);
@@ -142,7 +151,9 @@ final class FollowedDirectory implements Closeable {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-            return path.equals(directory) || isFollowed(path) ? FileVisitResult.CONTINUE : FileVisitResult.SKIP_SUBTREE;
+            return path.equals(directory) || isFollowed(path)
+                ? FileVisitResult.CONTINUE
+                : FileVisitResult.SKIP_SUBTREE;
           }
 
           @Override
@@ -159,7 +170,8 @@ final class FollowedDirectory implements Closeable {
           }
 
           @Override
-          public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+          public FileVisitResult visitFileFailed(Path path, IOException failure)
+              throws IOException {
             if (path.equals(directory)) {
               throw failure;
             } else if (!(failure instanceof NoSuchFileException)) {
@@ -172,7 +184,9 @@ final class FollowedDirectory implements Closeable {
   }
 
   private boolean isFollowed(Path subdirectory) {
-    if (isSkipped(subdirectory) || subdirectory.equals(doneDirectory) || subdirectory.equals(rejectedDirectory)) {
+    if (isSkipped(subdirectory)
+        || subdirectory.equals(doneDirectory)
+        || subdirectory.equals(rejectedDirectory)) {
       return false;
     }
     try {
@@ -208,7 +222,10 @@ final class FollowedDirectory implements Closeable {
 
   private static Optional<Entry> readEntry(Path file, Path name) throws IOException {
     try {
-      return Optional.of(Entry.of(name, Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)));
+      return Optional.of(
+          Entry.of(
+              name,
+              Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
@@ -245,7 +262,8 @@ final class FollowedDirectory implements Closeable {
     Path taken = stateDirectory.resolve(id);
     Path name = Path.of(progress.name);
     boolean wasRead = hasId(taken, name, id);
-    Path parent = !wasRead ? directory : progress.refusal == null ? doneDirectory : rejectedDirectory;
+    Path parent =
+        !wasRead ? directory : progress.refusal == null ? doneDirectory : rejectedDirectory;
     Path target = findFreePath(parent.resolve(name));
     FileDisk.createDirectories(target.resolveSibling(""));
     if (wasRead && progress.refusal != null) {
@@ -255,7 +273,8 @@ final class FollowedDirectory implements Closeable {
       Files.move(taken, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (AtomicMoveNotSupportedException _) {
       Path partial = target.resolveSibling("." + id);
-      Files.copy(taken, partial, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+      Files.copy(
+          taken, partial, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
       FileDisk.syncPath(partial);
       Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
     }
@@ -269,7 +288,8 @@ final class FollowedDirectory implements Closeable {
   private static Path findFreePath(Path path) {
     Path free = path;
     for (int number = 2; Files.exists(free, LinkOption.NOFOLLOW_LINKS); number++) {
-      free = path.resolveSibling(path.getFileName().toString().replaceFirst("^[^.]*", "$0-" + number));
+      free =
+          path.resolveSibling(path.getFileName().toString().replaceFirst("^[^.]*", "$0-" + number));
     }
     return free;
   }

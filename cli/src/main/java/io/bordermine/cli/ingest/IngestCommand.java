@@ -1,16 +1,11 @@
 package io.bordermine.cli.ingest;
 
-import tools.jackson.databind.node.JsonNodeFactory;
-import java.util.function.LongSupplier;
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
-import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.InputSettings.ItemFormatting;
-import io.bordermine.formats.LoadRules;
-import io.bordermine.formats.reader.BasketReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,13 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** The command {@code ingest}. */
 @Command(
@@ -56,7 +51,9 @@ public final class IngestCommand implements Runnable {
       description = "For direction marks and joiners in ASCII items. Default: refuse them.")
   private @Nullable ItemFormatting itemFormatting;
 
-  @Option(names = "--dry-run", description = "Print what each site and date would get, and change nothing.")
+  @Option(
+      names = "--dry-run",
+      description = "Print what each site and date would get, and change nothing.")
   private boolean dryRun;
 
   @Option(names = "--json", description = "Print the counts of each site and date as JSON.")
@@ -88,7 +85,8 @@ public final class IngestCommand implements Runnable {
     Validation.checkArgument(
         !dryRun && !options.spread && !options.replaceDates && options.batchId == null,
         "--follow excludes --dry-run, --spread, --replace-dates and --batch-id");
-    var settings = new DirectoryFeed.Settings(connection, options, input, itemFormatting, parallelism, json);
+    var settings =
+        new DirectoryFeed.Settings(connection, options, input, itemFormatting, parallelism, json);
     return new DirectoryFeed(follow.openDirectory(files), settings, nanoTime);
   }
 
@@ -148,7 +146,8 @@ public final class IngestCommand implements Runnable {
     }
     var report = new LoadReport(loads, failures);
     if (json) {
-      System.out.println(report.addFields(JsonNodeFactory.instance.objectNode().put("dryRun", dryRun)));
+      System.out.println(
+          report.addFields(JsonNodeFactory.instance.objectNode().put("dryRun", dryRun)));
       SiteTasks.throwFailures(failures);
       return;
     }

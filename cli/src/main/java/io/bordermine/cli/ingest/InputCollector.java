@@ -76,7 +76,12 @@ final class InputCollector {
 
   private void addEmptyReceipt(EmptyReceipt receipt) {
     if (keepsIds && receipt.isReturn()) {
-      returnCounts.merge(new Key(siteSelector.selectSite(receipt.site()), receipt.date() == null ? statedDate : receipt.date()), 1L, Long::sum);
+      returnCounts.merge(
+          new Key(
+              siteSelector.selectSite(receipt.site()),
+              receipt.date() == null ? statedDate : receipt.date()),
+          1L,
+          Long::sum);
     } else if (keepsIds) {
       addBaskets(receipt.site(), receipt.date(), () -> spool.addVoid(receipt.id()));
     }

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param blockedSites see {@link DayRules}
  */
 record InputLoader(
-    LoadOptions options, InputOptions input, @Nullable ItemFormatting itemFormatting, List<String> sites, @Nullable Set<String> blockedSites) {
+    LoadOptions options,
+    InputOptions input,
+    @Nullable ItemFormatting itemFormatting,
+    List<String> sites,
+    @Nullable Set<String> blockedSites) {
   InputSpool createSpool() throws IOException {
     return new InputSpool(keepsIds(), options.batchId != null);
   }
@@ -33,7 +37,8 @@ record InputLoader(
   }
 
   /** {@code source} takes the place of {@code --source}. */
-  SortedMap<String, SiteLoad> planLoads(List<Path> files, @Nullable String source, SiteRequests requests, InputSpool spool)
+  SortedMap<String, SiteLoad> planLoads(
+      List<Path> files, @Nullable String source, SiteRequests requests, InputSpool spool)
       throws IOException {
     var siteSelector = new SiteSelector(options.site, Set.copyOf(sites));
     List<String> ruleSites =
@@ -65,7 +70,8 @@ record InputLoader(
       }
       throw new BordermineException(
           ErrorCode.UNAVAILABLE,
-          "the day rule of site %s is unknown, and the input fails with an assumed one: %s".formatted(assumedSites.getFirst(), e.getMessage()),
+          "the day rule of site %s is unknown, and the input fails with an assumed one: %s"
+              .formatted(assumedSites.getFirst(), e.getMessage()),
           assumedSites);
     }
   }

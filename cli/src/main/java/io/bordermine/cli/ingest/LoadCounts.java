@@ -5,7 +5,6 @@ import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
@@ -46,7 +45,9 @@ final class LoadCounts {
   }
 
   synchronized void addCount(@Nullable LocalDate date, Outcome outcome, long count) {
-    countsByDate.computeIfAbsent(date, _ -> new EnumMap<>(Outcome.class)).merge(outcome, count, Long::sum);
+    countsByDate
+        .computeIfAbsent(date, _ -> new EnumMap<>(Outcome.class))
+        .merge(outcome, count, Long::sum);
   }
 
   /** Requires that no request is running. */
@@ -73,7 +74,10 @@ final class LoadCounts {
   static Map<Outcome, Long> sumCounts(Collection<LoadCounts> sites) {
     Map<Outcome, Long> sums = new EnumMap<>(Outcome.class);
     for (LoadCounts site : sites) {
-      site.getCountsByDate().values().forEach(counts -> counts.forEach((outcome, count) -> sums.merge(outcome, count, Long::sum)));
+      site.getCountsByDate()
+          .values()
+          .forEach(
+              counts -> counts.forEach((outcome, count) -> sums.merge(outcome, count, Long::sum)));
     }
     return sums;
   }

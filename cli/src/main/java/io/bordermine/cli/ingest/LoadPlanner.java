@@ -1,6 +1,5 @@
 package io.bordermine.cli.ingest;
 
-import org.jspecify.annotations.Nullable;
 import io.bordermine.cli.ingest.LoadCounts.Outcome;
 import io.bordermine.cli.ingest.SiteLoad.SiteInput;
 import io.bordermine.client.Load;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the partitions of an input into one load for each site, without any request.
@@ -22,7 +22,11 @@ import java.util.TreeMap;
  * @param clusterSites sorted; empty if only the URL of one site is known
  */
 record LoadPlanner(
-    LoadOptions options, @Nullable String source, List<String> clusterSites, SpooledInput spool, DayRules dayRules) {
+    LoadOptions options,
+    @Nullable String source,
+    List<String> clusterSites,
+    SpooledInput spool,
+    DayRules dayRules) {
 
   /** With {@code separateTables}, equal ids are different receipts. */
   SortedMap<String, SiteLoad> planLoads(InputCollector input, boolean separateTables) {
@@ -31,7 +35,10 @@ record LoadPlanner(
     for (Partition partition :
         separateTables || !spool.hasIds() ? List.<Partition>of() : partitions) {
       long repeatCount = RepeatedReceipts.removeRepeats(spool, partition);
-      repeatCounts.merge(new InputCollector.Key(getRuleSite(partition.site()), partition.date()), repeatCount, Long::sum);
+      repeatCounts.merge(
+          new InputCollector.Key(getRuleSite(partition.site()), partition.date()),
+          repeatCount,
+          Long::sum);
     }
     if (options.spread) {
       partitions = Spread.divideBaskets(partitions, clusterSites);
@@ -55,7 +62,8 @@ record LoadPlanner(
   }
 
   /** A site that has only returns gets a line of output, and no request. */
-  private void addCounts(Map<String, SiteLoad> loads, Outcome outcome, Map<InputCollector.Key, Long> counts) {
+  private void addCounts(
+      Map<String, SiteLoad> loads, Outcome outcome, Map<InputCollector.Key, Long> counts) {
     counts.forEach((key, count) ->
         loads
             .computeIfAbsent(

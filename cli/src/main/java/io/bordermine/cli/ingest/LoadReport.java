@@ -12,7 +12,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Describes what each site and date of one input got, or would get. */
-record LoadReport(SortedMap<String, SiteLoad> loads, SortedMap<String, BordermineException> failures) {
+record LoadReport(
+    SortedMap<String, SiteLoad> loads, SortedMap<String, BordermineException> failures) {
   static String formatSum(Collection<SiteLoad> loads) {
     return LoadCounts.formatCounts(sumCounts(loads));
   }
@@ -23,8 +24,15 @@ record LoadReport(SortedMap<String, SiteLoad> loads, SortedMap<String, Bordermin
 
   void printDates() {
     loads.forEach((site, load) ->
-        load.counts.getCountsByDate().forEach((date, counts) ->
-            System.out.println(site + ", " + (date == null ? "no date" : date) + ": " + LoadCounts.formatCounts(counts))));
+        load.counts
+            .getCountsByDate()
+            .forEach((date, counts) ->
+                System.out.println(
+                    site
+                        + ", "
+                        + (date == null ? "no date" : date)
+                        + ": "
+                        + LoadCounts.formatCounts(counts))));
   }
 
   /** Adds the total counts and {@code sites} to {@code target}, and returns it. */
@@ -37,19 +45,26 @@ record LoadReport(SortedMap<String, SiteLoad> loads, SortedMap<String, Bordermin
         entry.set("error", describeError(failure));
       }
       ArrayNode dates = entry.putArray("dates");
-      load.counts.getCountsByDate().forEach((date, counts) ->
-          addCounts(dates.addObject().put("date", date == null ? null : date.toString()), counts));
+      load.counts
+          .getCountsByDate()
+          .forEach((date, counts) ->
+              addCounts(
+                  dates.addObject().put("date", date == null ? null : date.toString()), counts));
     });
     return target;
   }
 
   static ObjectNode describeError(BordermineException failure) {
-    return JsonNodeFactory.instance.objectNode().put("code", failure.getCode().name()).put("message", failure.getMessage());
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("code", failure.getCode().name())
+        .put("message", failure.getMessage());
   }
 
   private static ObjectNode addCounts(ObjectNode target, Map<Outcome, Long> counts) {
     for (Outcome outcome : Outcome.values()) {
-      target.put(outcome.name().toLowerCase(Locale.ROOT) + "Count", counts.getOrDefault(outcome, 0L));
+      target.put(
+          outcome.name().toLowerCase(Locale.ROOT) + "Count", counts.getOrDefault(outcome, 0L));
     }
     return target;
   }

@@ -63,7 +63,8 @@ final class SingleBatchLoad extends SiteLoad {
     Load load = requireNonNull(checkedLoad);
     WriteReply reply = requireNonNull(preview);
     if (!reply.duplicate()) {
-      counts.addWrite(partition.date(),
+      counts.addWrite(
+          partition.date(),
           requests.sendRequest(
               client -> client.getLoader(site).writeBatch(load, batchId, partition.date(), body)));
     } else if (reply.basketCount() == 0) {
@@ -76,11 +77,13 @@ final class SingleBatchLoad extends SiteLoad {
   /** A repeat gets the first reply, whose baskets may have left the window since. */
   private void countRepeat(WriteReply reply, BatchEntry batch) {
     if (batch.isExpired()) {
-      counts.addCount(partition.date(), Outcome.EXPIRED, reply.basketCount() + reply.skippedCount());
+      counts.addCount(
+          partition.date(), Outcome.EXPIRED, reply.basketCount() + reply.skippedCount());
       return;
     }
     counts.addSkipped(partition.date(), reply);
     counts.addCount(partition.date(), Outcome.PRESENT, batch.basketCount());
-    counts.addCount(partition.date(), Outcome.SUPERSEDED, reply.basketCount() - batch.basketCount());
+    counts.addCount(
+        partition.date(), Outcome.SUPERSEDED, reply.basketCount() - batch.basketCount());
   }
 }

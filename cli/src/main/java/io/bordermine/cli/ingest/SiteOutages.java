@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The sites whose last load has failed. They are probed in the background, so they delay no other. */
+/**
+ * The sites whose last load has failed. They are probed in the background, so they delay no other.
+ */
 final class SiteOutages {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_BACKOFF_EXPONENT = 5;
@@ -25,7 +27,9 @@ final class SiteOutages {
   /** A site with a full disk passes its probe, so each failed load doubles the delay. */
   void recordFailure(String site, long nowNanos) {
     Outage outage = outages.computeIfAbsent(site, _ -> new Outage());
-    outage.nextProbeNanos = nowNanos + (PROBE_INTERVAL.toNanos() << Math.min(outage.failureCount++, MAX_BACKOFF_EXPONENT));
+    outage.nextProbeNanos =
+        nowNanos
+            + (PROBE_INTERVAL.toNanos() << Math.min(outage.failureCount++, MAX_BACKOFF_EXPONENT));
     outage.blocked = true;
   }
 
@@ -53,7 +57,9 @@ final class SiteOutages {
         outage.nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos();
       } else if (outage.blocked && outage.probe == null && nowNanos - outage.nextProbeNanos >= 0) {
         // The primary answers it only once its replica has confirmed.
-        outage.probe = requests.startRequest(client -> client.withRetryTimeout(Duration.ZERO).getLoader(site).getDayRule());
+        outage.probe =
+            requests.startRequest(
+                client -> client.withRetryTimeout(Duration.ZERO).getLoader(site).getDayRule());
       }
     });
   }

@@ -24,7 +24,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the passes of {@code ingest --follow} on a clock that the test advances. */
 class DirectoryFeedTest extends CommandFixture {
-  private static final String COMMAND = "ingest in/ --follow --done-directory in/done --rejected-directory rejected/ --retry-seconds=0";
+  private static final String COMMAND =
+      "ingest in/ --follow --done-directory in/done --rejected-directory rejected/ --retry-seconds=0";
 
   private long nowNanos;
   private int fileCount;
@@ -38,13 +39,15 @@ class DirectoryFeedTest extends CommandFixture {
   void loadsAFileOnceItHasBeenUnchanged() throws IOException {
     try (DirectoryFeed feed = openFeed("")) {
       addFile("store/sales.csv", HEADER + "a,2024-03-01,1,tea\n");
-      List.of(".hidden.csv", "next.csv.part", "_temporary/0.csv").forEach(name -> addFile(name, HEADER + "a,2024-03-01,2,rye\n"));
+      List.of(".hidden.csv", "next.csv.part", "_temporary/0.csv")
+          .forEach(name -> addFile(name, HEADER + "a,2024-03-01,2,rye\n"));
       runPass(feed, 0);
       assertEquals("", runPass(feed, 29));
       addFile("store/sales.csv", HEADER + "a,2024-03-01,1,tea\na,2024-03-01,1,jam\n");
       runPass(feed, 1);
       assertEquals("", runPass(feed, 29));
-      assertEquals("store/sales.csv: done, 1 baskets inserted, 0 already present\n", runPass(feed, 1));
+      assertEquals(
+          "store/sales.csv: done, 1 baskets inserted, 0 already present\n", runPass(feed, 1));
 
       addFile("store/sales.csv", HEADER + "b,2024-03-01,1,oat\n");
       loadFiles(feed);
@@ -64,13 +67,16 @@ class DirectoryFeedTest extends CommandFixture {
     try (DirectoryFeed feed = openFeed(" --json")) {
       List<JsonNode> lines = loadFiles(feed).lines().map(JsonMapper.shared()::readTree).toList();
       assertEquals(
-          List.of("done", "rejected", "rejected", "rejected", "done"), lines.stream().map(line -> line.get("status").asString()).toList());
+          List.of("done", "rejected", "rejected", "rejected", "done"),
+          lines.stream().map(line -> line.get("status").asString()).toList());
       assertEquals("BATCH_CONFLICT", lines.get(1).at("/error/code").asString());
       assertEquals(1, lines.getLast().at("/sites/0/dates/0/insertedCount").asInt());
     }
     assertBaskets("tea\noat");
     assertEquals(6, listFiles("rejected").size());
-    assertContains("'unknown', which is not a site", Files.readString(directory.resolve("rejected/3.csv.error.txt")));
+    assertContains(
+        "'unknown', which is not a site",
+        Files.readString(directory.resolve("rejected/3.csv.error.txt")));
   }
 
   @Test
@@ -96,7 +102,11 @@ class DirectoryFeedTest extends CommandFixture {
       for (int hour = 0; hour < 6; hour++) {
         try (DirectoryFeed feed = openFeed(" --replace")) {
           for (int index = 6 * hour; index < 6 * hour + 6; index++) {
-            addFile("all-" + index + ".csv", HEADER + "a,2024-03-01,1,a%1$d\na,2024-03-01,r%1$d,tea\nb,2024-03-01,1,old%1$d\n".formatted(index));
+            addFile(
+                "all-" + index + ".csv",
+                HEADER
+                    + "a,2024-03-01,1,a%1$d\na,2024-03-01,r%1$d,tea\nb,2024-03-01,1,old%1$d\n"
+                        .formatted(index));
             addFile("b-" + index + ".csv", HEADER + "b,2024-03-01,1,b" + index + "\n");
             runPass(feed, 0);
             runPass(feed, 600);
@@ -110,9 +120,7 @@ class DirectoryFeedTest extends CommandFixture {
         loadFiles(feed);
         assertEquals("", runPass(feed, 600), "a waiting file is read again");
         proxy.setFailingRequests(code, _ -> false);
-        while (listFiles("in/done").size() < 72) {
-          runPass(feed, 1);
-        }
+        runUntilDone(feed, 72);
       }
     }
     assertBaskets("a35\nb35\n" + "tea\n".repeat(36));
@@ -131,9 +139,7 @@ class DirectoryFeedTest extends CommandFixture {
       try (DirectoryFeed feed = openFeed(" --site=a --time-column=time --date=2024-03-01")) {
         assertContains("night.csv: waiting", loadFiles(feed));
         proxy.setFailingRequests(ErrorCode.UNAVAILABLE, _ -> false);
-        while (listFiles("in/done").isEmpty()) {
-          runPass(feed, 1);
-        }
+        runUntilDone(feed, 1);
       }
     }
     assertBaskets("tea\njam");
@@ -142,7 +148,9 @@ class DirectoryFeedTest extends CommandFixture {
   @Test
   void fileThatIsReplacedDuringItsLoadIsLoadedToo() throws IOException {
     addFile("sales.csv", HEADER + "a,2024-03-01,1,tea\n");
-    try (var proxy = new InterceptingProxy(sites.getUrl(), 1, () -> addFile("sales.csv", HEADER + "a,2024-03-01,2,jam\n"))) {
+    try (var proxy =
+        new InterceptingProxy(
+            sites.getUrl(), 1, () -> addFile("sales.csv", HEADER + "a,2024-03-01,2,jam\n"))) {
       connectTo(proxy.getUrl());
       try (DirectoryFeed feed = openFeed("")) {
         loadFiles(feed);
@@ -171,7 +179,9 @@ class DirectoryFeedTest extends CommandFixture {
   @Test
   void refusesASecondCommandAndWrongOptions() throws IOException {
     try (DirectoryFeed _ = openFeed("")) {
-      assertContains("another command follows", String.valueOf(assertThrows(BordermineException.class, () -> openFeed("")).getMessage()));
+      assertContains(
+          "another command follows",
+          String.valueOf(assertThrows(BordermineException.class, () -> openFeed("")).getMessage()));
     }
     assertRefused("needs --done-directory", "ingest in/ --follow");
     assertRefused("need --follow", "ingest in/ --done-directory done/");
@@ -190,6 +200,15 @@ class DirectoryFeedTest extends CommandFixture {
     return runPass(feed, 30);
   }
 
+  private void runUntilDone(DirectoryFeed feed, int doneCount)
+      throws IOException, InterruptedException {
+    while (listFiles("in/done").size() < doneCount) {
+      String output = runPass(feed, 1);
+      assertEquals(List.of(), listFiles("rejected"), output);
+      Thread.sleep(10);
+    }
+  }
+
   private String runPass(DirectoryFeed feed, int elapsedSeconds) {
     nowNanos += Duration.ofSeconds(elapsedSeconds).toNanos();
     return captureOutput(() -> {
@@ -205,7 +224,9 @@ class DirectoryFeedTest extends CommandFixture {
   private void addFile(String name, String text) {
     try {
       writeFile("upload", text);
-      Path upload = Files.setLastModifiedTime(directory.resolve("upload"), FileTime.fromMillis(1000L * ++fileCount));
+      Path upload =
+          Files.setLastModifiedTime(
+              directory.resolve("upload"), FileTime.fromMillis(1000L * ++fileCount));
       Path file = directory.resolve("in", name);
       Files.createDirectories(file.getParent());
       Files.move(upload, file, StandardCopyOption.ATOMIC_MOVE);
@@ -217,7 +238,11 @@ class DirectoryFeedTest extends CommandFixture {
   private List<String> listFiles(String name) throws IOException {
     Path parent = directory.resolve(name);
     try (Stream<Path> files = Files.walk(parent)) {
-      return files.filter(Files::isRegularFile).map(file -> parent.relativize(file).toString()).sorted().toList();
+      return files
+          .filter(Files::isRegularFile)
+          .map(file -> parent.relativize(file).toString())
+          .sorted()
+          .toList();
     }
   }
 }

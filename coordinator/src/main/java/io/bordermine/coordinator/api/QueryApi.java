@@ -1,11 +1,11 @@
 package io.bordermine.coordinator.api;
 
-import io.bordermine.coordinator.api.administration.UpgradeApi;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.administration.BackupEndpoints;
 import io.bordermine.coordinator.api.administration.ConsoleEndpoints;
 import io.bordermine.coordinator.api.administration.StatusEndpoint;
+import io.bordermine.coordinator.api.administration.UpgradeApi;
 import io.bordermine.coordinator.api.admission.RequestMemory;
 import io.bordermine.coordinator.api.admission.ResourceLimit;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
@@ -156,7 +156,8 @@ public final class QueryApi implements AutoCloseable {
     var counts = new CountEndpoint(services);
     var comparisons = new ComparisonEndpoint(services, router.localId());
     var substitutes = new SubstitutesEndpoint(services, router.localId());
-    var status = new StatusEndpoint(engine, router, warningSource, processSource, nodeProblemSource);
+    var status =
+        new StatusEndpoint(engine, router, warningSource, processSource, nodeProblemSource);
     var console = new ConsoleEndpoints(router);
 
     routes.post(

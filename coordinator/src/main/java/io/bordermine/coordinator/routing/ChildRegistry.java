@@ -228,9 +228,13 @@ public final class ChildRegistry {
 
     /** An aggregator may relay a node that the handshake would refuse. It must get no request. */
     private CopyStatus checkVersion(CopyStatus status) {
-      return status.getMaxVersion() == 0 || status.getMaxVersion() >= runtime.network().getClusterVersion()
+      return status.getMaxVersion() == 0
+              || status.getMaxVersion() >= runtime.network().getClusterVersion()
           ? status
-          : status.toBuilder().clearCommitted().setProblem("its release precedes the finalized upgrade").build();
+          : status.toBuilder()
+              .clearCommitted()
+              .setProblem("its release precedes the finalized upgrade")
+              .build();
     }
 
     private void recordStatus(CopyStatus status) {

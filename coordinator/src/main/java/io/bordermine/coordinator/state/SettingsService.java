@@ -1,11 +1,11 @@
 package io.bordermine.coordinator.state;
 
-import io.bordermine.runtime.Release;
 import io.bordermine.coordinator.state.leadership.LeaderTerm;
 import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.SharedSettings;
+import io.bordermine.runtime.Release;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -78,7 +78,8 @@ public final class SettingsService {
   /** Warns of a differing configuration until an administrator has stated any value. */
   public Optional<String> findWarning() {
     SharedSettings stored = getSettings();
-    return stored.getVersion() == 1 && !stored.toBuilder().clearVersion().clearClusterVersion().build().equals(configured)
+    return stored.getVersion() == 1
+            && !stored.toBuilder().clearVersion().clearClusterVersion().build().equals(configured)
         ? Optional.of(
             "the stored settings (%s) apply, not those in the leader's cluster.json (%s). `bordermine cluster settings` with the intended values ends this warning"
                 .formatted(describeSettings(stored), describeSettings(configured)))
@@ -87,7 +88,9 @@ public final class SettingsService {
 
   public Optional<String> findUpgradeWarning() {
     return getSettings().getVersion() > 0 && getClusterVersion() < Release.CURRENT.version()
-        ? Optional.of("the upgrade to release %s can be rolled back until `bordermine cluster finalize-upgrade`".formatted(Release.CURRENT.name()))
+        ? Optional.of(
+            "the upgrade to release %s can be rolled back until `bordermine cluster finalize-upgrade`"
+                .formatted(Release.CURRENT.name()))
         : Optional.empty();
   }
 

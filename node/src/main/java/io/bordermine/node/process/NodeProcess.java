@@ -1,19 +1,18 @@
 package io.bordermine.node.process;
 
-import io.micrometer.core.instrument.Gauge;
-import io.bordermine.runtime.system.FileDisk;
-import io.bordermine.runtime.Release;
-import java.time.Duration;
 import io.bordermine.coordinator.state.StoreLayout;
 import io.bordermine.node.NodeContext;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.runtime.Release;
 import io.bordermine.runtime.security.Credentials;
+import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
@@ -24,6 +23,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -138,7 +138,9 @@ public final class NodeProcess {
             new FileDescriptorMetrics(),
             new DiskSpaceMetrics(dataDirectory.toFile()))
         .forEach(binder -> binder.bindTo(metrics));
-    Gauge.builder("bordermine.build.info", () -> 1).tag("version", Release.CURRENT.name()).register(metrics);
+    Gauge.builder("bordermine.build.info", () -> 1)
+        .tag("version", Release.CURRENT.name())
+        .register(metrics);
     return metrics;
   }
 }

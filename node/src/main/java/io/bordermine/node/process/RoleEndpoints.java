@@ -1,10 +1,9 @@
 package io.bordermine.node.process;
 
-import io.bordermine.coordinator.api.administration.UpgradeApi;
-import java.util.function.IntSupplier;
 import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.api.administration.MembershipApi;
 import io.bordermine.coordinator.api.administration.SettingsApi;
+import io.bordermine.coordinator.api.administration.UpgradeApi;
 import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
 import io.bordermine.node.AggregatorServices;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -35,7 +35,8 @@ import java.util.stream.Collectors;
  * @param notReadyReason returns an empty string once the process has caught up
  * @param finalizedVersion returns the last cluster version that the role has heard of, or 0
  */
-record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason, IntSupplier finalizedVersion) {
+record RoleEndpoints(
+    Consumer<Routes> routes, Supplier<String> notReadyReason, IntSupplier finalizedVersion) {
   static RoleEndpoints startCoordinator(
       NodeContext context, Path clusterFile, Path dataDirectory, TcpNetwork network)
       throws IOException {
@@ -58,7 +59,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason, I
             dataDirectory,
             QueryApi.Limits.createDefault(),
             context.metrics());
-    Supplier<List<UpgradeApi.NodeRelease>> processSource = () -> listReleases(context.cluster(), network);
+    Supplier<List<UpgradeApi.NodeRelease>> processSource =
+        () -> listReleases(context.cluster(), network);
     queries.setSettings(services.settings());
     queries.setProcessSource(processSource);
     queries.setWarningSource(() -> listWarnings(context.cluster(), network, services));
@@ -77,12 +79,15 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason, I
           queries.registerRoutes(routes);
           membership.registerRoutes(routes);
           new SettingsApi(services.settings(), router).registerRoutes(routes);
-          new UpgradeApi(services.engine(), services.settings(), router, processSource).registerRoutes(routes);
+          new UpgradeApi(services.engine(), services.settings(), router, processSource)
+              .registerRoutes(routes);
         },
-        services::getNotReadyReason, services.settings()::getClusterVersion);
+        services::getNotReadyReason,
+        services.settings()::getClusterVersion);
   }
 
-  private static List<UpgradeApi.NodeRelease> listReleases(ClusterConfiguration cluster, TcpNetwork network) {
+  private static List<UpgradeApi.NodeRelease> listReleases(
+      ClusterConfiguration cluster, TcpNetwork network) {
     return cluster.processes().stream()
         .filter(process -> process.role() != Role.SITE)
         .map(process -> new UpgradeApi.NodeRelease(process.id(), network.findRelease(process.id())))
@@ -111,7 +116,8 @@ record RoleEndpoints(Consumer<Routes> routes, Supplier<String> notReadyReason, I
     var services = SiteServices.start(context);
     var routes = new SiteRoutes(services.shared().getDictionary());
     services.nodes().forEach(node -> routes.addSite(node.getIngestion()));
-    return new RoleEndpoints(routes::registerRoutes, services::getNotReadyReason, services::getFinalizedVersion);
+    return new RoleEndpoints(
+        routes::registerRoutes, services::getNotReadyReason, services::getFinalizedVersion);
   }
 
   private static List<NodeEndpoint> readConfiguredNodes(Path clusterFile, String site) {

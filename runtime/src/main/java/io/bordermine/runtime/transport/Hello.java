@@ -16,7 +16,12 @@ import java.net.ProtocolException;
  * @param processId empty unless the sender is a coordinator or an aggregator
  */
 record Hello(
-    String clusterId, String service, int revocationHash, int minVersion, Release release, String processId) {
+    String clusterId,
+    String service,
+    int revocationHash,
+    int minVersion,
+    Release release,
+    String processId) {
   /** The peers have no protocol version in common. */
   static final class VersionException extends ProtocolException {
     VersionException(String peerVersions, int ownMinVersion) {
@@ -43,7 +48,8 @@ record Hello(
     var input = new ByteBufInputStream(payload);
     int minVersion = input.readUnsignedShort();
     if (minVersion < Release.FIRST_VERSION) {
-      throw new VersionException("%1$d (release 0.%1$d.0)".formatted(minVersion), Release.MIN_VERSION);
+      throw new VersionException(
+          "%1$d (release 0.%1$d.0)".formatted(minVersion), Release.MIN_VERSION);
     }
     var hello =
         new Hello(
@@ -65,7 +71,9 @@ record Hello(
     int version = Math.min(release.version(), Release.CURRENT.version());
     if (version < Math.max(minVersion, ownMinVersion)) {
       throw new VersionException(
-          "%s (release %.20s)".formatted(formatRange(minVersion, release.version()), release.name()), ownMinVersion);
+          "%s (release %.20s)"
+              .formatted(formatRange(minVersion, release.version()), release.name()),
+          ownMinVersion);
     }
     return version;
   }

@@ -287,7 +287,8 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     helloReceived = true;
     network.endHandshake(channel);
     security.identifyPeer(hello.revocationHash());
-    if (!hello.processId().isEmpty() && (security.hasRole("coordinator") || security.hasRole("aggregator"))) {
+    if (!hello.processId().isEmpty()
+        && (security.hasRole("coordinator") || security.hasRole("aggregator"))) {
       network.addNamedPeer(this, hello);
     }
     if (security.isPeerRevoked()) {

@@ -1,12 +1,11 @@
 package io.bordermine.runtime.transport;
 
-import java.util.Comparator;
-import io.bordermine.runtime.Release;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.Network;
+import io.bordermine.runtime.Release;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
 import io.netty.bootstrap.ServerBootstrap;
@@ -23,6 +22,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -184,7 +184,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   Hello createHello(String service, int revocationHash) {
-    return new Hello(clusterId, service, revocationHash, clusterVersion, Release.CURRENT, processId);
+    return new Hello(
+        clusterId, service, revocationHash, clusterVersion, Release.CURRENT, processId);
   }
 
   void addNamedPeer(TcpConnection connection, Hello hello) {

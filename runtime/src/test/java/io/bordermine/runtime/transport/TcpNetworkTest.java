@@ -1,6 +1,5 @@
 package io.bordermine.runtime.transport;
 
-import io.bordermine.runtime.Release;
 import static io.bordermine.runtime.transport.TransportFixture.CLUSTER_ID;
 import static io.bordermine.runtime.transport.TransportFixture.FAST_TICK;
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
@@ -12,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.BordermineException;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.Release;
 import io.bordermine.runtime.transport.TransportFixture.Endpoint;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelException;
@@ -163,7 +163,13 @@ final class TcpNetworkTest {
   }
 
   private static Hello createHello(int minVersion, int maxVersion) {
-    return new Hello(CLUSTER_ID, "service", 0, minVersion, new Release("0." + maxVersion + ".0", maxVersion), "");
+    return new Hello(
+        CLUSTER_ID,
+        "service",
+        0,
+        minVersion,
+        new Release("0." + maxVersion + ".0", maxVersion),
+        "");
   }
 
   @Test
@@ -236,7 +242,8 @@ final class TcpNetworkTest {
 
   @Test
   void keepsServingAfterRandomFrames() throws Exception {
-    byte[] hello = ByteBufUtil.getBytes(createHello(Release.MIN_VERSION, Release.CURRENT.version()).encode());
+    byte[] hello =
+        ByteBufUtil.getBytes(createHello(Release.MIN_VERSION, Release.CURRENT.version()).encode());
     for (int iteration = 0; iteration < 200; iteration++) {
       var frames = new ByteArrayOutputStream();
       for (int index = 0; index < 8; index++) {

@@ -35,6 +35,10 @@ final class IngestionMetrics {
         "log.baskets",
         "Baskets in the window at the last sequence on this disk",
         () -> index.getTail().getBasketCount());
+    addGauge(
+        "last.insert.timestamp.seconds",
+        "When a client last inserted a basket, or 0",
+        () -> log.getFeed().getLastInsertMillis() / 1e3);
     addGauge("log.disk.bytes", "Size of all segment files and mapped indexes", log::getDiskBytes);
     addGauge("log.index.bytes", "Off-heap size of the log's indexes", log::getIndexBytes);
     addGauge("log.live.bytes", "Stored size of the unexpired batches", index::getLiveBytes);

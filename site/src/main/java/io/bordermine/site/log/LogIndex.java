@@ -208,6 +208,11 @@ public final class LogIndex {
             insert <= sequence && countRemainingBasketsAt(getHeader(insert), sequence) > 0);
   }
 
+  /** Returns the last day before {@code epochDay} with a live batch, or {@link Long#MIN_VALUE}. */
+  synchronized long findPreviousLiveDay(long epochDay) {
+    return liveBatches.findPreviousDay(epochDay);
+  }
+
   /** Returns the epoch days of an inclusive range that have unexpired batches, in order. */
   public synchronized int[] findLiveDays(long firstDay, long lastDay) {
     return liveBatches.findDays(firstDay, lastDay);

@@ -124,7 +124,10 @@ final class EpochDriver implements Duties.Listener {
     return spareReady;
   }
 
-  /** Returns whether the primary of {@link #getDuty} is another process that runs. Any thread may call it. */
+  /**
+   * Returns whether the primary of {@link #getDuty} is another process that runs. Any thread may
+   * call it.
+   */
   boolean isPrimaryHeard() {
     return primaryHeard;
   }
@@ -266,7 +269,9 @@ final class EpochDriver implements Duties.Listener {
       epoch = stored;
     }
     copy.state().setEpoch(epoch.getNumber(), epochs.isServing(), epochs.findWait().isPresent());
-    primaryHeard = epochs.listHeardPeers().stream().anyMatch(peer -> peer.getProcessId() == duty.epoch().getPrimaryProcess());
+    primaryHeard =
+        epochs.listHeardPeers().stream()
+            .anyMatch(peer -> peer.getProcessId() == duty.epoch().getPrimaryProcess());
     duties.applyDuty(duty, stored);
     epochs.takeDiskTask().ifPresent(this::startDiskTask);
   }

@@ -1,27 +1,28 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.BordermineException;
-import io.bordermine.protocol.wire.NodeEndpoint;
-import io.bordermine.site.epoch.EpochState;
-import io.bordermine.runtime.Release;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.Release;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.WindowSettings;
+import io.bordermine.site.epoch.EpochState;
 import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.FeedState;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordHeader;
@@ -49,6 +50,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   private final Copy copy;
   private final LogIndex index;
+  private final FeedState feed;
   private final WriteQueue writes;
   private final EpochDriver epochs;
   private final Optional<CommitWitness> witness;
@@ -62,6 +64,7 @@ public final class ReplicatedLog implements CommittedLog {
     var disk = new TimedDisk(runtime.disk(), runtime.loop());
     LogStore store = new LogStore(disk, settings.getSite(), settings.log());
     index = store.getIndex();
+    feed = new FeedState(index);
     CopyState state = new CopyState(settings.getSite(), index);
     DiskQueue queue = new DiskQueue(runtime);
     copy =
@@ -192,11 +195,16 @@ public final class ReplicatedLog implements CommittedLog {
   public String getPrimaryUrl() {
     EpochState.Duty duty = epochs.getDuty();
     NodeEndpoint primary = Epochs.getPrimary(duty.epoch()).getNode();
-    if ((duty.role() == SiteRole.REPLICA || duty.role() == SiteRole.FOLLOWER) && !epochs.isPrimaryHeard()) {
+    if ((duty.role() == SiteRole.REPLICA || duty.role() == SiteRole.FOLLOWER)
+        && !epochs.isPrimaryHeard()) {
       throw new BordermineException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "the primary of site %s, node %s at %s, is down or cut off from node %s; repeat the request"
-              .formatted(copy.settings().getSite(), primary.getId(), primary.getUrl(), copy.settings().node().getId()),
+              .formatted(
+                  copy.settings().getSite(),
+                  primary.getId(),
+                  primary.getUrl(),
+                  copy.settings().node().getId()),
           List.of(copy.settings().getSite()));
     }
     return primary.getUrl();
@@ -229,9 +237,15 @@ public final class ReplicatedLog implements CommittedLog {
     return copy.coordinatorRecord().getSettings().getVersion() > 0;
   }
 
-  /** Returns the last cluster version that the coordinators have finalized, as far as known, or 0. */
+  /**
+   * Returns the last cluster version that the coordinators have finalized, as far as known, or 0.
+   */
   public int getFinalizedVersion() {
     return copy.coordinatorRecord().getFinalizedVersion();
+  }
+
+  public FeedState getFeed() {
+    return feed;
   }
 
   public ClockReadings getClocks() {
@@ -393,6 +407,10 @@ public final class ReplicatedLog implements CommittedLog {
         .setRelease(Release.CURRENT.name())
         .setMaxVersion(Release.CURRENT.version())
         .setFirstLeadershipId(startedEmpty ? firstLeadershipId : 0);
+    if (copy.isServing()) {
+      status.setLastInsertMillis(feed.getLastInsertMillis());
+      feed.findLastDay().ifPresent(status::setLastBatchDay);
+    }
     if (!status.hasCommitted() && !epochs.isRecovering()) {
       status
           .setKnownSequence(index.getTail().sequence())

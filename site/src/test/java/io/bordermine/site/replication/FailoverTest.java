@@ -1,12 +1,12 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.core.BordermineException;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.simulation.SimulatedDisk;
@@ -87,9 +87,12 @@ class FailoverTest {
     assertDoesNotThrow(pair.replica.getService()::getRedirectUrl);
     pair.primary.machine.losePower();
     pair.runSeconds(4);
-    var failure = assertThrows(BordermineException.class, pair.replica.getService()::getRedirectUrl);
+    var failure =
+        assertThrows(BordermineException.class, pair.replica.getService()::getRedirectUrl);
     assertEquals(ErrorCode.REPLICA_UNAVAILABLE, failure.getCode());
-    assertTrue(String.valueOf(failure.getMessage()).matches(".*node primary .* is down.*"), failure::toString);
+    assertTrue(
+        String.valueOf(failure.getMessage()).matches(".*node primary .* is down.*"),
+        failure::toString);
 
     pair.primary.start();
     pair.waitUntilWritable();

@@ -35,7 +35,9 @@ final class FollowKillTest {
       String rows = "%1$s,2024-03-01,r%2$d,tea\n%1$s,2024-03-01,corrected,version-%2$d\n";
       Files.writeString(
           input.resolve("%03d.csv".formatted(index)),
-          "site,date,receipt,item\n" + rows.formatted("site-000", index) + (index % 3 == 0 ? rows.formatted("site-001", index) : ""));
+          "site,date,receipt,item\n"
+              + rows.formatted("site-000", index)
+              + (index % 3 == 0 ? rows.formatted("site-001", index) : ""));
     }
     try (var cluster = ClusterFixture.startCluster(directory.resolve("cluster"), "--sites=2")) {
       Random random = new Random(1);
@@ -45,7 +47,8 @@ final class FollowKillTest {
         } else if (round == 3 * KILL_COUNT / 4) {
           cluster.startProcesses("site-001-primary");
         }
-        int expectedCount = round == KILL_COUNT ? FILE_COUNT : Math.min(countDoneFiles() + 1, FILE_COUNT / 2);
+        int expectedCount =
+            round == KILL_COUNT ? FILE_COUNT : Math.min(countDoneFiles() + 1, FILE_COUNT / 2);
         Process process = startFeed(cluster);
         try {
           ClusterFixture.waitUntil(
@@ -60,19 +63,40 @@ final class FollowKillTest {
         }
       }
       String rows =
-          Commands.runBordermine("query", "--cluster=" + cluster.getClusterFile(), "--min-count=1", "--allow-lag=none", "--format=ndjson").assertSuccess();
+          Commands.runBordermine(
+                  "query",
+                  "--cluster=" + cluster.getClusterFile(),
+                  "--min-count=1",
+                  "--allow-lag=none",
+                  "--format=ndjson")
+              .assertSuccess();
       assertEquals(
-          Set.of("tea=" + (FILE_COUNT + FILE_COUNT / 3), "version-" + (FILE_COUNT - 1) + "=1", "version-" + (FILE_COUNT - 3) + "=1"),
-          rows.lines().map(JsonMapper.shared()::readTree).map(row -> row.at("/items/0").asString() + "=" + row.get("count")).collect(Collectors.toSet()));
+          Set.of(
+              "tea=" + (FILE_COUNT + FILE_COUNT / 3),
+              "version-" + (FILE_COUNT - 1) + "=1",
+              "version-" + (FILE_COUNT - 3) + "=1"),
+          rows.lines()
+              .map(JsonMapper.shared()::readTree)
+              .map(row -> row.at("/items/0").asString() + "=" + row.get("count"))
+              .collect(Collectors.toSet()));
       assertEquals(FILE_COUNT, countDoneFiles());
     }
   }
 
   private Process startFeed(ClusterFixture cluster) throws IOException {
-    List<String> command = LocalCluster.createJavaCommand("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    List<String> command =
+        LocalCluster.createJavaCommand("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     command.addAll(
-        List.of("ingest", "in", "--follow", "--done-directory=done", "--rejected-directory=rejected", "--min-file-age-seconds=0",
-            "--replace", "--retry-seconds=1", "--cluster=" + cluster.getClusterFile()));
+        List.of(
+            "ingest",
+            "in",
+            "--follow",
+            "--done-directory=done",
+            "--rejected-directory=rejected",
+            "--min-file-age-seconds=0",
+            "--replace",
+            "--retry-seconds=1",
+            "--cluster=" + cluster.getClusterFile()));
     return new ProcessBuilder(command)
         .directory(directory.toFile())
         .redirectErrorStream(true)

@@ -1,6 +1,5 @@
 package io.bordermine.systemtests.membership;
 
-import java.util.LongSummaryStatistics;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -82,7 +82,10 @@ public final class BackgroundLoad implements AutoCloseable {
         description, (System.nanoTime() - startNanos) / 1_000_000);
   }
 
-  /** Returns the numbers and the longest durations of the requests that ended after {@code startNanos}. */
+  /**
+   * Returns the numbers and the longest durations of the requests that ended after {@code
+   * startNanos}.
+   */
   public String describeRequestsSince(long startNanos) {
     LongSummaryStatistics writes =
         history.getWrites().stream()
@@ -95,7 +98,11 @@ public final class BackgroundLoad implements AutoCloseable {
             .mapToLong(query -> query.answers().getLast().receivedNanos() - query.sentNanos())
             .summaryStatistics();
     return "%d writes in at most %d ms, %d exact queries in at most %d ms"
-        .formatted(writes.getCount(), writes.getMax() / 1_000_000, queries.getCount(), queries.getMax() / 1_000_000);
+        .formatted(
+            writes.getCount(),
+            writes.getMax() / 1_000_000,
+            queries.getCount(),
+            queries.getMax() / 1_000_000);
   }
 
   /** Stops the load and checks everything that it sent and received. */

@@ -24,12 +24,22 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades a cluster to {@link NextRelease} and back, under a load in which no request may fail. */
+/**
+ * Upgrades a cluster to {@link NextRelease} and back, under a load in which no request may fail.
+ */
 @Tag("slow")
 final class RollingUpgradeTest {
   private static final String CURRENT = System.getProperty("java.class.path");
   private static final List<String> PROCESS_IDS =
-      List.of("sites-0", "coordinator-0", "aggregator-0", "sites-1", "coordinator-1", "aggregator-1", "sites-2", "coordinator-2");
+      List.of(
+          "sites-0",
+          "coordinator-0",
+          "aggregator-0",
+          "sites-1",
+          "coordinator-1",
+          "aggregator-1",
+          "sites-2",
+          "coordinator-2");
 
   private final String next;
   @AutoClose private final ClusterFixture cluster;
@@ -39,7 +49,13 @@ final class RollingUpgradeTest {
   RollingUpgradeTest(@TempDir Path buildDirectory, @TempDir Path directory) throws Exception {
     next = NextRelease.compileBuild(buildDirectory);
     cluster =
-        ClusterFixture.startCluster(directory, "--sites=2", "--spares", "--site-processes=3", "--coordinators=3", "--aggregators=2");
+        ClusterFixture.startCluster(
+            directory,
+            "--sites=2",
+            "--spares",
+            "--site-processes=3",
+            "--coordinators=3",
+            "--aggregators=2");
     load = new BackgroundLoad(cluster);
     load.waitForProgress("the start");
   }
@@ -50,17 +66,23 @@ final class RollingUpgradeTest {
     measureRestarts("upgrade", PROCESS_IDS, next);
     assertTrue(runCommand("status").assertSuccess().contains("finalize-upgrade"));
     assertTrue(readMetrics("sites-0").contains("bordermine_build_info{version=\"next\"} 1"));
+    assertTrue(cluster.readLog("sites-0").contains(NextRelease.LOG_LINE));
     measureRestarts("rollback", PROCESS_IDS.reversed(), CURRENT);
     assertEquals(0, countEpochFilesOfNextVersion());
 
     measureRestarts("half of the second upgrade", PROCESS_IDS.subList(0, 4), next);
     String status = runCommand("status").assertSuccess();
-    assertTrue(status.contains("next on 4 nodes: aggregator-0, coordinator-0, sites-0, sites-1"), status);
+    assertTrue(
+        status.contains("next on 4 nodes: aggregator-0, coordinator-0, sites-0, sites-1"), status);
     runCommand("cluster", "finalize-upgrade", "--ignore-offline")
-        .assertFailure(1, "upgrade them first: aggregator-1, coordinator-1, coordinator-2, sites-2");
+        .assertFailure(
+            1, "upgrade them first: aggregator-1, coordinator-1, coordinator-2, sites-2");
     injectFaults();
 
-    measureRestarts("rest of the second upgrade", List.of("coordinator-1", "aggregator-1", "coordinator-2"), next);
+    measureRestarts(
+        "rest of the second upgrade",
+        List.of("coordinator-1", "aggregator-1", "coordinator-2"),
+        next);
     cluster.killProcess("sites-2");
     ClusterFixture.waitUntil(
         "the stopped node prevents the finalization",
@@ -107,11 +129,13 @@ final class RollingUpgradeTest {
     Process process = cluster.openCluster().launchProcess(id, CURRENT);
     assertTrue(process.waitFor(Duration.ofMinutes(1)), id + " still runs");
     assertEquals(2, process.exitValue());
-    assertTrue(cluster.readLog(id).contains("was finalized, but release " + Release.CURRENT.name()));
+    assertTrue(
+        cluster.readLog(id).contains("was finalized, but release " + Release.CURRENT.name()));
   }
 
   /** Follows docs/operations.md, and prints the longest requests. */
-  private void measureRestarts(String description, List<String> ids, String classPath) throws Exception {
+  private void measureRestarts(String description, List<String> ids, String classPath)
+      throws Exception {
     long startNanos = System.nanoTime();
     for (String id : ids) {
       cluster.openCluster().stopProcesses(List.of(id));
@@ -151,8 +175,11 @@ final class RollingUpgradeTest {
     return sendGet(id, "/metrics").body();
   }
 
-  private HttpResponse<String> sendGet(String id, String path) throws IOException, InterruptedException {
-    return http.send(HttpRequest.newBuilder(cluster.getUrl(id).resolve(path)).build(), HttpResponse.BodyHandlers.ofString());
+  private HttpResponse<String> sendGet(String id, String path)
+      throws IOException, InterruptedException {
+    return http.send(
+        HttpRequest.newBuilder(cluster.getUrl(id).resolve(path)).build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   private Commands.Result runCommand(String... words) throws Exception {

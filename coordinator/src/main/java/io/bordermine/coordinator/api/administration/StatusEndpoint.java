@@ -1,16 +1,19 @@
 package io.bordermine.coordinator.api.administration;
 
-import io.bordermine.runtime.Release;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.SiteFeed;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.endpoints.ReplyFields;
 import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Threshold;
+import io.bordermine.runtime.Release;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -37,10 +40,19 @@ public record StatusEndpoint(
       long latestSequence,
       long basketCount,
       String blockingReason,
+      Optional<String> lastInsertTime,
+      Optional<String> lastBatchDate,
+      String feedProblem,
       List<CopyJson> copies) {}
 
   private record CopyJson(
-      String node, String version, long epoch, boolean serving, long sequence, long silenceMs, String problem) {}
+      String node,
+      String version,
+      long epoch,
+      boolean serving,
+      long sequence,
+      long silenceMs,
+      String problem) {}
 
   private record ProcessJson(String node, Optional<String> version) {}
 
@@ -54,7 +66,11 @@ public record StatusEndpoint(
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("coordinator", router.localId()));
     reply.put("coordinatorUrls", new TreeMap<>(router.urlsById()));
     reply.put("version", Release.CURRENT.name());
-    reply.put("nodes", processSource.get().stream().map(process -> new ProcessJson(process.node(), process.release().map(Release::name))).toList());
+    reply.put(
+        "nodes",
+        processSource.get().stream()
+            .map(process -> new ProcessJson(process.node(), process.release().map(Release::name)))
+            .toList());
     reply.putAll(
         ReplyFields.describeCut(status.published(), status.cutTimeMillis(), status.membership()));
     reply.put("basketCount", status.countLatestBaskets());
@@ -73,9 +89,12 @@ public record StatusEndpoint(
     reply.put("tiers", status.tiers());
     reply.put(
         "frequentSets", status.frequentSets().stream().map(StatusEndpoint::describeSet).toList());
+    Optional<LocalDate> usualDate = SiteFeed.findUsualDate(status.sites());
     reply.put(
         "sites",
-        status.sites().stream().map(site -> describeSite(site, status.published())).toList());
+        status.sites().stream()
+            .map(site -> describeSite(site, status.published(), usualDate))
+            .toList());
     context.json(reply);
   }
 
@@ -96,7 +115,9 @@ public record StatusEndpoint(
     return fields;
   }
 
-  private SiteJson describeSite(EngineStatus.SiteStatus site, Cut published) {
+  private SiteJson describeSite(
+      EngineStatus.SiteStatus site, Cut published, Optional<LocalDate> usualDate) {
+    Optional<SiteFeed> feed = SiteFeed.of(site);
     return new SiteJson(
         site.site(),
         site.health().name().toLowerCase(Locale.ROOT),
@@ -104,6 +125,9 @@ public record StatusEndpoint(
         site.latest().sequence(),
         site.countLatestBaskets(published),
         site.blockingReason(),
+        feed.flatMap(SiteFeed::lastInsertTime).map(Instant::toString),
+        feed.flatMap(SiteFeed::lastBatchDate).map(LocalDate::toString),
+        feed.map(known -> known.describeProblem(Instant.now(), usualDate)).orElse(""),
         site.copies().stream().map(this::describeCopy).toList());
   }
 

@@ -30,7 +30,10 @@ import java.util.stream.Collectors;
  * @param processSource lists the coordinators and the aggregators
  */
 public record UpgradeApi(
-    QueryEngine engine, SettingsService settings, LeaderRouter router, Supplier<List<NodeRelease>> processSource) {
+    QueryEngine engine,
+    SettingsService settings,
+    LeaderRouter router,
+    Supplier<List<NodeRelease>> processSource) {
   private static final int MAX_NAMED_NODE_COUNT = 10;
 
   /** {@code release} is empty while the node is not connected. */
@@ -39,10 +42,12 @@ public record UpgradeApi(
   private record ReplyJson(String version, int clusterVersion) {}
 
   public void registerRoutes(Routes routes) {
-    routes.post("/v1/upgrade/finalize", Access.ADMINISTRATOR, router.requireLeader(this::handleFinalize));
+    routes.post(
+        "/v1/upgrade/finalize", Access.ADMINISTRATOR, router.requireLeader(this::handleFinalize));
   }
 
-  private void handleFinalize(Context context) throws IOException, InterruptedException, ExecutionException {
+  private void handleFinalize(Context context)
+      throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = RequestParameters.readOptionalBody(context);
     boolean ignoresOffline = parameters.getBoolean("ignoreOffline");
     parameters.rejectUnknownNames();
@@ -50,7 +55,10 @@ public record UpgradeApi(
     client.awaitResult(settings.readSettings());
     List<NodeRelease> nodes = listNodes(client.awaitResult(engine.getStatus()));
     int version =
-        nodes.stream().flatMap(node -> node.release.stream()).mapToInt(Release::version).reduce(Release.CURRENT.version(), Math::max);
+        nodes.stream()
+            .flatMap(node -> node.release.stream())
+            .mapToInt(Release::version)
+            .reduce(Release.CURRENT.version(), Math::max);
     if (settings.getClusterVersion() < version) {
       requireUpgradedNodes(nodes, version, ignoresOffline);
       client.awaitResult(settings.changeSettings(next -> next.setClusterVersion(version)));
@@ -66,15 +74,18 @@ public record UpgradeApi(
             new NodeRelease(
                 listed.getId(),
                 site.copies().stream()
-                    .filter(copy -> copy.connected() && !copy.replaced() && copy.node().equals(listed.getId()))
-                    .map(copy -> new Release(copy.report().getRelease(), copy.report().getMaxVersion()))
+                    .filter(copy ->
+                        copy.connected() && !copy.replaced() && copy.node().equals(listed.getId()))
+                    .map(copy ->
+                        new Release(copy.report().getRelease(), copy.report().getMaxVersion()))
                     .findFirst()));
       }
     }
     return nodes;
   }
 
-  private static void requireUpgradedNodes(List<NodeRelease> nodes, int version, boolean ignoresOffline) {
+  private static void requireUpgradedNodes(
+      List<NodeRelease> nodes, int version, boolean ignoresOffline) {
     Set<String> earlierIds = new TreeSet<>();
     Set<String> offlineIds = new TreeSet<>();
     for (NodeRelease node : nodes) {

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.state.leadership;
 
-import io.bordermine.runtime.Release;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.ChangeHistory;
@@ -13,6 +12,7 @@ import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.ChangeSet;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
+import io.bordermine.runtime.Release;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -118,7 +118,8 @@ public final class ChangeWitnesses {
     for (ChangeMark lost : losses) {
       if (lost.getSettings().getVersion() > settings.getVersion()) {
         // A site that reports a version which this leader lacks must not stop every process.
-        int clusterVersion = Math.min(lost.getSettings().getClusterVersion(), Release.CURRENT.version());
+        int clusterVersion =
+            Math.min(lost.getSettings().getClusterVersion(), Release.CURRENT.version());
         settings = lost.getSettings().toBuilder().setClusterVersion(clusterVersion).build();
         change.setSettings(settings);
       }

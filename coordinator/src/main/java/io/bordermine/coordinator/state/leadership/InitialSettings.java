@@ -1,8 +1,8 @@
 package io.bordermine.coordinator.state.leadership;
 
-import io.bordermine.runtime.Release;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
+import io.bordermine.runtime.Release;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -18,7 +18,10 @@ import java.util.stream.Stream;
 final class InitialSettings {
   private InitialSettings() {}
 
-  /** Returns the values that expire and disclose the least, the most common zone and the lowest version. */
+  /**
+   * Returns the values that expire and disclose the least, the most common zone and the lowest
+   * version.
+   */
   static SharedSettings mergeConfigurations(SharedSettings local, List<CopyStatus> reports) {
     List<SharedSettings> all =
         Stream.concat(
@@ -36,7 +39,10 @@ final class InitialSettings {
                     SharedSettings::getTimeZone, LinkedHashMap::new, Collectors.counting()));
     return SharedSettings.newBuilder()
         .setVersion(1)
-        .setClusterVersion(reports.stream().mapToInt(CopyStatus::getMaxVersion).reduce(Release.CURRENT.version(), Math::min))
+        .setClusterVersion(
+            reports.stream()
+                .mapToInt(CopyStatus::getMaxVersion)
+                .reduce(Release.CURRENT.version(), Math::min))
         .setWindowDays(days.getMin() == 0 ? 0 : days.getMax())
         .setTimeZone(
             Collections.max(countsByZone.entrySet(), Map.Entry.comparingByValue()).getKey())

@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.state.leadership;
 
-import io.bordermine.runtime.Release;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
+import io.bordermine.runtime.Release;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +20,10 @@ class InitialSettingsTest {
             .setMaxVersion(Release.CURRENT.version() - 1)
             .build();
     assertEquals(
-        createSettings(expectedDays, "Europe/Berlin", 8).setVersion(1).setClusterVersion(Release.CURRENT.version() - 1).build(),
+        createSettings(expectedDays, "Europe/Berlin", 8)
+            .setVersion(1)
+            .setClusterVersion(Release.CURRENT.version() - 1)
+            .build(),
         InitialSettings.mergeConfigurations(
             createSettings(leaderDays, "UTC", 2).build(), List.of(report, report)));
   }

@@ -1,4 +1,4 @@
-package io.bordermine.cli;
+package io.bordermine.cli.options;
 
 import java.math.BigDecimal;
 import java.util.Locale;
