@@ -25,8 +25,10 @@ final class NodeGroup {
   private static final long MAX_BACKOFF_MILLIS = 400;
   private static final Duration IDLE_TIMEOUT_STEP = Duration.ofSeconds(3);
 
-  /** The attempt, after about 3 seconds of backoff, whose failure is logged. */
-  private static final int LOGGED_ATTEMPT = 14;
+  /** The backoff is the outage so far divided by this, so that it adds little to an election. */
+  private static final int BACKOFF_DIVISOR = 10;
+
+  private static final long LOGGED_OUTAGE_MILLIS = 3000;
 
   private final HttpTransport transport;
   private final List<URI> urls;
@@ -113,11 +115,13 @@ final class NodeGroup {
         if (remainingMillis == 0 && attempt + 1 >= urls.size()) {
           throw selectReportedFailure(failures);
         }
-        if (attempt == LOGGED_ATTEMPT) {
+        long outageMillis = retryTimeout.toMillis() - remainingMillis;
+        if (outageMillis >= LOGGED_OUTAGE_MILLIS) {
           logFailureOnce(failure);
         }
         Thread.sleep(Math.min(delayMillis, remainingMillis));
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        backoffMillis =
+            Math.clamp(outageMillis / BACKOFF_DIVISOR, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -19,14 +19,18 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.LocalConnector;
@@ -48,6 +52,7 @@ public final class HttpServer implements AutoCloseable {
   /** Holds a list of 1,000 sites or items in a URL, unlike Jetty's default of 8 KiB. */
   static final int MAX_REQUEST_HEADER_BYTES = 32 << 10;
 
+  private static final int NO_PORT = -1;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final String ROUTE_ATTRIBUTE = "bordermine.route";
 
@@ -100,15 +105,31 @@ public final class HttpServer implements AutoCloseable {
     javalin = Javalin.start(this::configureJavalin);
     Server server = javalin.jettyServer().server();
     initializeJavalin(server);
-    server.getBean(ServerConnector.class).setAccepting(true);
+    server.getBeans(ServerConnector.class).forEach(connector -> connector.setAccepting(true));
     guard.abortRevokedRequests(server.getScheduler());
   }
 
   /** Starts a server without credentials on a free loopback port. */
   public static HttpServer startOnLoopback(Consumer<Routes> registration) {
+    return startWithoutCredentials(0, registration);
+  }
+
+  /** Starts a server without credentials that only {@link #sendLocalRequest} reaches. */
+  public static HttpServer startWithoutPort(Consumer<Routes> registration) {
+    return startWithoutCredentials(NO_PORT, registration);
+  }
+
+  private static HttpServer startWithoutCredentials(int port, Consumer<Routes> registration) {
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     return new HttpServer(
-        new Options("", "127.0.0.1", 0, null, List.of(), metrics, () -> ""), registration);
+        new Options("", "127.0.0.1", port, null, List.of(), metrics, () -> ""), registration);
+  }
+
+  /** Returns the whole HTTP response to {@code request}. The server must have no port. */
+  public String sendLocalRequest(String request, Duration timeout) throws Exception {
+    var connector = (LocalConnector) javalin.jettyServer().server().getConnectors()[0];
+    return Objects.requireNonNullElse(
+        connector.getResponse(request, timeout.toMillis(), TimeUnit.MILLISECONDS), "");
   }
 
   /** Returns the base URL, without a trailing slash. */
@@ -218,7 +239,7 @@ public final class HttpServer implements AutoCloseable {
     guard.addResponseHeaders(Requests.getJettyRequest(context), context::header);
   }
 
-  private ServerConnector createConnector(Server server, HttpConfiguration http) {
+  private Connector createConnector(Server server, HttpConfiguration http) {
     SslContextFactory.Server tls = null;
     Credentials credentials = options.credentials();
     if (credentials != null) {
@@ -250,6 +271,9 @@ public final class HttpServer implements AutoCloseable {
             connections.removeConnection(connection.getEndPoint());
           }
         });
+    if (options.port() == NO_PORT) {
+      return new LocalConnector(server, factory);
+    }
     var connector = new ServerConnector(server, tls, factory);
     connector.setHost(options.host());
     connector.setPort(options.port());

@@ -13,6 +13,7 @@ import io.bordermine.node.SiteServices;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.node.warmup.LeaderWarmUp;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.Routes;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -67,6 +69,11 @@ record RoleEndpoints(
     queries.setNodeProblemSource(network.getClockHints()::findDescription);
     // Not at once, because a restarted coordinator first has to catch up.
     DeliveryWarmUp.startAfter(Duration.ofSeconds(20));
+    if (urlsById.size() > 1) {
+      LeaderWarmUp.startUnless(
+          () -> services.store().getLeaderId().equals(Optional.of(context.processId())),
+          dataDirectory.resolve("warm-up"));
+    }
     var membership =
         new MembershipApi(
             services.membership(),

@@ -36,12 +36,21 @@ final class LogPeer {
     return endpoint.getId();
   }
 
-  /** Completes on the event loop, and fails if the peer refuses or is silent for the timeout. */
-  CompletableFuture<LogReply> sendRequest(LogRequest.Builder request, Duration timeout) {
+  /** Starts the handshake now, which a later request then need not wait for. */
+  void connect() {
+    var _ = getSession();
+  }
+
+  private Session getSession() {
     if (session == null) {
       session = new Session();
     }
-    Session current = session;
+    return session;
+  }
+
+  /** Completes on the event loop, and fails if the peer refuses or is silent for the timeout. */
+  CompletableFuture<LogReply> sendRequest(LogRequest.Builder request, Duration timeout) {
+    Session current = getSession();
     CompletableFuture<LogReply> result = new CompletableFuture<>();
     current.calls.put(++lastCallId, result);
     current.connection.send(request.setCallId(lastCallId).build().toByteArray());

@@ -29,6 +29,7 @@ public final class LogReplicator {
   /** Lets records accumulate, so that a busy leader answers about 100 requests a second. */
   private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
 
+  private static final Duration CONNECTION_INTERVAL = Duration.ofSeconds(10);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -103,6 +104,7 @@ public final class LogReplicator {
       log.setListeners(server::answerWaitingCalls, this::repairRecord);
       network.listen(LogPeer.SERVICE, loop, server::acceptConnection);
       checkLeader();
+      connectPeers();
     }
   }
 
@@ -155,6 +157,12 @@ public final class LogReplicator {
                     new MergedPrefix(
                         SiteVector.of(vector.chunks().subList(0, reply.getMergedCount())),
                         reply.getSum())));
+  }
+
+  /** A new leader asks the other follower before it serves. */
+  private void connectPeers() {
+    loop.schedule(CONNECTION_INTERVAL, this::connectPeers);
+    peers.forEach(LogPeer::connect);
   }
 
   private void checkLeader() {

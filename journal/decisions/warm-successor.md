@@ -1,0 +1,52 @@
+# A successor that has already run the leader's code
+
+## Problem
+
+The p99 in the minute after the leader's loss was 4.9 to 22 s, against a goal of 3 s. The election takes 1.3 s, and [followers have the tiers](reply-log.md) 0.2 s later. Earlier runs left
+1.1 to 4.7 s in `answering` unexplained, equal for all thresholds.
+
+## Where the time went
+
+A reduced cluster showed the order of events: 150 multiplied sites, one tier of 94,000 itemsets, and all processes on three shared cores. The successor logged each class that it loaded.
+
+| After it leads | The successor runs for the first time |
+|---|---|
+| 0.1 s | The first query arrives, and the tiers are in service |
+| 1.3 s | That query's body has been parsed: the JSON mapper's first use |
+| 1.5 to 1.9 s | Snapshot, answer and approximation |
+| 2.3 s | The answer's fields and its stored result |
+| 3.0 s | The first download |
+
+About 900 classes were loaded in those 3 s, two thirds of them for lambdas. Each step is serial, and all waiting queries stand behind the first. That is why the wait did not depend on the threshold.
+The existing warm-up covered only the loops over rows.
+
+A second cause is on the clients' side. Each of the 40 analysts has a client that prefers the dead leader, and each waited its 1.5 s there with its next query, however long after the election.
+
+Waits of equal length in `answering` also appeared without any failover, while the machine's disk and cores were overloaded: 3.7 s for every query of one moment. They share only the publication, so
+a state log entry that takes over 0.5 s is now logged. Whether that was the 4.7 s of the earlier run is not known.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Followers take snapshots of their own sums every few seconds | Not built. It reaches one row of the table, and costs a copy of the totals each time. |
+| Load all classes at the start | Not built. It links no lambda and compiles nothing. |
+| A class archive from a training run | Not built. It would need the same scratch cluster, in the launcher, and would compile nothing. |
+| **Run a scratch cluster inside each follower, once** | Built. It is the production code from the HTTP parser to the sites, so it follows later changes by itself. |
+| A shorter silence before an election than 1.1 s | No. It is the slack for collection pauses and stolen time, and a false election makes the former leader load its tiers again. |
+
+`LeaderWarmUp` starts 30 s after a follower, if its heap has 1 GiB. Four synthetic sites and a coordinator share one thread of low priority, as in the simulation. It sends 120 queries with their
+downloads, half of them with a site off, and takes about 8 s of CPU. Its server has no port and its network no socket. Its directory is deleted, and its log messages are dropped.
+
+It does not run the takeover itself, Ratis as a leader, or the checks of an analyst's token. The successor now loads about 120 classes after it leads.
+
+## The other changes
+
+| Change | Effect |
+|---|---|
+| A Java client asks a peer who leads after 200 ms without a first line, or 600 ms without a further one | A query after the election loses 0.2 s instead of 1.5 s. One during it follows within 0.1 s. |
+| `HEAD /v1/status` builds no status | Those questions would each have visited all sites on the new leader's loop |
+| The backoff is a tenth of the outage so far, from 20 to 400 ms. It used to double. | It had reached 320 ms by the end of an election |
+| Followers keep a connection to each other's reply log | The takeover's one call needs no handshake |
+
+The Python client and the console still wait 1.5 s.
