@@ -196,6 +196,18 @@ paths:
           description: Exact counts at a fresh cut
           content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/trends:
+    post:
+      tags: [coordinator]
+      summary: Compute the measures of one rule in each group of baskets
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TrendRequest"}}}
+      responses:
+        "200":
+          description: One line
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Trend"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/watch:
     post:
       tags: [coordinator]
@@ -965,10 +977,55 @@ components:
         allowLag: {enum: [none, slow, unreachable], default: none}
         scope: {$ref: "#/components/schemas/Scope"}
         names: {type: boolean, default: false}
+        groupBy: {$ref: "#/components/schemas/GroupBy"}
+    GroupBy: {type: string, pattern: "^(day|week|weekday|hour|site|tag:.+)$"}
+    CountOrInterval: {oneOf: [{type: integer, format: int64}, {$ref: "#/components/schemas/Interval"}]}
+    TrendRequest:
+      type: object
+      required: [antecedent, consequent]
+      properties:
+        antecedent: {type: array, minItems: 1, items: {type: string}}
+        consequent: {type: array, minItems: 1, items: {type: string}}
+        groupBy: {$ref: "#/components/schemas/GroupBy", default: week}
+        sort: {enum: [group, basketCount, count, antecedentCount, consequentCount, support, confidence, lift, pValue], default: group}
+        order: {enum: [asc, desc]}
+        timeoutMs: {type: integer, minimum: 1, default: 300000}
+        allowLag: {enum: [none, slow, unreachable], default: none}
+        scope: {$ref: "#/components/schemas/Scope"}
+    Trend:
+      allOf: [{$ref: "#/components/schemas/CutFields"}]
+      required: [groupBy, hasIntervals, groups]
+      properties:
+        laggingSites: {type: array, items: {type: string}}
+        unreachableSites: {type: array, items: {type: string}}
+        basketCountBounds: {$ref: "#/components/schemas/Interval"}
+        untaggedBasketCount: {type: integer, format: int64}
+        untaggedBasketCountBounds: {$ref: "#/components/schemas/Interval"}
+        groupBy: {$ref: "#/components/schemas/GroupBy"}
+        count: {$ref: "#/components/schemas/CountOrInterval"}
+        antecedentCount: {$ref: "#/components/schemas/CountOrInterval"}
+        consequentCount: {$ref: "#/components/schemas/CountOrInterval"}
+        hasIntervals: {type: boolean}
+        groups:
+          type: array
+          items:
+            description: The columns of `sort`, or with hasIntervals their LowerBound and UpperBound
+            type: object
+            properties: {group: {type: [string, "null"]}}
+            additionalProperties: {type: [number, "null"]}
     Counts:
       allOf: [{$ref: "#/components/schemas/CutFields"}]
       required: [siteBasketCounts, itemsets]
       properties:
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              key: {type: [string, "null"]}
+              basketCount: {type: integer, format: int64}
+              basketCountBounds: {$ref: "#/components/schemas/Interval"}
+              counts: {type: array, items: {$ref: "#/components/schemas/CountOrInterval"}}
         laggingSites: {type: array, items: {type: string}}
         unreachableSites: {type: array, items: {type: string}}
         siteBasketCounts: {$ref: "#/components/schemas/CountsBySite"}

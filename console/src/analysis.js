@@ -17,7 +17,8 @@ import { hasTotalOrder, readSelection, waitForExactRules } from "./result-rows.j
 import { clearResult, renderResult, selectView } from "./result-view.js";
 import { convertToFields, describeSavedResult } from "./saved-view.js";
 import { getSavedScope, getScopeDefinitions } from "./scope.js";
-import { applySavedDefaults, getValue } from "./state.js";
+import { applySavedDefaults, getValue, TREND_FIELDS } from "./state.js";
+import { renderTrend } from "./trend.js";
 
 /** @import { Answer } from "./answers.js" */
 
@@ -26,6 +27,7 @@ export const analysisEvents = new EventTarget();
 
 const runResultTask = createTaskRunner("result-table", "result-error");
 const runCountTask = createTaskRunner("itemset-sites", "itemset-error");
+const runTrendTask = createTaskRunner("trend", "trend-error");
 /** The inputs from which each part of the page was last computed. @type {Map<string, string>} */
 const inputKeys = new Map();
 /** Is absent while a control is invalid. @type {QuerySession | undefined} */
@@ -214,6 +216,10 @@ function refreshViews() {
   if (updateInputs("counts", () => [subject, settledContentKey, selectionCount])) {
     runCountTask(async (signal) => renderItemsetSites(readCodes("itemset"), scope, signal));
   }
+  const rule = [TREND_FIELDS.map(getValue), scope, getScopeDefinitions(scope)];
+  if (updateInputs("rule", () => rule)) getElement("trend-result").hidden = true;
+  if (updateInputs("trend", () => [rule, settledContentKey]))
+    runTrendTask(async (signal) => renderTrend(scope, signal));
   getElement("saved-description").textContent =
     `Saved result “${getValue("saved")}”` +
     (answer?.savedAt ? `: ${describeSavedResult(answer)}` : "");

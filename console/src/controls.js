@@ -37,6 +37,7 @@ import {
   readUrlParameters,
   saveToUrl,
   setFields,
+  TREND_FIELDS,
   writeFields,
 } from "./state.js";
 
@@ -49,7 +50,7 @@ const DATE_DEBOUNCE_MS = 600;
 /** @type {Record<string, string>} */
 const DEFAULT_THRESHOLDS = { minSupport: "0.5%", minCount: "1,000", topK: "100" };
 /** A change to any other field returns to page 1. */
-const PAGE_INDEPENDENT_FIELDS = ["page", "itemset", "metadata"];
+const PAGE_INDEPENDENT_FIELDS = ["page", "itemset", "metadata", ...TREND_FIELDS];
 
 const slider = getInput("slider");
 const getLevel = () => (getValue("saved") ? getScope()?.level : getValue("level") || undefined);

@@ -124,23 +124,25 @@ function renderCounts(counts, scope) {
 }
 
 /**
- * Shows the counts of the sites that reply at once, and then waits for the others.
  * @param {string[]} items @param {import("./scope.js").Scope | undefined} scope is absent while unknown
  * @param {AbortSignal} signal
  */
 export async function renderItemsetSites(items, scope, signal) {
   if (items.length === 0 || !scope) return;
+  for await (const counts of streamCounts("/v1/counts", { itemsets: [items], scope }, signal))
+    renderCounts(counts, scope);
+}
+
+/** Yields the counts of the sites that reply at once, and then those with the others. @param {string} path @param {object} body @param {AbortSignal} signal */
+export async function* streamCounts(path, body, signal) {
   /** @param {string} allowLag @param {AbortSignal} signal */
   const fetchCounts = (allowLag, signal) =>
-    repeatAfterTimeout(() =>
-      fetchJson("/v1/counts", { signal, body: { itemsets: [items], scope, allowLag } }),
-    );
+    repeatAfterTimeout(() => fetchJson(path, { signal, body: { ...body, allowLag } }));
   const counts = await fetchCounts("unreachable", signal);
-  renderCounts(counts, scope);
-  const replies = catchUpWithSites(counts, signal, async (allowLag, attemptSignal) => {
+  yield counts;
+  yield* catchUpWithSites(counts, signal, async (allowLag, attemptSignal) => {
     // The reply after a wait has the other sites' counts from before it.
     if (allowLag === "none") await fetchCounts(allowLag, attemptSignal);
     return fetchCounts(allowLag, attemptSignal);
   });
-  for await (const next of replies) renderCounts(next, scope);
 }

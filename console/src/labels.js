@@ -31,6 +31,7 @@ export const LABELS = {
   toDate: "Last day",
   weekdays: "Weekdays",
   level: "Count by",
+  groupBy: "Trend by",
   baseScope: "Baseline",
 };
 

@@ -20,6 +20,7 @@ import { RULES_VIEW } from "./rules.js";
 import { getDefaults, getValue, setFields } from "./state.js";
 import { SUBSTITUTES_VIEW } from "./substitutes.js";
 import { renderTable } from "./table.js";
+import { selectRule } from "./trend.js";
 
 /** @import { Answer } from "./answers.js" */
 
@@ -81,7 +82,10 @@ export async function renderResult(answer, signal) {
     clearResult(describeEmptyResult(answer));
     return { pageNumber };
   }
-  const onSelect = (/** @type {unknown} */ row) => selectItemset(view.getItems(row, answer));
+  const onSelect = (/** @type {any} */ row) => {
+    if (view.name === "rules") selectRule(row);
+    selectItemset(view.getItems(row, answer));
+  };
   renderTable(getElement("result-table"), view.createColumns(answer, page.rows), page.rows, {
     sorting: selection.sorting,
     onSort: setFields,

@@ -1,4 +1,4 @@
-/** The bar chart of one itemset's support at the first sites of the table. */
+/** The bar chart of one percentage at the first sites or groups of a table. */
 import { createLabel } from "./chart.js";
 import { createSvg } from "./dom.js";
 import { formatPercent, formatQuantity, PERCENT } from "./format.js";
@@ -14,7 +14,7 @@ const TOP_MARGIN = 20;
  * @param {{site: string, support: import("./interval.js").Interval}[]} rows in the table's order
  * @param {number} overallSupport @param {number} width
  */
-export function drawSiteChart(rows, overallSupport, width) {
+export function drawSiteChart(rows, overallSupport, width, measure = "Support", noun = "site") {
   const sites = rows.slice(0, MAX_BAR_COUNT);
   const names = sites.map(({ site }) =>
     site.length > MAX_NAME_LENGTH ? `…${site.slice(1 - MAX_NAME_LENGTH)}` : site,
@@ -29,7 +29,7 @@ export function drawSiteChart(rows, overallSupport, width) {
   const toX = (support) => left + Math.min(1, support / maxSupport) * (width - left);
   const bottom = TOP_MARGIN + ROW_HEIGHT * sites.length;
   const subject = rows.length > sites.length ? `first ${sites.length} of ` : "";
-  const title = `Support, ${subject}${formatQuantity(rows.length, "site")} (dashed: overall)`;
+  const title = `${measure}, ${subject}${formatQuantity(rows.length, noun)} (dashed: overall)`;
   const svg = createSvg(
     "svg",
     { viewBox: `0 0 ${width} ${bottom + ROW_HEIGHT}`, role: "img", "aria-label": title },

@@ -2,7 +2,11 @@
 import { createElement, getElement } from "./dom.js";
 import { formatItems, parseItems } from "./format.js";
 
-export const ITEM_FIELDS = ["include", "exclude", "antecedent", "consequent", "itemset", "item"];
+export const TREND_FIELDS = ["trend.antecedent", "trend.consequent", "trend.by"];
+export const ITEM_FIELDS = [
+  ...["include", "exclude", "antecedent", "consequent", "itemset", "item"],
+  ...["trend.antecedent", "trend.consequent"],
+];
 const LIST_FIELDS = [...ITEM_FIELDS, "sites", "base.sites"];
 /** In a URL, each value is a parameter of its own, as in the API. */
 const CATEGORY_FIELDS = ["includeCategory", "excludeCategory"];

@@ -51,6 +51,22 @@ def test_scope_selects_the_tags_of_a_frame(client: Client) -> None:
         assert counts.untagged_basket_count == untagged_count
 
 
+def test_counts_and_trend_by_group(client: Client) -> None:
+    insert_frame(client, FRAME)
+    counts = client.count_itemsets([["tea"], ["tea", "jam"]], group_by="tag:Card_Type")
+    assert counts.group_basket_counts == {"loyal": 2, "new": 1, None: 1}
+    assert counts.group_counts.to_numpy().tolist() == [[2, 1, 1], [1, 0, 0]]
+
+    trend = client.compute_trend("tea", ["jam"], sort="confidence", order="asc")
+    assert trend["group"].tolist() == ["2026-03-09", "2026-03-02"]
+    assert trend[["basket_count", "confidence", "p_value"]].to_numpy().tolist() == [
+        [2, 0, 1],
+        [2, 0.5, 1],
+    ]
+    assert trend["lift"].isna().tolist() == [True, False]
+    assert trend.attrs["cut"] == counts.cut
+
+
 def test_frame_equals_its_file(client: Client, cluster_directory: Path, tmp_path: Path) -> None:
     insert_frame(client, FRAME)
     FRAME.to_csv(tmp_path / "a.csv", index=False)

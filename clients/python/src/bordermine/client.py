@@ -4,7 +4,7 @@ import json
 import logging
 import os
 import time
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -30,7 +30,9 @@ from bordermine.records import (
     Progress,
     QueryOptions,
     SubstituteSearchOptions,
+    TrendOptions,
     WatchOptions,
+    decode_names,
     encode_options,
     parse_basket_count_bounds,
     parse_count,
@@ -172,10 +174,9 @@ class Client(LoadingClient, DocumentClient):
             fields = {"allowLag": "none"} | request
             stored |= find_replacements(self._coordinators, set(stored), fields)
         request["itemsets"] = [sorted({stored[item] for item in items}) for items in named]
-        read_timeout = max(0.0, float(request["timeoutMs"]) / 1000) + _TIMEOUT_MARGIN_SECONDS
-        reply = self._coordinators.fetch_json(
-            "POST", "/v1/counts", json=request, read_timeout=read_timeout
-        )
+        reply = self._fetch_counts("/v1/counts", request)
+        groups = {group["key"]: group for group in reply.get("groups", ())}
+        indexes = {frozenset(items): index for index, items in enumerate(named)}
         stored_rows = {frozenset(row["items"]): row for row in reply["itemsets"]}
         rows = {frozenset(items): stored_rows[frozenset(map(stored.get, items))] for items in named}
         return ItemsetCounts(
@@ -193,7 +194,39 @@ class Client(LoadingClient, DocumentClient):
             lagging_sites=reply["laggingSites"],
             unreachable_sites=reply["unreachableSites"],
             untagged_basket_count=parse_untagged_count(reply),
+            group_basket_counts={
+                key: parse_basket_count_bounds(group) or group["basketCount"]
+                for key, group in groups.items()
+            },
+            group_counts=pd.DataFrame(
+                [
+                    [parse_count(group["counts"][indexes[itemset]]) for group in groups.values()]
+                    for itemset in rows
+                ],
+                index=list(rows),
+                columns=pd.Index(list(groups), dtype=object),
+            ),
         )
+
+    @convert_errors()
+    def compute_trend(
+        self,
+        antecedent: Item | Iterable[Item],
+        consequent: Item | Iterable[Item],
+        **options: Unpack[TrendOptions],
+    ) -> pd.DataFrame:
+        """Return the measures of one rule in each week, or in each group of ``group_by``."""
+        fields = encode_options({**options, "antecedent": antecedent, "consequent": consequent})
+        request = {"timeoutMs": _DEFAULT_QUERY_TIMEOUT_MS, "allowLag": "none"} | fields
+        reply = self._fetch_counts("/v1/trends", resolve_fields(self._coordinators, request))
+        frame = pd.DataFrame(map(decode_names, reply.pop("groups")))
+        frame.attrs.update(decode_names(reply) | {"scope": decode_names(reply.get("scope", {}))})
+        # A column of undefined measures would otherwise have objects.
+        return frame.astype(dict.fromkeys(frame.filter(regex="^(confidence|lift)").columns, float))
+
+    def _fetch_counts(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
+        read_timeout = max(0.0, float(request["timeoutMs"]) / 1000) + _TIMEOUT_MARGIN_SECONDS
+        return self._coordinators.fetch_json("POST", path, json=request, read_timeout=read_timeout)
 
     def watch_itemsets(self, **options: Unpack[WatchOptions]) -> Generator[Change, None, None]:
         """Yield the frequent itemsets as one change, then every later change, across failures."""

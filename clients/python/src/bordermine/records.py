@@ -77,6 +77,13 @@ class CountOptions(TypedDict, total=False):
     scope: Scope
     timeout_ms: int
     allow_lag: AllowLag
+    #: ``day``, ``week``, ``weekday``, ``hour``, ``site`` or ``tag:NAME``.
+    group_by: str
+
+
+class TrendOptions(CountOptions, total=False):
+    sort: Literal["group", "basket_count", "count", "support", "confidence", "lift", "p_value"]
+    order: Literal["desc", "asc"]
 
 
 class PageOptions(Filters, total=False):
@@ -251,7 +258,10 @@ class Change:
 
 @dataclass(frozen=True, eq=False)
 class ItemsetCounts:
-    """Counts at ``cut``. ``site_counts`` has a row per itemset and a column per site."""
+    """Counts at ``cut``. ``site_counts`` has a row per itemset and a column per site.
+
+    With ``group_by``, ``group_counts`` has a column per group. ``None`` is the untagged one.
+    """
 
     cut: dict[str, int]
     basket_count: int
@@ -261,3 +271,5 @@ class ItemsetCounts:
     lagging_sites: list[str]
     unreachable_sites: list[str]
     untagged_basket_count: int | Interval | None = None
+    group_basket_counts: dict[str | None, int | Interval] = field(default_factory=dict)
+    group_counts: pd.DataFrame = field(default_factory=pd.DataFrame)

@@ -11,6 +11,7 @@ import io.bordermine.cli.client.SavedCommand;
 import io.bordermine.cli.client.SiteGroupCommand;
 import io.bordermine.cli.client.StatusCommand;
 import io.bordermine.cli.client.SubstitutesCommand;
+import io.bordermine.cli.client.TrendCommand;
 import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.cluster.NodeCommand;
@@ -50,6 +51,7 @@ final class RootCommand {
           RulesCommand.class,
           CompareCommand.class,
           SubstitutesCommand.class,
+          TrendCommand.class,
           CountCommand.class,
           WatchCommand.class,
           StatusCommand.class,

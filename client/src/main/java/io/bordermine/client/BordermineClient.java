@@ -240,6 +240,11 @@ public final class BordermineClient implements AutoCloseable {
     return streamAnswers("/v1/substitutes", request, Optional::of);
   }
 
+  /** Takes the fields of {@code POST /v1/trends}, and returns its reply. */
+  public JsonNode computeTrend(Map<String, ?> request) {
+    return callCoordinator(ApiRequest.createPost("/v1/trends", request));
+  }
+
   /** Returns the first value that {@code findLastAnswer} finds in a line. */
   private <T> T streamAnswers(
       String path, Map<String, ?> query, Function<JsonNode, Optional<T>> findLastAnswer) {

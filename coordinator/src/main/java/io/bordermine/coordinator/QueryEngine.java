@@ -5,6 +5,8 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.CountGroup;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.Cancellable;
@@ -213,6 +215,7 @@ public interface QueryEngine {
    * A request for the counts of {@code itemsets}.
    *
    * @param cut null for a fresh one
+   * @param grouping null, or one by dates or a tag
    */
   record CountRequest(
       List<List<String>> itemsets,
@@ -220,7 +223,18 @@ public interface QueryEngine {
       Duration timeout,
       Scope scope,
       @Nullable AnsweredCut cut,
-      boolean awaitsSlowSites) {
+      boolean awaitsSlowSites,
+      @Nullable Grouping grouping) {
+    public CountRequest(
+        List<List<String>> itemsets,
+        AllowLag allowLag,
+        Duration timeout,
+        Scope scope,
+        @Nullable AnsweredCut cut,
+        boolean awaitsSlowSites) {
+      this(itemsets, allowLag, timeout, scope, cut, awaitsSlowSites, null);
+    }
+
     public CountRequest(
         List<List<String>> itemsets,
         AllowLag allowLag,
@@ -272,11 +286,25 @@ public interface QueryEngine {
     }
   }
 
-  /** The counts at each site of {@code cut}. */
+  /**
+   * The counts at each site of {@code cut}.
+   *
+   * @param groups the exact sums over the sites that do not lag, in the order of their keys
+   */
   record ItemsetCounts(
       Cut cut,
       Membership membership,
       Map<String, SiteCounts> countsBySite,
       List<String> laggingSites,
-      List<String> unreachableSites) {}
+      List<String> unreachableSites,
+      List<CountGroup> groups) {
+    public ItemsetCounts(
+        Cut cut,
+        Membership membership,
+        Map<String, SiteCounts> countsBySite,
+        List<String> laggingSites,
+        List<String> unreachableSites) {
+      this(cut, membership, countsBySite, laggingSites, unreachableSites, List.of());
+    }
+  }
 }

@@ -34,6 +34,7 @@ final class ArrowRows {
 
   private static ColumnType getType(Column column) {
     return switch (column) {
+      case Column.Texts _ -> ColumnType.STRING;
       case Column.Counts _ -> ColumnType.INT64;
       case Column.Ratios _ -> ColumnType.DOUBLE;
       case Column.ItemLists _ -> ColumnType.STRING_LIST;
@@ -46,6 +47,9 @@ final class ArrowRows {
       var batch = new RecordBatchBuilder(end - start);
       for (Column column : result.getColumns()) {
         switch (column) {
+          case Column.Texts texts ->
+              batch.addStrings(
+                  Arrays.copyOfRange(ENCODED_LABELS.getValue(texts.values()), start, end));
           case Column.Counts counts ->
               batch.addLongs(Arrays.copyOfRange(counts.values(), start, end));
           case Column.Ratios ratios ->

@@ -56,6 +56,10 @@ final class ParquetRows extends WriteSupport<Integer> {
 
   private static Type createType(Column column) {
     return switch (column) {
+      case Column.Texts _ ->
+          Types.required(PrimitiveTypeName.BINARY)
+              .as(LogicalTypeAnnotation.stringType())
+              .named(column.name());
       case Column.Counts _ -> Types.required(PrimitiveTypeName.INT64).named(column.name());
       case Column.Ratios _ -> Types.required(PrimitiveTypeName.DOUBLE).named(column.name());
       case Column.ItemLists _ ->
@@ -89,6 +93,7 @@ final class ParquetRows extends WriteSupport<Integer> {
 
   private static IntConsumer createCellWriter(Column column, RecordConsumer consumer) {
     return switch (column) {
+      case Column.Texts texts -> row -> consumer.addBinary(Binary.fromString(texts.values()[row]));
       case Column.Counts counts -> row -> consumer.addLong(counts.values()[row]);
       case Column.Ratios ratios -> row -> consumer.addDouble(ratios.values().applyAsDouble(row));
       case Column.ItemLists lists -> {

@@ -7,6 +7,7 @@ import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
+import io.bordermine.core.analysis.Trend;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -97,6 +98,37 @@ public final class ResultColumns {
     addMeasure.accept("expectedCount", SubstituteQuery.Key.EXPECTED_COUNT);
     addMeasure.accept("lift", SubstituteQuery.Key.LIFT);
     addMeasure.accept("pValue", SubstituteQuery.Key.P_VALUE);
+    return result;
+  }
+
+  public static ResultColumns ofTrend(Trend trend) {
+    List<Trend.Row> rows = trend.getRows();
+    ResultColumns result = new ResultColumns(rows.size());
+    boolean exact = !trend.hasIntervals();
+    BiConsumer<String, Trend.Column> addCount =
+        (name, column) ->
+            result.addCounts(
+                name,
+                new ItemsetTable.Bounds(
+                    rows.stream().mapToLong(row -> row.getCount(column).lowerBound()).toArray(),
+                    rows.stream().mapToLong(row -> row.getCount(column).upperBound()).toArray()),
+                exact);
+    result.addColumn(
+        new Column.Texts(
+            "group", rows.stream().map(row -> row.group().key()).toArray(String[]::new)));
+    addCount.accept("basketCount", Trend.Column.BASKET_COUNT);
+    addCount.accept("count", Trend.Column.COUNT);
+    addCount.accept("antecedentCount", Trend.Column.ANTECEDENT_COUNT);
+    addCount.accept("consequentCount", Trend.Column.CONSEQUENT_COUNT);
+    for (Trend.Column column :
+        List.of(Trend.Column.SUPPORT, Trend.Column.CONFIDENCE, Trend.Column.LIFT)) {
+      result.addRatios(
+          column.name().toLowerCase(Locale.ROOT),
+          row -> rows.get(row).computeBound(column, false),
+          row -> rows.get(row).computeBound(column, true),
+          exact);
+    }
+    result.addColumn(new Column.Ratios("pValue", row -> rows.get(row).pValue()));
     return result;
   }
 

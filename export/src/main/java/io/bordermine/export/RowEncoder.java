@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Encodes rows as JSON or CSV. Each item is escaped once, and an itemset row allocates nothing in
@@ -45,7 +46,7 @@ public final class RowEncoder {
 
   private final ItemFragments[] encodedItems;
 
-  private final CellCache[] ratioCaches;
+  private final CellCache[] cellCaches;
 
   public static RowEncoder forNdjson(ResultColumns result) {
     return new RowEncoder(result, OutputFormat.NDJSON, "}\n", "}\n");
@@ -71,7 +72,7 @@ public final class RowEncoder {
     header = Fragment.encodeText(csv ? names + rowEnd : "");
     prefixes = new Fragment[columns.length];
     encodedItems = new ItemFragments[columns.length];
-    ratioCaches = new CellCache[columns.length];
+    cellCaches = new CellCache[columns.length];
     String quote = csv ? "\"" : "";
     String cellEnd = "";
     for (int index = 0; index < columns.length; index++) {
@@ -84,7 +85,10 @@ public final class RowEncoder {
         encodedItems[index] =
             (excel ? EXCEL_ITEMS : csv ? CSV_ITEMS : JSON_ITEMS).getValue(lists.labels());
       } else if (columns[index] instanceof Column.Ratios ratios) {
-        ratioCaches[index] = new CellCache(ratios, _ -> "", this::formatRatio);
+        cellCaches[index] = new CellCache(ratios, _ -> "", this::formatRatio);
+      } else if (columns[index] instanceof Column.Texts texts) {
+        cellCaches[index] =
+            new CellCache(texts, row -> formatText(texts.values()[row], format), this::formatRatio);
       }
       prefixes[index] = Fragment.encodeText(prefix);
     }
@@ -125,13 +129,25 @@ public final class RowEncoder {
       } else if (column instanceof Column.Counts counts) {
         buffer.appendCount(counts.values()[row]);
       } else {
-        buffer.appendFragment(ratioCaches[index].formatCell(row));
+        buffer.appendFragment(cellCaches[index].formatCell(row));
       }
     }
     buffer.appendFragment(row == rowCount - 1 ? lastRowSuffix : rowSuffix);
   }
 
   /** Returns the item as a JSON string followed by a comma. */
+  private static String formatText(String text, OutputFormat format) {
+    if (text.isEmpty()) {
+      return format == OutputFormat.NDJSON ? "null" : "";
+    }
+    return switch (format) {
+      case NDJSON -> JsonMapper.shared().writeValueAsString(text);
+      case EXCEL -> '"' + SpreadsheetText.encodeText(text) + '"';
+      default ->
+          text.contains(",") || text.contains("\"") ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    };
+  }
+
   private static String encodeItem(String label) {
     StringBuilder text = new StringBuilder("\"");
     JsonStringEncoder.getInstance().quoteAsString(label, text);

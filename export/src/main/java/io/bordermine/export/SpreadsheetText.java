@@ -27,10 +27,14 @@ final class SpreadsheetText {
 
   /** Returns the item, escaped for a quoted cell and followed by {@link #ITEM_SEPARATOR}. */
   static String encodeItem(String label) {
+    return encodeText(label) + ITEM_SEPARATOR;
+  }
+
+  static String encodeText(String label) {
     String text = FORMULA_START.matcher(TextTable.escapeUnprintable(label)).replaceAll("'");
     boolean converted =
         !UNCHANGED_INTEGER.matcher(text).matches()
             && CONVERTED_VALUE.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC)).matches();
-    return (converted ? "'" : "") + text.replace("\"", "\"\"") + ITEM_SEPARATOR;
+    return (converted ? "'" : "") + text.replace("\"", "\"\"");
   }
 }

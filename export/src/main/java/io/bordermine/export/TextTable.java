@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Writes aligned columns for a terminal: numbers first, then the item lists. */
 final class TextTable {
@@ -34,7 +35,9 @@ final class TextTable {
         result.getColumns().stream()
             .sorted(Comparator.comparing(column -> column instanceof Column.ItemLists))
             .toList();
-    List<Column> paddedColumns = columns.subList(0, columns.size() - 1);
+    Column.ItemLists lastColumn =
+        columns.getLast() instanceof Column.ItemLists lists ? lists : null;
+    List<Column> paddedColumns = columns.subList(0, columns.size() - (lastColumn == null ? 0 : 1));
     List<IntFunction<String>> formatters =
         paddedColumns.stream().map(TextTable::createFormatter).toList();
     int[] widths = paddedColumns.stream().mapToInt(column -> column.name().length()).toArray();
@@ -44,8 +47,7 @@ final class TextTable {
         widths[index] = Math.clamp(width, widths[index], MAX_PADDED_WIDTH);
       }
     }
-    // Every result has an item list, so the last column is one.
-    var lastColumn = (Column.ItemLists) columns.getLast();
+
     TextBuffer buffer = new TextBuffer(0);
     CellCache[] paddedCells = new CellCache[widths.length];
     for (int index = 0; index < paddedCells.length; index++) {
@@ -59,9 +61,13 @@ final class TextTable {
               value -> padCell(column, formatRatio(value), width));
       buffer.appendFragment(Fragment.encodeText(padCell(column, column.name(), width)));
     }
-    buffer.appendFragment(Fragment.encodeText(lastColumn.name() + "\n"));
+    if (lastColumn == null) {
+      buffer.removeLastBytes(ITEM_SEPARATOR.length());
+    }
+    buffer.appendFragment(
+        Fragment.encodeText(lastColumn == null ? "\n" : lastColumn.name() + "\n"));
     Fragment[] items =
-        Arrays.stream(lastColumn.labels())
+        Arrays.stream(lastColumn == null ? new String[0] : lastColumn.labels())
             .map(label -> Fragment.encodeText(escapeItem(label) + ITEM_SEPARATOR))
             .toArray(Fragment[]::new);
     for (int row = 0; row < result.getRowCount(); row++) {
@@ -75,27 +81,35 @@ final class TextTable {
 
   private static void appendRow(
       CellCache[] paddedCells,
-      Column.ItemLists lists,
+      Column.@Nullable ItemLists lists,
       Fragment[] items,
       int row,
       TextBuffer buffer) {
     for (CellCache cells : paddedCells) {
       buffer.appendFragment(cells.formatCell(row));
     }
-    for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
-      buffer.appendFragment(items[lists.items()[index]]);
+    if (lists != null) {
+      for (int index = lists.offsets()[row]; index < lists.offsets()[row + 1]; index++) {
+        buffer.appendFragment(items[lists.items()[index]]);
+      }
     }
+    // The gap after a padded cell has the same length.
     buffer.removeLastBytes(ITEM_SEPARATOR.length());
     buffer.appendFragment(LINE_END);
   }
 
   private static String padCell(Column column, String cell, int width) {
     String padding = " ".repeat(Math.max(0, width - cell.length()));
-    return (column instanceof Column.ItemLists ? cell + padding : padding + cell) + "  ";
+    return (column instanceof Column.ItemLists || column instanceof Column.Texts
+            ? cell + padding
+            : padding + cell)
+        + "  ";
   }
 
   private static IntFunction<String> createFormatter(Column column) {
     return switch (column) {
+      case Column.Texts texts ->
+          row -> texts.values()[row].isEmpty() ? "(none)" : escapeUnprintable(texts.values()[row]);
       case Column.Counts counts -> row -> Long.toString(counts.values()[row]);
       case Column.Ratios ratios -> row -> formatRatio(ratios.values().applyAsDouble(row));
       case Column.ItemLists lists -> {

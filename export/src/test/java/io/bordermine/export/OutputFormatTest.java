@@ -12,15 +12,19 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.RuleTable;
+import io.bordermine.core.analysis.Trend;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -51,6 +55,37 @@ class OutputFormatTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     format.write(columns, output);
     return output;
+  }
+
+  @Test
+  void groupOfATrendStaysText() throws IOException {
+    List<CountGroup> groups =
+        Stream.of("=a, \"b\"", "")
+            .map(key -> CountGroup.ofExact(key, new long[] {1, 2, 2, 4}))
+            .toList();
+    var columns =
+        ResultColumns.ofTrend(
+            new Trend(
+                groups,
+                CountGroup.ofExact("", new long[] {2, 4, 4, 8}).counts(),
+                Trend.Column.GROUP,
+                null));
+    Map<OutputFormat, List<String>> expectedStarts =
+        Map.of(
+            OutputFormat.NDJSON, List.of("{\"group\":\"=a, \\\"b\\\"\",", "{\"group\":null,"),
+            OutputFormat.CSV, List.of("group,", "\"=a, \"\"b\"\"\",4,", ",4,"),
+            OutputFormat.EXCEL, List.of("\ufeffgroup,", "\"'=a, \"\"b\"\"\",4,", ",4,"),
+            OutputFormat.TABLE,
+                List.of("group    basketCount", "=a, \"b\"            4", "(none)             4"));
+    for (var expected : expectedStarts.entrySet()) {
+      List<String> lines = writeRows(expected.getKey(), columns).toString(UTF_8).lines().toList();
+      for (int index = 0; index < expected.getValue().size(); index++) {
+        assertTrue(
+            lines.get(index).startsWith(expected.getValue().get(index))
+                && !lines.get(index).endsWith(" "),
+            lines::toString);
+      }
+    }
   }
 
   @Property(tries = 300, seed = "1")

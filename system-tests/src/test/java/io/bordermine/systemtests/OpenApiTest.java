@@ -65,7 +65,14 @@ final class OpenApiTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"/v1/queries", "/v1/watch", "/v1/counts", "/v1/comparisons", "/v1/substitutes"})
+      strings = {
+        "/v1/queries",
+        "/v1/watch",
+        "/v1/counts",
+        "/v1/trends",
+        "/v1/comparisons",
+        "/v1/substitutes"
+      })
   void listsExactlyTheAcceptedBodyFields(String path) throws Exception {
     JsonNode content = specification.get("paths").get(path).at("/post/requestBody/content");
     assertEquals(
@@ -76,7 +83,9 @@ final class OpenApiTest {
                 path,
                 path.endsWith("counts")
                     ? "{\"itemsets\": [[\"a\"]], \"unknown\": 1}"
-                    : "{\"unknown\": 1}")),
+                    : path.endsWith("trends")
+                        ? "{\"antecedent\": \"a\", \"consequent\": \"b\", \"unknown\": 1}"
+                        : "{\"unknown\": 1}")),
         collectProperties(content.get("application/json").get("schema")).keySet());
   }
 
@@ -133,7 +142,13 @@ final class OpenApiTest {
     assertReply("Rule", "GET", result + "/rules?names=true", "");
     assertReply("Substitutes", "POST", "/v1/substitutes", "{\"item\": \"tea\", \"names\": true}");
     assertReply("WatchEvent", "POST", "/v1/watch", "{\"minCount\": 1}");
-    assertReply("Counts", "POST", "/v1/counts", "{\"itemsets\": [[\"tea\"]]}");
+    assertReply(
+        "Counts", "POST", "/v1/counts", "{\"itemsets\": [[\"tea\"]], \"groupBy\": \"site\"}");
+    assertReply(
+        "Trend",
+        "POST",
+        "/v1/trends",
+        "{\"antecedent\": \"tea\", \"consequent\": \"jam\", \"groupBy\": \"site\"}");
     assertReply("CatalogLevels", "GET", "/v1/catalog/levels", "");
     assertReply("CatalogMatches", "GET", "/v1/catalog/search?text=t", "");
     assertReply("SiteGroup", "PUT", "/v1/site-groups/north", "{\"sites\": [\"site-000\"]}");

@@ -16,7 +16,9 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.systemtests.TaggedReceipts.Sale;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,10 +33,14 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Weekdays, tags and hours in a deployment, from a file to each interface, against brute force. */
+/**
+ * Scopes and groups by weekday, tag and hour in a deployment, from a file to each interface,
+ * against brute force.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(300)
 @Tag("slow")
@@ -200,6 +206,145 @@ final class TagsTest {
         row.path("baseCount").asLong());
   }
 
+  private static String getKey(String groupBy, Sale sale) {
+    return switch (groupBy) {
+      case "day" -> sale.date().toString();
+      case "week" -> sale.date().minusDays(sale.date().getDayOfWeek().getValue() - 1).toString();
+      case "weekday" -> sale.date().getDayOfWeek().name().substring(0, 3).toLowerCase(Locale.ROOT);
+      case "site" -> sale.site();
+      case "tag:hour" -> Integer.toString(sale.hour());
+      default -> sale.segment();
+    };
+  }
+
+  /** Returns the keys of the groups whose count is an interval. */
+  private Set<String> assertGroups(
+      BordermineClient client, String groupBy, String fields, Predicate<Sale> scope) {
+    Set<String> keys = new HashSet<>();
+    Set<String> inexactKeys = new HashSet<>();
+    for (JsonNode group :
+        countItemsets(client, "'groupBy': '%s', %s".formatted(groupBy, fields)).path("groups")) {
+      String key = group.path("key").isNull() ? "" : group.path("key").asString();
+      Predicate<Sale> members = scope.and(sale -> getKey(groupBy, sale).equals(key));
+      assertContains(
+          parseCount(group.optional("basketCountBounds").orElse(group.path("basketCount"))),
+          receipts.countSales(members));
+      assertContains(
+          parseCount(group.at("/counts/0")), receipts.countSales(members, "item2", "item3"));
+      assertTrue(keys.add(key));
+      if (group.at("/counts/0").isObject()) {
+        inexactKeys.add(key);
+      }
+    }
+    assertEquals(
+        receipts.sales.stream()
+            .filter(scope)
+            .map(sale -> getKey(groupBy, sale))
+            .collect(Collectors.toSet()),
+        keys);
+    return inexactKeys;
+  }
+
+  private static CountInterval parseCount(JsonNode count) {
+    return count.isNumber()
+        ? CountInterval.ofCount(count.asLong())
+        : JsonMapper.shared().treeToValue(count, CountInterval.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day", "week", "weekday", "site", "tag:hour", "tag:segment"})
+  void eachGroupHasItsCounts(String groupBy) {
+    assertEquals(Set.of(), assertGroups(analyst, groupBy, "'scope': {}", _ -> true));
+    assertEquals(
+        Set.of(),
+        assertGroups(
+            administrator,
+            groupBy,
+            "'scope': {'sites': ['south'], 'weekdays': ['sat', 'sun'], " + LOYAL_SCOPE + "}",
+            LOYAL.and(sale -> sale.site().equals("south") && isWeekend(sale))));
+  }
+
+  @Test
+  void trendIsEqualInEachInterface() throws Exception {
+    String options =
+        "|--antecedent=item2|--consequent=item3|--by=tag:segment|--hours=7-8|--format=";
+    String lines = runCommand("trend" + options + "ndjson").assertSuccess();
+    assertEquals(
+        lines,
+        runCommand("mine|" + file + "|" + INPUT_OPTIONS + options + "ndjson").assertSuccess());
+    JsonNode rows =
+        analyst
+            .computeTrend(
+                parseFields(
+                    "{'antecedent': ['item2'], 'consequent': ['item3'], 'groupBy': 'tag:segment', 'scope': {'tags': {'hour': ['7', '8']}}}"))
+            .path("groups");
+    assertEquals(
+        lines.lines().map(JsonMapper.shared()::readTree).toList(), rows.valueStream().toList());
+    Predicate<Sale> members = LOYAL.and(sale -> sale.hour() <= 8);
+    assertEquals(
+        (double) receipts.countSales(members, "item2", "item3")
+            / receipts.countSales(members, "item2"),
+        rows.at("/0/confidence").asDouble());
+    assertTrue(rows.at("/3/group").isNull());
+
+    List<String> csv =
+        runCommand("trend" + options + "csv|--sort=basket-count|--order=asc")
+            .assertSuccess()
+            .lines()
+            .toList();
+    assertEquals(
+        "group,basketCount,count,antecedentCount,consequentCount,support,confidence,lift,pValue",
+        csv.getFirst());
+    assertTrue(
+        csv.getLast().startsWith("loyal," + receipts.countSales(members) + ",")
+            && csv.stream().anyMatch(line -> line.startsWith("\"staff, retired\",")),
+        csv::toString);
+    assertTrue(
+        runCommand("count|item2|--by=weekday")
+            .assertSuccess()
+            .matches("(?s)group .*mon .*sun .*total .*"));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        "no basket with the tag 'till'",
+        () -> countItemsets(analyst, "'groupBy': 'tag:till'"));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        "groupBy is 'month'",
+        () -> countItemsets(analyst, "'groupBy': 'month'"));
+    assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        "tags with sites",
+        () -> countItemsets(analyst, "'groupBy': 'hour', 'scope': {'sites': ['north']}"));
+  }
+
+  @Test
+  void analystSeesASmallGroupOnlyWithItsNeighbor() {
+    var sale =
+        new Sale(
+            "north", TaggedReceipts.FIRST_DATE.plusDays(21), 1, 3, "new", Set.of("item2", "item3"));
+    administrator.insertBatch(
+        "north",
+        "one",
+        sale.date(),
+        RequestBody.ofReceipts(
+            List.of(
+                new Receipt(
+                    "1", List.copyOf(sale.items()), Map.of("segment", "new", "hour", "3")))));
+    receipts.sales.add(sale);
+    try {
+      assertEquals(
+          Set.of("2026-03-22", "2026-03-23"),
+          assertGroups(analyst, "day", "'scope': {}", _ -> true));
+      assertEquals(
+          Set.of("sun", "mon"), assertGroups(analyst, "weekday", "'scope': {}", _ -> true));
+      assertEquals(Set.of(), assertGroups(administrator, "day", "'scope': {}", _ -> true));
+      assertTrue(assertGroups(analyst, "tag:hour", "'scope': {}", _ -> true).contains("3"));
+    } finally {
+      receipts.sales.removeLast();
+      expireDate(sale.date());
+    }
+  }
+
   @Test
   void answersFollowInsertsCorrectionsAndExpiries() {
     var sale =
@@ -308,6 +453,10 @@ final class TagsTest {
             count);
       }
       assertFalse(answer.itemsets().isEmpty());
+      assertEquals(
+          3, assertGroups(administrator, "week", "'allowLag': 'unreachable'", _ -> true).size());
+      assertEquals(
+          4, assertGroups(analyst, "tag:segment", "'allowLag': 'unreachable'", _ -> true).size());
       assertTrue(
           countItemsets(
                   administrator, "'allowLag': 'unreachable', 'scope': {'tags': {'other': ['x']}}")

@@ -4,11 +4,13 @@ import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.core.Validation;
+import io.bordermine.core.plan.Grouping;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,6 +40,12 @@ public final class CountCommand implements Runnable {
           "Sites not to wait for, whose counts may be intervals: none (default), slow or unreachable.")
   private String allowLag = "none";
 
+  @Option(
+      names = "--by",
+      paramLabel = "GROUP",
+      description = "Print groups in place of sites: day, week, weekday, hour or tag:NAME.")
+  private @Nullable String groupBy;
+
   @Mixin private ScopeOptions scope;
   @Mixin private TimeoutOption timeout;
   @Mixin private ConnectionOptions connection;
@@ -49,6 +57,9 @@ public final class CountCommand implements Runnable {
     fields.put("itemsets", List.of(items));
     fields.put("scope", scope.toFields());
     fields.put("allowLag", allowLag);
+    if (groupBy != null) {
+      fields.put("groupBy", Grouping.parse("--by", groupBy).toString());
+    }
     checkItemsAreNoSites();
     ItemSpellings.resolveItems(connection, fields);
     ItemSpellings.checkItems(connection, fields);
@@ -80,16 +91,27 @@ public final class CountCommand implements Runnable {
         (itemset.has("count") && !reply.has("basketCountBounds") ? "exact: " : "bounds: ")
             + AnswerSummary.formatCut(reply.path("cut").properties())
             + AnswerSummary.formatMissingSites(reply));
+    boolean hasGroups = reply.has("groups");
     StringBuilder table =
-        new StringBuilder(ROW_FORMAT.formatted("site", "count", "baskets", "support"));
-    reply
-        .path("siteBasketCounts")
-        .forEachEntry((site, basketCount) ->
-            table.append(
-                formatRow(
-                    site,
-                    itemset.path("siteCounts").path(site),
-                    reply.path("siteBasketCountBounds").optional(site).orElse(basketCount))));
+        new StringBuilder(
+            ROW_FORMAT.formatted(hasGroups ? "group" : "site", "count", "baskets", "support"));
+    for (JsonNode group : reply.path("groups")) {
+      table.append(
+          formatRow(
+              group.path("key").stringValue("(none)"),
+              group.path("counts").path(0),
+              group.optional("basketCountBounds").orElse(group.path("basketCount"))));
+    }
+    if (!hasGroups) {
+      reply
+          .path("siteBasketCounts")
+          .forEachEntry((site, basketCount) ->
+              table.append(
+                  formatRow(
+                      site,
+                      itemset.path("siteCounts").path(site),
+                      reply.path("siteBasketCountBounds").optional(site).orElse(basketCount))));
+    }
     return table
         + formatRow(
             "total",

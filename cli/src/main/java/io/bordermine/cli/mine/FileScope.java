@@ -3,9 +3,16 @@ package io.bordermine.cli.mine;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.GroupCounter;
+import io.bordermine.counting.ItemDictionary;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.counting.ScopeFilter;
+import io.bordermine.counting.Segment;
+import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.reader.BasketReader;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -39,9 +46,52 @@ final class FileScope {
   }
 
   void readBaskets(List<BasketReader> readers, Consumer<BasketBatch> consumer) {
+    readChunks(
+        readers,
+        sites == null && !baskets.limitsBaskets() ? consumer : null,
+        chunk -> consumer.accept(selectTagged(chunk.baskets())));
+  }
+
+  /** Returns the counts of {@code itemsets} in each group, and in all together. */
+  GroupCounter countGroups(
+      List<BasketReader> readers,
+      List<List<String>> itemsets,
+      Grouping grouping,
+      ScanContext context) {
+    var dictionary = new ItemDictionary();
+    var counter =
+        new GroupCounter(itemsets, grouping, new ScopeFilter(baskets, dictionary), dictionary);
+    readChunks(
+        readers,
+        null,
+        chunk -> {
+          Validation.checkArgument(
+              chunk.date() != null || !grouping.readsDates(),
+              "--by " + grouping + " needs an input with a date column");
+          Validation.checkArgument(
+              chunk.site() != null || grouping.unit() != Grouping.Unit.SITE,
+              "--by site needs an input with a site column");
+          Segment segment = Segment.encode(selectTagged(chunk.baskets()), dictionary);
+          counter.addSegments(
+              Objects.toString(chunk.site(), ""), chunk.date(), List.of(segment), context);
+          segment.release();
+        });
+    if (grouping.unit() == Grouping.Unit.TAG) {
+      TagRules.checkStored(Map.of(grouping.tagName(), Set.of()), foundTags, "the input");
+    }
+    return counter;
+  }
+
+  /**
+   * With {@code batchConsumer}, which takes the place of {@code chunkConsumer}, no date is read.
+   */
+  private void readChunks(
+      List<BasketReader> readers,
+      @Nullable Consumer<BasketBatch> batchConsumer,
+      Consumer<BasketChunk> chunkConsumer) {
     for (BasketReader reader : readers) {
-      if (sites == null && !baskets.limitsBaskets()) {
-        reader.readBaskets(consumer);
+      if (batchConsumer != null) {
+        reader.readBaskets(batchConsumer);
       } else {
         reader.readChunks(chunk -> {
           if (includesSite(chunk.site())) {
@@ -52,7 +102,7 @@ final class FileScope {
                 .forEach((name, values) ->
                     foundTags.computeIfAbsent(name, _ -> new HashSet<>()).addAll(values));
             if (includesDate(chunk.date())) {
-              consumer.accept(selectTagged(chunk.baskets()));
+              chunkConsumer.accept(chunk);
             }
           }
         });

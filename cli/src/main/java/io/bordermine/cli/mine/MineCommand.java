@@ -13,6 +13,7 @@ import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
@@ -24,6 +25,9 @@ import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.core.analysis.TopKSearch;
+import io.bordermine.core.analysis.Trend;
+import io.bordermine.core.plan.Grouping;
+import io.bordermine.counting.GroupCounter;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
@@ -85,6 +89,13 @@ public final class MineCommand implements Runnable {
           "Print the likely substitutes of ITEM. Of the rule options, it takes --max-p-value.")
   private @Nullable String target;
 
+  @Option(
+      names = "--by",
+      paramLabel = "GROUP",
+      description =
+          "Print the trend of --antecedent and --consequent by day, week, weekday, hour, site or tag:NAME.")
+  private @Nullable String groupBy;
+
   @Mixin private RuleOptions ruleOptions = new RuleOptions();
   @Mixin private InputOptions inputOptions = new InputOptions();
   @Mixin private OutputOptions outputOptions = new OutputOptions();
@@ -129,6 +140,10 @@ public final class MineCommand implements Runnable {
     ItemCatalog items = readCatalog();
     FileScope scope = new FileScope(scopeOptions, items);
     ItemCatalog catalog = items.selectLevel(scopeOptions.getLevel());
+    if (groupBy != null) {
+      writeTrend(Grouping.parse("--by", groupBy), scope, catalog, context);
+      return;
+    }
     ItemCatalog nameCatalog = filterOptions.hasNames() ? catalog : null;
     ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
     if (target != null) {
@@ -210,6 +225,36 @@ public final class MineCommand implements Runnable {
                 ruleOptions.getMaxPValue(), SubstituteQuery.Key.P_VALUE, SortOrder.ASC, 0, limit));
     System.err.println("'" + item + "' is in " + page.targetCount().lowerBound() + " baskets");
     return page;
+  }
+
+  private void writeTrend(
+      Grouping grouping, FileScope scope, ItemCatalog catalog, ScanContext context) {
+    Validation.checkArgument(
+        topK == null
+            && target == null
+            && !thresholdOptions.isPresent()
+            && limit == Integer.MAX_VALUE
+            && !outputOptions.hasMetadata()
+            && filterOptions.toFilter().equals(ItemsetFilter.NONE)
+            && Set.of("antecedent", "consequent").containsAll(ruleOptions.listChangedFields()),
+        "--by takes --antecedent, --consequent and a scope, but no threshold, filter, other rule option, --limit or --metadata");
+    RuleQuery rule = ruleOptions.toQuery(limit).checkNames(catalog);
+    List<List<String>> itemsets =
+        new ArrayList<>(
+            Trend.listItemsets(List.copyOf(rule.antecedent()), List.copyOf(rule.consequent())));
+    itemsets.add(List.of());
+    GroupCounter counter =
+        scope.countGroups(inputOptions.createReaders(files, context), itemsets, grouping, context);
+    var trend =
+        new Trend(
+            counter.getCounts().entrySet().stream()
+                .map(group -> CountGroup.ofExact(group.getKey(), group.getValue()))
+                .toList(),
+            CountGroup.ofExact(Grouping.NO_KEY, counter.sumCounts()).counts(),
+            Trend.Column.GROUP,
+            null);
+    outputOptions.writeOutput(
+        output -> outputOptions.getFormat().write(ResultColumns.ofTrend(trend), output));
   }
 
   private ItemCatalog readCatalog() {

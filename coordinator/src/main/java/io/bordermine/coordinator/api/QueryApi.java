@@ -173,6 +173,10 @@ public final class QueryApi implements AutoCloseable {
         Access.ANALYST,
         documentRouter.requireLeader(limitConcurrency("count requests", counts::handleCounts)));
     routes.post(
+        "/v1/trends",
+        Access.ANALYST,
+        documentRouter.requireLeader(limitConcurrency("trends", counts::handleTrend)));
+    routes.post(
         "/v1/comparisons",
         Access.ANALYST,
         documentRouter.requireLeader(

@@ -11,6 +11,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.PlanScope;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,7 +63,7 @@ class ScopeIsolationTest {
   void smallCellsAtSomeSitesRefuseNoTag() {
     long[] sizes = {9, 9, 1, 0, 1, 1, 1, 9, 2, 9, 1, 9};
     assertEquals(
-        7 + 15,
+        7 + 15 + 4,
         listPermittedTagScopes(sizes, 1, List.of(Map.of("a", List.of("0", "1", "2", "3")))).size());
   }
 
@@ -85,6 +87,16 @@ class ScopeIsolationTest {
           permitted.add(selectCells(sizes, hasDate.and(cell -> selected.get(cell / DAY_COUNT))));
         }
       }
+      Map<String, List<String>> firstLayout = layouts.getFirst();
+      var chain = new QueryEngine.Scope(Set.of(), new PlanScope(dates, null));
+      permitted.addAll(
+          listShownGroups(
+              chain,
+              "tag:a",
+              createTagWindows(sizes, dayCount, firstLayout),
+              sizes,
+              hasDate,
+              cell -> requireNonNull(firstLayout.get("a")).get(cell % DAY_COUNT)));
       for (Map<String, List<String>> layout : layouts) {
         for (long cells = 1; cells < 1 << DAY_COUNT; cells++) {
           BitSet selected = BitSet.valueOf(new long[] {cells});
@@ -110,6 +122,30 @@ class ScopeIsolationTest {
       }
     }
     return permitted;
+  }
+
+  /** Returns each group that a permitted scope shows, with the pooled ones as one. */
+  private static List<long[]> listShownGroups(
+      QueryEngine.Scope scope,
+      String groupBy,
+      Map<String, SiteWindow> windows,
+      long[] sizes,
+      IntPredicate inScope,
+      IntFunction<String> keys) {
+    var isolation =
+        new ScopeIsolation(scope, Grouping.parse("groupBy", groupBy), windows, MIN_COUNT);
+    if (!isPermitted(isolation)) {
+      return List.of();
+    }
+    Set<String> pooled = isolation.selectPooledGroups();
+    IntFunction<String> shownKeys =
+        cell -> pooled.contains(keys.apply(cell)) ? "pool" : keys.apply(cell);
+    return IntStream.range(0, sizes.length)
+        .filter(inScope)
+        .mapToObj(shownKeys)
+        .distinct()
+        .map(key -> selectCells(sizes, inScope.and(cell -> shownKeys.apply(cell).equals(key))))
+        .toList();
   }
 
   private static long[] selectCells(long[] sizes, IntPredicate selected) {
@@ -212,7 +248,7 @@ class ScopeIsolationTest {
   void chainWithoutSmallDaysPermitsEveryScope() {
     long[] sizes = new long[SITE_COUNT * DAY_COUNT];
     Arrays.fill(sizes, MIN_COUNT);
-    assertEquals(7 * (10 + 15), listPermittedScopes(sizes).size());
+    assertEquals(7 * (10 + 15 + 4 + 3), listPermittedScopes(sizes).size());
   }
 
   /** Returns each scope as a vector with a 1 for each of its nonempty cells. */
@@ -240,6 +276,16 @@ class ScopeIsolationTest {
             new QueryEngine.Scope(names, new PlanScope(predicate, null)),
             ApiFixture.createWindows(countsByDay))) {
           permitted.add(vector);
+        }
+        if (predicate.equals(selectWeekdays(0b1111)) || predicate.equals(selectWeekdays(0b1011))) {
+          permitted.addAll(
+              listShownGroups(
+                  new QueryEngine.Scope(names, new PlanScope(predicate, null)),
+                  "day",
+                  ApiFixture.createWindows(countsByDay),
+                  sizes,
+                  cell -> vector[cell] > 0,
+                  cell -> LocalDate.ofEpochDay(cell % DAY_COUNT).toString()));
         }
       }
     }
@@ -269,7 +315,10 @@ class ScopeIsolationTest {
   }
 
   private static boolean isPermitted(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
-    var isolation = new ScopeIsolation(scope, windows, MIN_COUNT);
+    return isPermitted(new ScopeIsolation(scope, windows, MIN_COUNT));
+  }
+
+  private static boolean isPermitted(ScopeIsolation isolation) {
     try {
       isolation.checkScope();
       return isolation.countBaskets() >= MIN_COUNT;

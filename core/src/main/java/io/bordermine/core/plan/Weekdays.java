@@ -24,7 +24,7 @@ public final class Weekdays {
         : names.stream().map(Weekdays::parseDay).collect(Collectors.toSet());
   }
 
-  private static DayOfWeek parseDay(String name) {
+  static DayOfWeek parseDay(String name) {
     return Arrays.stream(DayOfWeek.values())
         .filter(day -> formatDay(day).equalsIgnoreCase(name) || day.name().equalsIgnoreCase(name))
         .findFirst()

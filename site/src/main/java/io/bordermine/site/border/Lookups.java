@@ -3,14 +3,21 @@ package io.bordermine.site.border;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.counting.GroupCounter;
 import io.bordermine.counting.ItemsetLookup;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.LookupTask;
+import io.bordermine.protocol.wire.Reply;
+import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.site.log.RecordHeader;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,11 +66,43 @@ final class Lookups {
             copy.getLoop());
   }
 
+  /** Scans each date in scope by itself, because no plan has counts by group. */
+  Reply.Builder countGroups(LookupTask task, SiteRange range, ScanContext context) {
+    ScopeFilter filter = copy.shared().filters.getFilter(ScopeCodec.decode(task.getScope()));
+    var counter =
+        new GroupCounter(
+            decodeItemsets(task),
+            Grouping.parse("groupBy", task.getGroupBy()),
+            filter,
+            copy.window().getDictionary());
+    copy.window()
+        .scanDays(
+            range.getTo().getSequence(),
+            filter.getScope().predicate(),
+            context,
+            (segments, day) ->
+                counter.addSegments(
+                    range.getSite(),
+                    day == RecordHeader.UNDATED ? null : LocalDate.ofEpochDay(day),
+                    segments,
+                    context));
+    SiteRange.Builder reply =
+        range.toBuilder().addAllLookupCounts(LongList.of(counter.sumCounts()));
+    counter
+        .getCounts()
+        .forEach((key, counts) ->
+            reply.addGroupCountsBuilder().setKey(key).addAllCounts(LongList.of(counts)));
+    return Reply.newBuilder().addRanges(reply);
+  }
+
+  private static List<List<String>> decodeItemsets(LookupTask task) {
+    return task.getItemsetsList().stream()
+        .map(itemset -> itemset.getNamesList().stream().distinct().sorted().toList())
+        .toList();
+  }
+
   private Lookup decodeTask(LookupTask task, List<PlanSlot> slots) {
-    List<List<String>> itemsets =
-        task.getItemsetsList().stream()
-            .map(itemset -> itemset.getNamesList().stream().distinct().sorted().toList())
-            .toList();
+    List<List<String>> itemsets = decodeItemsets(task);
     ScopeFilter filter = copy.shared().filters.getFilter(ScopeCodec.decode(task.getScope()));
     for (PlanSlot slot :
         slots.stream()

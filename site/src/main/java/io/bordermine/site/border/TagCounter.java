@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.counting.BasketTags;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
@@ -41,16 +42,11 @@ final class TagCounter {
   static TagCounts countTags(
       Window window, long sequence, List<String> names, ScanContext context) {
     var counter = new TagCounter(names);
-    window
-        .listBatchesByDay(sequence)
-        .forEach((day, batches) ->
-            window.readTagged(
-                batches,
-                context,
-                segments -> {
-                  segments.forEach(segment -> counter.addSegment(day, segment));
-                  return day;
-                }));
+    window.scanDays(
+        sequence,
+        BasketPredicate.ALL,
+        context,
+        (segments, day) -> segments.forEach(segment -> counter.addSegment(day, segment)));
     return counter.createReply();
   }
 

@@ -79,11 +79,14 @@ final class TaskRunner {
                       .fetchPlan(slot)
                       .thenCompose(plan -> forecasts.createForecast(slot, plan, range, job)));
       case LOOKUP ->
-          lookups
-              .countItemsets(request.getLookup(), Positions.decode(range.getTo()), job)
-              .thenApply(counts ->
-                  Reply.newBuilder()
-                      .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
+          !request.getLookup().getGroupBy().isEmpty()
+              ? job.submitScan(
+                  0, context -> lookups.countGroups(request.getLookup(), range, context))
+              : lookups
+                  .countItemsets(request.getLookup(), Positions.decode(range.getTo()), job)
+                  .thenApply(counts ->
+                      Reply.newBuilder()
+                          .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
       case DATE_COUNT ->
           job.submitUpdate(0, context -> countDates(request.getDateCount(), range, context));
       case SAMPLE -> new Sampler(window, filters, request.getSample(), range).submitTo(job);

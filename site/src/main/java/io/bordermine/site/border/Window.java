@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -260,19 +261,26 @@ final class Window {
         segments -> TagFilter.readMatches(segments, scope.predicate().tags(), context, reader));
   }
 
-  /** Returns the batches at {@code sequence} of each epoch day. */
-  SortedMap<Integer, BatchSet> listBatchesByDay(long sequence) {
-    SortedMap<Integer, BatchSet> batches = new TreeMap<>();
-    listBatches(sequence)
-        .streamKeys()
-        .forEach(key ->
-            batches.computeIfAbsent(getInsert(key).epochDay(), _ -> new BatchSet()).add(key));
-    return batches;
-  }
-
-  /** Applies {@code reader} to all baskets of {@code batches}, with their tags. */
-  <T> T readTagged(BatchSet batches, ScanContext context, Function<List<Segment>, T> reader) {
-    return readSelected(batches, PlanScope.ALL, context, reader);
+  /**
+   * Passes all baskets of each epoch day of {@code predicate} to {@code scanner}, with their tags.
+   */
+  void scanDays(
+      long sequence,
+      BasketPredicate predicate,
+      ScanContext context,
+      ObjIntConsumer<List<Segment>> scanner) {
+    SortedMap<Integer, LongList> keysByDay = new TreeMap<>();
+    for (long key : selectKeys(listBatches(sequence), new PlanScope(predicate, null))) {
+      keysByDay.computeIfAbsent(getInsert(key).epochDay(), _ -> new LongArrayList()).add(key);
+    }
+    keysByDay.forEach((day, keys) ->
+        cache.readBatches(
+            keys.toLongArray(),
+            context,
+            segments -> {
+              scanner.accept(segments, day);
+              return day;
+            }));
   }
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {

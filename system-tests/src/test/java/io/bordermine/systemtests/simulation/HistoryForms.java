@@ -1,5 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
@@ -7,6 +9,7 @@ import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.plan.Weekdays;
@@ -22,6 +25,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -99,6 +103,62 @@ final class HistoryForms {
             reply.laggingSites(),
             reply.unreachableSites(),
             counts));
+  }
+
+  /** Returns each group of a complete reply as the count request of a narrower scope. */
+  static List<Lookup> convertGroups(
+      QueryEngine.CountRequest request,
+      QueryEngine.ItemsetCounts reply,
+      long sentNanos,
+      long receivedNanos) {
+    Grouping grouping = request.grouping();
+    if (grouping == null) {
+      return List.of();
+    }
+    assertEquals(
+        reply.countsBySite().entrySet().stream()
+            .filter(site -> !reply.laggingSites().contains(site.getKey()))
+            .mapToLong(site -> site.getValue().basketCount())
+            .sum(),
+        reply.groups().stream().mapToLong(group -> group.basketCount().lowerBound()).sum());
+    return reply.groups().stream()
+        .filter(group -> reply.laggingSites().isEmpty() && !group.key().isEmpty())
+        .map(group ->
+            new Lookup(
+                narrowScope(convertScope(request.scope()), grouping, group.key()),
+                formatAllowLag(request.allowLag()),
+                sentNanos,
+                receivedNanos,
+                new Lookup.Reply(
+                    convertCut(reply.cut()),
+                    group.basketCount().lowerBound(),
+                    getCatalogVersion(request.scope()),
+                    List.of(),
+                    List.of(),
+                    IntStream.range(0, request.itemsets().size())
+                        .mapToObj(index ->
+                            new Lookup.Count(
+                                request.itemsets().get(index),
+                                group.counts().get(index).lowerBound(),
+                                group.counts().get(index).upperBound()))
+                        .toList())))
+        .toList();
+  }
+
+  private static Scope narrowScope(Scope scope, Grouping grouping, String key) {
+    boolean isDay = grouping.unit() == Grouping.Unit.DAY;
+    Map<String, Set<String>> tags =
+        new TreeMap<>(Objects.requireNonNullElse(scope.tags(), Map.of()));
+    if (grouping.unit() == Grouping.Unit.TAG) {
+      tags.put(grouping.tagName(), Set.of(key));
+    }
+    return new Scope(
+        scope.sites(),
+        isDay ? LocalDate.parse(key) : scope.fromDate(),
+        isDay ? LocalDate.parse(key) : scope.toDate(),
+        grouping.unit() == Grouping.Unit.WEEKDAY ? List.of(key) : scope.weekdays(),
+        tags,
+        scope.level());
   }
 
   static long getCatalogVersion(QueryEngine.Scope scope) {

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.server.ErrorResponses;
@@ -236,7 +237,12 @@ final class RandomWorkload {
 
   QueryEngine.CountRequest drawLookup(AllowLag allowLag, Duration timeout) {
     QueryEngine.Scope scope = drawScope();
-    return new QueryEngine.CountRequest(drawItemsets(scope), allowLag, timeout, scope, null);
+    Grouping grouping =
+        tagged
+            ? Grouping.parse("groupBy", chooseElement(List.of("day", "weekday", "tag:segment")))
+            : null;
+    return new QueryEngine.CountRequest(
+        drawItemsets(scope), allowLag, timeout, scope, null, false, grouping);
   }
 
   void checkNoInternalErrors() {

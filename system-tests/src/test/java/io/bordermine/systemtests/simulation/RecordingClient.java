@@ -185,6 +185,8 @@ final class RecordingClient {
           history.addLookup(
               HistoryForms.convertLookup(request, reply, sentNanos, simulation.getNanoTime()),
               reply.membership());
+          HistoryForms.convertGroups(request, reply, sentNanos, simulation.getNanoTime())
+              .forEach(group -> history.addLookup(group, reply.membership()));
           return reply;
         });
   }

@@ -19,6 +19,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
@@ -129,6 +130,23 @@ public final class DisclosurePolicy {
     return permit;
   }
 
+  /** Checks the groups of a {@code scope} that {@link #checkRequest} permits, for any token. */
+  public Permit checkGrouping(
+      Context context, QueryEngine.Scope scope, Grouping grouping, Duration timeout) {
+    Permit permit =
+        new Permit(
+            context,
+            getDisclosure(context),
+            null,
+            scope,
+            timeout,
+            ClientConnection.of(context)::checkConnected);
+    permit.grouping = grouping;
+    permit.checkTags();
+    permit.renew();
+    return permit;
+  }
+
   /**
    * Returns the mask for further counts at the cut of {@code result}. The check of an approximate
    * result may have lacked the dates of an absent site, so it is repeated.
@@ -183,9 +201,9 @@ public final class DisclosurePolicy {
     private final QueryEngine.Scope scope;
     private final Duration timeout;
     private final Runnable onIdle;
-    private final List<String> tagNames;
+    private @Nullable Grouping grouping;
 
-    /** The latest windows, if there are {@link #tagNames}. */
+    /** The latest windows, if the request names tags. */
     private WindowTags windowTags;
 
     private long basketCount = Long.MAX_VALUE;
@@ -209,12 +227,29 @@ public final class DisclosurePolicy {
       this.scope = scope;
       this.timeout = timeout;
       this.onIdle = onIdle;
-      tagNames = List.copyOf(scope.baskets().predicate().tags().keySet());
+
       windowTags = new WindowTags(scope, Map.of());
     }
 
+    private List<String> listTagNames() {
+      return ScopeIsolation.listTagNames(scope.baskets().predicate().tags().keySet(), grouping);
+    }
+
+    /**
+     * Returns the keys of the groups in {@code counts} that may be shown only as a sum. It fails if
+     * the groups include a site that the check lacked.
+     */
+    public Set<String> selectPooledGroups(QueryEngine.ItemsetCounts counts) {
+      if (!counts.laggingSites().containsAll(outdatedSites)) {
+        renew();
+      }
+      denyUncheckedSites(
+          outdatedSites.stream().filter(site -> !counts.laggingSites().contains(site)).toList());
+      return checkedIsolation == null ? Set.of() : checkedIsolation.selectPooledGroups();
+    }
+
     private void checkTags() {
-      if (tagNames.isEmpty()) {
+      if (listTagNames().isEmpty()) {
         return;
       }
       if (!disclosure.equals(Disclosure.UNRESTRICTED)
@@ -225,7 +260,9 @@ public final class DisclosurePolicy {
             "an analyst token cannot combine tags with sites; use siteGroup or the whole chain");
       }
       var _ = fetchWindows(scope);
-      windowTags.checkStored(scope.baskets().predicate().tags());
+      Map<String, Set<String>> requested = new TreeMap<>(scope.baskets().predicate().tags());
+      listTagNames().forEach(name -> requested.putIfAbsent(name, Set.of()));
+      windowTags.checkStored(requested);
     }
 
     /** Returns the fields of {@code answer} that state its baskets without the scope's tags. */
@@ -242,7 +279,7 @@ public final class DisclosurePolicy {
         windowTags =
             windowTags.addWindows(
                 connection.awaitEngine(
-                    windowCache.fetchWindows(scope, true, tagNames, cut, timeout), onIdle));
+                    windowCache.fetchWindows(scope, true, listTagNames(), cut, timeout), onIdle));
       }
       return describeKnownUntagged(cut.cut());
     }
@@ -330,7 +367,10 @@ public final class DisclosurePolicy {
 
     /** Fails unless the check covers every site that {@code answer} has counts of. */
     public void checkAnswer(Answer answer) {
-      List<String> sites = listUncheckedSites(answer);
+      denyUncheckedSites(listUncheckedSites(answer));
+    }
+
+    private static void denyUncheckedSites(List<String> sites) {
       if (!sites.isEmpty()) {
         throw new BordermineException(
             ErrorCode.SITE_UNREACHABLE,
@@ -396,7 +436,8 @@ public final class DisclosurePolicy {
           counts.membership(),
           countsBySite,
           counts.laggingSites(),
-          counts.unreachableSites());
+          counts.unreachableSites(),
+          counts.groups());
     }
 
     /** Repeats the check at the current basket counts. */
@@ -408,7 +449,7 @@ public final class DisclosurePolicy {
         disclosure.checkMinCount(minCount);
       }
       boolean isChain = scope.sites().isEmpty() && !scope.baskets().limitsBaskets();
-      if (isChain) {
+      if (isChain && grouping == null) {
         basketCount = getChainSize();
         long minCount = threshold == null ? basketCount : threshold.getMinCount(basketCount);
         // Heartbeats can lack the latest writes, so they may admit a request but not deny it.
@@ -422,15 +463,12 @@ public final class DisclosurePolicy {
       if (basketCount < disclosure.minDisclosedCount() && !(isChain && basketCount == 0)) {
         throw createSmallScopeError();
       }
-      if (scope.baskets().limitsBaskets()
-          && !scope.sites().isEmpty()
-          && !isolation.selectPooledSites().isEmpty()) {
-        // Only such a scope depends on the dates at the other sites.
+      if (isolation.needsOtherSites()) {
         isolation = fetchWindows(new QueryEngine.Scope(Set.of(), scope.baskets()));
       }
       isolation.checkScope();
       checkedIsolation = isolation;
-      if (scope.baskets().limitsBaskets()) {
+      if (scope.baskets().limitsBaskets() && grouping == null) {
         isolation
             .getUndividedPositions()
             .forEach((site, position) ->
@@ -472,16 +510,16 @@ public final class DisclosurePolicy {
     }
 
     private ScopeIsolation fetchWindows(QueryEngine.Scope askedScope) {
-      boolean needsDates = askedScope.baskets().limitsBaskets();
+      boolean needsDates = askedScope.baskets().limitsBaskets() || grouping != null;
       Map<String, SiteWindow> windows =
           connection.awaitEngine(
-              windowCache.fetchWindows(askedScope, needsDates, tagNames, windowCut, timeout),
+              windowCache.fetchWindows(askedScope, needsDates, listTagNames(), windowCut, timeout),
               onIdle);
       if (windowCut == null && needsDates) {
-        windowCache.storeWindows(tagNames, windows);
+        windowCache.storeWindows(listTagNames(), windows);
       }
       windowTags = new WindowTags(scope, windows);
-      return new ScopeIsolation(scope, windows, disclosure.minDisclosedCount());
+      return new ScopeIsolation(scope, grouping, windows, disclosure.minDisclosedCount());
     }
   }
 }

@@ -10,10 +10,12 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.Grouping;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -37,6 +39,8 @@ public final class ScopeIsolation {
   private final long minCount;
   private final List<SiteUnit> units;
   private final BasketPredicate predicate;
+  private final @Nullable Grouping grouping;
+  private final Set<String> tiedValues = new HashSet<>();
 
   /** Null if the request names no tag. */
   private final @Nullable TagIsolation tagIsolation;
@@ -52,6 +56,16 @@ public final class ScopeIsolation {
   private record Boundary(String field, long day) {}
 
   public ScopeIsolation(QueryEngine.Scope scope, Map<String, SiteWindow> windows, long minCount) {
+    this(scope, null, windows, minCount);
+  }
+
+  /** Also takes a grouping by dates or a tag, each of whose groups is a scope. */
+  public ScopeIsolation(
+      QueryEngine.Scope scope,
+      @Nullable Grouping grouping,
+      Map<String, SiteWindow> windows,
+      long minCount) {
+    this.grouping = grouping;
     this.scope = scope;
     this.windows = windows;
     this.minCount = minCount;
@@ -64,10 +78,11 @@ public final class ScopeIsolation {
               LocalDate toDate,
               Set<DayOfWeek> _,
               Map<String, Set<String>> tags) -> {
+        List<String> tagNames = listTagNames(tags.keySet(), grouping);
         tagIsolation =
-            tags.isEmpty()
+            tagNames.isEmpty()
                 ? null
-                : new TagIsolation(predicate, List.copyOf(tags.keySet()), minCount);
+                : new TagIsolation(predicate, tagNames, minCount, tiedValues::add);
         if (!fromDate.equals(LocalDate.MIN)) {
           boundaries.add(new Boundary("fromDate", fromDate.toEpochDay()));
         }
@@ -75,21 +90,62 @@ public final class ScopeIsolation {
           boundaries.add(new Boundary("toDate", toDate.toEpochDay() + 1));
         }
         if (predicate.limitsWeekdays()) {
-          addBoundaries("weekdays", predicate::includesDay);
+          listKeyChanges(predicate::includesDay)
+              .keySet()
+              .forEach(day -> boundaries.add(new Boundary("weekdays", day)));
         }
       }
     }
   }
 
-  /** Adds a boundary wherever two consecutive days with baskets have different {@code keys}. */
-  private void addBoundaries(String field, LongFunction<Object> keys) {
+  static List<String> listTagNames(Set<String> scopeNames, @Nullable Grouping grouping) {
+    Set<String> names = new TreeSet<>(scopeNames);
+    if (grouping != null && grouping.unit() == Grouping.Unit.TAG) {
+      names.add(grouping.tagName());
+    }
+    return List.copyOf(names);
+  }
+
+  /** Maps each day with baskets to the previous one, if they have different {@code keys}. */
+  private Map<Long, Long> listKeyChanges(LongFunction<Object> keys) {
     NavigableSet<Long> days = listDays();
+    Map<Long, Long> changes = new TreeMap<>();
     for (long day : days) {
       Long previous = days.lower(day);
       if (previous != null && !keys.apply(previous).equals(keys.apply(day))) {
-        boundaries.add(new Boundary(field, day));
+        changes.put(day, previous);
       }
     }
+    return changes;
+  }
+
+  /**
+   * Returns the keys of the groups that may be shown only as a sum. Call it after {@link
+   * #checkScope}.
+   */
+  public Set<String> selectPooledGroups() {
+    if (grouping == null || !grouping.readsDates()) {
+      return grouping == null ? Set.of() : tiedValues;
+    }
+    LongFunction<String> keys = day -> grouping.getKey(LocalDate.ofEpochDay(day));
+    NavigableSet<Long> permitted = selectPermittedBoundaries(listDays());
+    Set<String> pooled = new HashSet<>();
+    listKeyChanges(keys::apply)
+        .forEach((day, previous) -> {
+          if (predicate.includesDay(day)
+              && predicate.includesDay(previous)
+              && !permitted.contains(day)) {
+            pooled.addAll(List.of(keys.apply(previous), keys.apply(day)));
+          }
+        });
+    return pooled;
+  }
+
+  /** Returns whether the check depends on the dates or tags of the sites outside the scope. */
+  boolean needsOtherSites() {
+    return !scope.sites().isEmpty()
+        && (grouping != null
+            || (scope.baskets().limitsBaskets() && !selectPooledSites().isEmpty()));
   }
 
   private NavigableSet<Long> listDays() {

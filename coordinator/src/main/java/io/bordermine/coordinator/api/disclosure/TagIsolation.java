@@ -16,10 +16,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Decides whether an analyst may tell baskets apart by their tags. */
-record TagIsolation(BasketPredicate predicate, List<String> tagNames, long minCount) {
+/**
+ * Decides whether an analyst may tell baskets apart by their tags.
+ *
+ * @param tagNames those of the predicate, and that of a grouping
+ * @param onTiedValue receives the values in scope that a grouping may show only as a sum
+ */
+record TagIsolation(
+    BasketPredicate predicate, List<String> tagNames, long minCount, Consumer<String> onTiedValue) {
   /** Returns the baskets of {@code tags} that the predicate selects. */
   long countBaskets(SiteWindow.TagCounts tags) {
     return tags.cells().stream()
@@ -118,6 +125,10 @@ record TagIsolation(BasketPredicate predicate, List<String> tagNames, long minCo
                       ? "name fewer tags"
                       : "select both or neither of %s and %s"
                           .formatted(formatCell(tie.first()), formatCell(tie.second()))));
+    }
+    if (includesCell(tie.first()) && !tie.first().equals(tie.second())) {
+      onTiedValue.accept(tie.first().getFirst());
+      onTiedValue.accept(tie.second().getFirst());
     }
   }
 

@@ -1,32 +1,33 @@
 package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.coordinator.api.admission.ClientConnection;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
-import io.bordermine.coordinator.api.disclosure.PooledCountMask;
 import io.bordermine.coordinator.api.disclosure.SiteCountMask;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
+import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.JsonReplies;
-import io.bordermine.coordinator.api.http.QueryParameters;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.SortOrder;
+import io.bordermine.core.analysis.Trend;
+import io.bordermine.core.plan.Grouping;
+import io.bordermine.export.ResultColumns;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Serves {@code POST /v1/counts}. */
+/** Serves {@code POST /v1/counts} and {@code POST /v1/trends}. */
 public record CountEndpoint(ApiServices services) {
   private static final int MAX_ITEMSET_COUNT = 1000;
   private static final int MAX_ITEMSET_LENGTH = 1000;
@@ -35,80 +36,81 @@ public record CountEndpoint(ApiServices services) {
       throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = services.readAuditedBody(context);
     List<List<String>> itemsets = readItemsets(parameters.getRequiredArray("itemsets"));
-    Duration timeout = QueryParameters.readTimeout(parameters);
-    var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.NONE);
     ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
     ItemCatalog nameCatalog = parameters.getBoolean("names") ? scope.catalog() : null;
-    parameters.rejectUnknownNames();
-    itemsets.forEach(items -> scope.catalog().checkItems("an itemset", items));
-    ClientConnection connection = ClientConnection.of(context);
-    DisclosurePolicy.Permit permit =
-        services
-            .disclosure()
-            .checkRequest(context, null, scope.engineScope(), timeout, connection::checkConnected);
-    int siteCount =
-        scope.engineScope().sites().isEmpty()
-            ? connection.awaitResult(services.engine().getStatus()).membership().members().size()
-            : scope.engineScope().sites().size();
-    // A site that has answered has one array of counts, and a lagging site a second one.
-    long arrayBytes = (long) Long.BYTES * itemsets.size();
-    connection.getMemory().addBytes(arrayBytes * siteCount);
-    long startMillis = System.currentTimeMillis();
-    var countRequest =
-        new QueryEngine.CountRequest(itemsets, allowLag, timeout, scope.engineScope(), null);
-    QueryEngine.ItemsetCounts counts =
-        permit.hideUncheckedSites(
-            connection.awaitResult(services.engine().countItemsets(countRequest)));
-    services.scopes().checkNoRepeatedChange(scope);
-    connection.getMemory().addBytes(arrayBytes * counts.laggingSites().size());
+    Grouping grouping =
+        parameters.findText("groupBy").map(text -> Grouping.parse("groupBy", text)).orElse(null);
+    var counts = new MaskedCounts(services, context, parameters, scope, itemsets, grouping);
 
-    Map<String, Long> siteBasketCounts = new TreeMap<>();
-    Map<String, CountInterval> siteBasketBounds = new TreeMap<>();
-    counts
-        .countsBySite()
-        .forEach((site, values) -> {
-          siteBasketCounts.put(site, values.basketCount());
-          siteBasketBounds.put(site, values.basketCountBounds());
-        });
-    Map<String, Long> maxBasketCounts = new TreeMap<>();
-    siteBasketBounds.forEach((site, bounds) -> maxBasketCounts.put(site, bounds.upperBound()));
-    List<String> sites = List.copyOf(siteBasketCounts.keySet());
-    var mask =
-        new PooledCountMask(
-            services.disclosure().getDisclosure(context), maxBasketCounts, permit.getPooledSites());
-    Map<String, Object> reply =
-        ReplyFields.describeCut(
-            counts.cut(),
-            counts.laggingSites().isEmpty() && counts.unreachableSites().isEmpty()
-                ? startMillis
-                : 0,
-            scope.selectMembers(counts.membership()));
-    reply.put("basketCount", siteBasketCounts.values().stream().mapToLong(Long::longValue).sum());
-    reply.putAll(scope.describeScope());
-    reply.putAll(
-        permit.describeUntagged(
-            new QueryEngine.AnsweredCut(counts.cut(), counts.membership().version())));
-    reply.put("laggingSites", counts.laggingSites());
-    reply.put("unreachableSites", counts.unreachableSites());
+    Map<String, Object> reply = counts.getFields();
+    Map<String, Long> siteBasketCounts = counts.mapSites(QueryEngine.SiteCounts::basketCount);
     reply.put("siteBasketCounts", siteBasketCounts);
-    CountInterval basketBounds =
-        siteBasketBounds.values().stream().reduce(CountInterval.ofCount(0), CountInterval::add);
-    if (basketBounds.computeWidth() > 0) {
-      siteBasketBounds.values().removeIf(bounds -> bounds.computeWidth() == 0);
-      reply.put("basketCountBounds", basketBounds);
+    Map<String, CountInterval> siteBasketBounds =
+        counts.mapSites(QueryEngine.SiteCounts::basketCountBounds);
+    siteBasketBounds.values().removeIf(bounds -> bounds.computeWidth() == 0);
+    if (!siteBasketBounds.isEmpty()) {
       reply.put("siteBasketCountBounds", siteBasketBounds);
     }
+    if (grouping != null) {
+      reply.put(
+          "groups", counts.maskGroups().stream().map(CountEndpoint::describeGroup).iterator());
+    }
+    List<String> sites = List.copyOf(siteBasketCounts.keySet());
     reply.put(
         "itemsets",
         IntStream.range(0, itemsets.size())
             .mapToObj(index ->
-                describeCounts(
-                    itemsets.get(index),
-                    nameCatalog,
-                    sites,
-                    mask.maskCounts(getSiteCounts(counts, sites, index))))
+                describeCounts(itemsets.get(index), nameCatalog, sites, counts.maskSites(index)))
             .iterator());
     JsonReplies.streamReply(context, reply);
+  }
+
+  public void handleTrend(Context context)
+      throws IOException, InterruptedException, ExecutionException {
+    RequestParameters parameters = services.readAuditedBody(context);
+    List<List<String>> itemsets =
+        Trend.listItemsets(
+            parameters.getStrings("antecedent"), parameters.getStrings("consequent"));
+    Validation.checkRange(
+        "the length of the rule", itemsets.getFirst().size(), 2, MAX_ITEMSET_LENGTH);
+    ResolvedScope scope = services.scopes().readScope(context, parameters, "scope");
+    var grouping = Grouping.parse("groupBy", parameters.findText("groupBy").orElse("week"));
+    Trend.Column sort = parameters.getEnum("sort", Trend.Column.GROUP);
+    SortOrder order =
+        parameters
+            .findField("order")
+            .map(_ -> parameters.getEnum("order", SortOrder.ASC))
+            .orElse(null);
+    var counts = new MaskedCounts(services, context, parameters, scope, itemsets, grouping);
+    List<CountInterval> totals =
+        IntStream.range(0, itemsets.size())
+            .mapToObj(index -> counts.maskSites(index).total())
+            .toList();
+    var trend = new Trend(counts.maskGroups(), totals, sort, order);
+
+    Map<String, Object> line = counts.getFields();
+    line.put("groupBy", grouping.toString());
+    line.put("count", describeCount(totals.get(0)));
+    line.put("antecedentCount", describeCount(totals.get(1)));
+    line.put("consequentCount", describeCount(totals.get(2)));
+    line.put("hasIntervals", trend.hasIntervals());
+    new JsonLineStream(context, null, null)
+        .writeLastLine(line, Map.of("groups", List.of(ResultColumns.ofTrend(trend))));
+  }
+
+  private static Map<String, Object> describeGroup(CountGroup group) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("key", Optional.of(group.key()).filter(key -> !key.equals(Grouping.NO_KEY)));
+    fields.put("basketCount", group.basketCount().lowerBound());
+    if (group.basketCount().computeWidth() > 0) {
+      fields.put("basketCountBounds", group.basketCount());
+    }
+    fields.put("counts", group.counts().stream().map(CountEndpoint::describeCount).toList());
+    return fields;
+  }
+
+  private static Object describeCount(CountInterval count) {
+    return count.computeWidth() == 0 ? count.lowerBound() : count;
   }
 
   private static List<List<String>> readItemsets(List<JsonNode> arrays) {
@@ -121,14 +123,6 @@ public record CountEndpoint(ApiServices services) {
       itemsets.add(items.stream().distinct().sorted(ItemsetTable.ITEM_ORDER).toList());
     }
     return itemsets;
-  }
-
-  private static List<CountInterval> getSiteCounts(
-      QueryEngine.ItemsetCounts counts, List<String> sites, int itemsetIndex) {
-    return sites.stream()
-        .map(counts.countsBySite()::get)
-        .map(site -> new CountInterval(site.lower()[itemsetIndex], site.upper()[itemsetIndex]))
-        .toList();
   }
 
   private static Map<String, Object> describeCounts(
@@ -148,8 +142,7 @@ public record CountEndpoint(ApiServices services) {
     }
     Map<String, Object> siteCounts = new LinkedHashMap<>();
     for (int site = 0; site < sites.size(); site++) {
-      CountInterval count = counts.bySite().get(site);
-      siteCounts.put(sites.get(site), count.computeWidth() == 0 ? count.lowerBound() : count);
+      siteCounts.put(sites.get(site), describeCount(counts.bySite().get(site)));
     }
     fields.put("siteCounts", siteCounts);
     return fields;

@@ -12,7 +12,6 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Validation;
-import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
 import java.util.Comparator;
@@ -81,7 +80,7 @@ public abstract class Execution {
 
   /** Takes the next step if one is possible. Called only while {@link #isCutCertain}. */
   public final void advance() {
-    if (getPredicate().limitsDates() && refuseUndatedSite()) {
+    if (readsDates() && refuseUndatedSite()) {
       return;
     }
     takeStep();
@@ -97,7 +96,7 @@ public abstract class Execution {
 
   abstract void takeStep();
 
-  abstract BasketPredicate getPredicate();
+  abstract boolean readsDates();
 
   /** An answer without the baskets of such a site would look complete. */
   private boolean refuseUndatedSite() {
@@ -105,7 +104,7 @@ public abstract class Execution {
       if (site.hasUndatedBaskets() && hasAnsweredProbe(site)) {
         request.fail(
             Validation.createError(
-                "the scope has dates, but the baskets of site %s have none; expire them, and load them with --date or a date column"
+                "the request needs dates, but the baskets of site %s have none; expire them, and load them with --date or a date column"
                     .formatted(site.getName())));
         return true;
       }

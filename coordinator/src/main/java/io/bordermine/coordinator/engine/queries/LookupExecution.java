@@ -16,9 +16,11 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
-import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.analysis.CountGroup;
+import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.ScopeCodec;
+import io.bordermine.protocol.wire.GroupCounts;
 import io.bordermine.protocol.wire.ItemNames;
 import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.Refusal;
@@ -28,9 +30,11 @@ import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts given itemsets at every site, and bounds them by its vector at a site that may lag. */
 public final class LookupExecution extends Execution {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+  private static final int MAX_GROUP_COUNTS = 500_000;
 
   private final QueryEngine.CountRequest countRequest;
   private final PlanScope scope;
@@ -51,6 +56,7 @@ public final class LookupExecution extends Execution {
   private final Map<String, SitePosition> positions = new HashMap<>();
   private final Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>();
   private final List<Call> calls = new ArrayList<>();
+  private final Map<String, long[]> groupSums = new HashMap<>();
   private boolean finishing;
 
   public LookupExecution(
@@ -93,8 +99,9 @@ public final class LookupExecution extends Execution {
   }
 
   @Override
-  final BasketPredicate getPredicate() {
-    return scope.predicate();
+  final boolean readsDates() {
+    Grouping grouping = countRequest.grouping();
+    return scope.predicate().limitsDates() || (grouping != null && grouping.readsDates());
   }
 
   @Override
@@ -166,7 +173,8 @@ public final class LookupExecution extends Execution {
     countRequest
         .itemsets()
         .forEach(items -> task.addItemsets(ItemNames.newBuilder().addAllNames(items)));
-    task.addItemsets(ItemNames.getDefaultInstance());
+    task.addItemsets(ItemNames.getDefaultInstance())
+        .setGroupBy(Objects.toString(countRequest.grouping(), ""));
     Call call =
         sources
             .dispatcher()
@@ -190,6 +198,10 @@ public final class LookupExecution extends Execution {
     @Override
     public void onReply(Reply reply, List<Site> answeredSites) {
       for (SiteRange range : reply.getRangesList()) {
+        // Both copies of a site may answer.
+        if (!countsBySite.containsKey(range.getSite())) {
+          range.getGroupCountsList().forEach(this::addGroup);
+        }
         long[] counts =
             range.getLookupCountsList().stream()
                 .limit(countRequest.itemsets().size())
@@ -199,6 +211,21 @@ public final class LookupExecution extends Execution {
             range.getSite(),
             new QueryEngine.SiteCounts(counts, counts, range.getLookupCountsList().getLast()));
       }
+    }
+
+    private void addGroup(GroupCounts group) {
+      if (!groupSums.containsKey(group.getKey())
+          && (groupSums.size() + 1L) * group.getCountsCount() > MAX_GROUP_COUNTS) {
+        request.fail(
+            new BordermineException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "the groups times the itemsets exceed the limit of %d counts; request fewer itemsets or groups"
+                    .formatted(MAX_GROUP_COUNTS)));
+        return;
+      }
+      long[] sums =
+          groupSums.computeIfAbsent(group.getKey(), _ -> new long[group.getCountsCount()]);
+      Arrays.setAll(sums, index -> sums[index] + group.getCounts(index));
     }
 
     @Override
@@ -229,8 +256,19 @@ public final class LookupExecution extends Execution {
                   membership,
                   countsBySite,
                   SiteDirectory.listNames(laggingSites, _ -> true),
-                  unreachableSites));
+                  unreachableSites,
+                  listGroups()));
         });
+  }
+
+  private List<CountGroup> listGroups() {
+    Grouping grouping = countRequest.grouping();
+    return grouping == null
+        ? List.of()
+        : groupSums.entrySet().stream()
+            .sorted(Map.Entry.comparingByKey(grouping.getKeyOrder()))
+            .map(group -> CountGroup.ofExact(group.getKey(), group.getValue()))
+            .toList();
   }
 
   /** Selects the site's position, and returns the task that bounds its counts there. */

@@ -15,7 +15,6 @@ import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
-import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import java.time.Duration;
 import java.util.Comparator;
@@ -94,8 +93,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   @Override
-  final BasketPredicate getPredicate() {
-    return query.scope().baskets().predicate();
+  final boolean readsDates() {
+    return query.scope().baskets().predicate().limitsDates();
   }
 
   @Override

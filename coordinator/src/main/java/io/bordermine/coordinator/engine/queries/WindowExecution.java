@@ -79,8 +79,8 @@ public final class WindowExecution extends Execution {
   }
 
   @Override
-  final BasketPredicate getPredicate() {
-    return predicate;
+  final boolean readsDates() {
+    return predicate.limitsDates();
   }
 
   @Override
