@@ -245,7 +245,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C30 | [A removed spare undid its removal and stopped the site](membership/c30-removed-spare-epoch.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.removedSpareDoesNotImposeItsEpoch` |
 | C31 | [Reloading the date of a corrupt batch stopped exact answers](sites/c31-replaced-corrupt-batch.md) | Fixed | `RecoveryTest.corruptBatchOfAReplacedDateCountsAsReclaimed` |
 | C32 | [The itemsets of expired baskets refused a query](queries/c32-obsolete-itemsets.md) | Fixed | `TierMemoryTest.obsoleteItemsetsDoNotRefuseAQuery` |
-| C33 | [A Python program aborted at its exit](clients/c33-python-abort-at-exit.md) | Fixed | `test_parquet_threads.py` |
+| C33 | [A Python program aborted at its exit](clients/c33-python-abort-at-exit.md) | Fixed | `test_arrow_threads.py` |
 | C34 | [A cache held the values of collected keys](results/c34-weak-cache-values.md) | Fixed | `WeakCacheTest.releasesTheValueOfACollectedKeyWithoutAnotherCall` |
 | C39 | [Retiring a packed site as printed stopped its other sites at a restart](membership/c39-packed-retirement.md) | Fixed | None: documents only |
 | C41 | [A replaced spare returned with its epoch and stopped the site](membership/c41-replaced-spare-epoch.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareThatIsRemovedBesideASilentSpareDoesNotImposeItsEpoch` |

@@ -16,6 +16,7 @@ import pytest
 from conftest import ROOT, run_command
 
 from bordermine import Answer, Client, InvalidInputError
+from bordermine.tables import decode_items, expand_tree
 
 #: All subsets of 15 items fill several record batches.
 ITEMS = ["04011", "a,b", "thé", "\U0001f34c", "\uff21", *(f"item {index}" for index in range(10))]
@@ -79,6 +80,32 @@ def test_pyarrow_reads_the_tree(answer: Answer, cluster_directory: Path, tmp_pat
             rows.append({"items": sorted([*parent_items, row["item"]]), "count": row["count"]})
         assert sorted(rows, key=lambda row: -row["count"]) == expected
         assert len(body) < 5 * len(rows)
+
+
+@pytest.mark.parametrize("min_count", [1, 14, 17])
+def test_expanded_tree_equals_arrow(client: Client, answer: Answer, min_count: int) -> None:
+    answer = client.run_query(min_count=min_count)
+    # Any option makes the client download the format arrow.
+    assert answer.to_arrow().schema == answer.to_arrow(offset=0).schema
+    assert answer.to_arrow() == answer.to_arrow(offset=0)
+    pd.testing.assert_frame_equal(answer.fetch_itemsets(), answer.fetch_itemsets(offset=0))
+    filtered = client.run_query(min_count=min_count, min_length=2)
+    assert filtered.to_arrow() == answer.to_arrow(min_length=2)
+
+
+def test_approximate_tree_omits_unlisted_ancestors() -> None:
+    tree = {
+        "parent": [-1, 0, -1, 1],
+        "item": pyarrow.array(["tea", "jam", "jam", "ham"]).dictionary_encode(),
+        "lowerBound": [0, 0, 3, 4],
+        "upperBound": [9, 9, 8, 7],
+        "estimate": [0, 0, 5, 6],
+        "listed": [False, False, True, True],
+    }
+    assert decode_items(expand_tree(pyarrow.table(tree), 10)).to_pylist() == [
+        {"items": ["ham", "jam", "tea"], "lowerBound": 4, "upperBound": 7, "estimate": 6},
+        {"items": ["jam"], "lowerBound": 3, "upperBound": 8, "estimate": 5},
+    ]
 
 
 def test_answer_and_frames_convert_to_arrow(answer: Answer, tmp_path: Path) -> None:

@@ -1,16 +1,18 @@
 """One answer of a query, and its itemsets and rules as data frames."""
 
-import gc
 from collections.abc import Callable, Mapping
 from dataclasses import asdict, dataclass, field
-from itertools import pairwise
 from typing import Any, Literal, Unpack, cast, overload
 
 import pandas as pd
 import pyarrow
-import pyarrow.ipc
 
-from bordermine.errors import convert_errors, convert_reply_errors, create_input_error
+from bordermine.errors import (
+    BordermineError,
+    convert_errors,
+    convert_reply_errors,
+    create_input_error,
+)
 from bordermine.records import (
     Filters,
     Interval,
@@ -26,6 +28,7 @@ from bordermine.records import (
     to_snake_case,
 )
 from bordermine.spellings import check_saved_spellings, resolve_fields
+from bordermine.tables import convert_column, decode_items, expand_tree, read_stream
 from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
@@ -147,7 +150,7 @@ class Answer:
         """
         if row_type not in _ROW_TYPES:
             raise create_input_error(f"row_type is {row_type!r}, but must be one of {_ROW_TYPES}")
-        return self._fetch_table(row_type, options)
+        return decode_items(self._fetch_table(row_type, options))
 
     def _resolve_spellings(self, fields: dict[str, Any]) -> dict[str, Any]:
         if "level" in self.scope:
@@ -173,22 +176,33 @@ class Answer:
             defaults = {name: defaults[name] for name in _FILTER_NAMES.intersection(defaults)}
         # A view has the spellings with which it was saved.
         view = encode_options({name: defaults[name] for name in defaults if name not in options})
-        fields = self._resolve_spellings(encode_options(options))
+        fields = view | self._resolve_spellings(encode_options(options))
+        if row_type == "itemsets" and not fields and self.base is None:
+            try:
+                tree = self._fetch_stream("", {"format": "tree"})
+                return expand_tree(tree, self.basket_count)
+            except BordermineError as error:
+                # The result of a filtered query has no tree.
+                if error.code not in ("INVALID_ARGUMENT", "RESULT_TOO_LARGE"):
+                    raise
+        suffix = "" if row_type == "itemsets" else f"/{row_type}"
+        return self._fetch_stream(suffix, fields | {"format": "arrow"})
+
+    def _fetch_stream(self, path_suffix: str, fields: dict[str, Any]) -> pyarrow.Table:
         body = self._coordinators.fetch_bytes(
             "POST",
-            f"/v1/results/{self.result_id}" + ("" if row_type == "itemsets" else f"/{row_type}"),
-            json=view | fields | {"format": "arrow"},
+            f"/v1/results/{self.result_id}{path_suffix}",
+            json=fields,
             read_timeout=_READ_TIMEOUT_SECONDS,
         )
-        # A thread of Arrow that releases ``body`` while Python exits would abort the process.
-        read_options = pyarrow.ipc.IpcReadOptions(use_threads=False)
-        return pyarrow.ipc.open_stream(body, options=read_options).read_all()
+        with convert_reply_errors():
+            return read_stream(body)
 
     @convert_errors()
     def _fetch_frame(self, row_type: str, options: Mapping[str, Any]) -> ResultFrame:
         table = self._fetch_table(row_type, options)
         frame = pd.DataFrame(
-            {_convert_name(name): _convert_column(table[name]) for name in table.column_names}
+            {_convert_name(name): convert_column(table[name]) for name in table.column_names}
         )
         frame.attrs.update(
             cut=self.cut,
@@ -202,7 +216,7 @@ class Answer:
         if self.base:
             frame.attrs["base"] = asdict(self.base)
         # A subclass would fail pandas' comparisons of frame types, and change what pickles need.
-        object.__setattr__(frame, "to_arrow", lambda: table)
+        object.__setattr__(frame, "to_arrow", lambda: decode_items(table))
         return cast(ResultFrame, frame)
 
 
@@ -264,23 +278,3 @@ def _parse_scope(line: dict[str, Any]) -> Scope:
 
 def _convert_name(name: str) -> str:
     return _COLUMN_NAMES.get(name) or to_snake_case(name)
-
-
-def _convert_column(column: Any) -> Any:
-    """Convert a list column to frozensets that share one string object per item."""
-    if not pyarrow.types.is_list(column.type):
-        return column.to_pandas()
-    lists = column.combine_chunks()
-    encoded = lists.values.dictionary_encode()
-    items = encoded.dictionary.to_numpy(zero_copy_only=False)[encoded.indices.to_numpy()].tolist()
-    offsets = lists.offsets.to_numpy().tolist()
-    # The cycle collector would rescan the new sets many times.
-    # See journal/decisions/python-client.md.
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        itemsets = [frozenset(items[start:end]) for start, end in pairwise(offsets)]
-        return pd.Series(itemsets, dtype=object)
-    finally:
-        if was_enabled:
-            gc.enable()

@@ -3,6 +3,9 @@ package io.bordermine.core.result;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.Plan;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,13 @@ public final class CountSnapshot {
   /** This many sampled itemsets lie above a rank, which makes its error about a fifth. */
   private static final int RANK_SAMPLE_COUNT = 32;
 
+  private static final VarHandle FLAG_WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Moves the lowest bit of each of a word's bytes into the highest byte. */
+  private static final long FLAG_MULTIPLIER = 0x0102040810204080L;
+
+  private static final int FLAG_COUNT = 2048;
   private static final int MIN_RECENT_COUNT = 8192;
 
   private final Plan plan;
@@ -24,7 +34,7 @@ public final class CountSnapshot {
   private final boolean hasBounds;
   private final int firstBoundedIndex;
 
-  /** Counting, packing and encoding a result then take one pass over the estimates together. */
+  /** Packing and encoding a result then take one pass over the estimates together. */
   private volatile @Nullable RecentSelection recentSelection;
 
   private record RecentSelection(long minEstimate, PlanSelection selection) {}
@@ -123,7 +133,12 @@ public final class CountSnapshot {
 
   /** Returns the number of itemsets with an estimate in the inclusive range. */
   public int countItemsets(long minEstimate, long maxEstimate) {
-    return selectItemsets(minEstimate, maxEstimate).getCount();
+    // With one type throughout, the compiler vectorizes this loop.
+    long outsideCount = 0;
+    for (int index = 1, size = plan.size(); index < size; index++) {
+      outsideCount += isOutside(estimates[index], minEstimate, maxEstimate);
+    }
+    return plan.size() - 1 - (int) outsideCount;
   }
 
   /** Returns the plan indexes with an estimate in the inclusive range, in result order. */
@@ -141,26 +156,46 @@ public final class CountSnapshot {
       return recent.selection();
     }
     long[] words = new long[Math.ceilDiv(plan.size(), Long.SIZE)];
-    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-      words[wordIndex] = selectBits(wordIndex * Long.SIZE, minEstimate, maxEstimate);
+    byte[] flags = new byte[FLAG_COUNT];
+    for (int start = 0; start < plan.size(); start += flags.length) {
+      selectBits(
+          start,
+          Math.min(plan.size(), start + flags.length),
+          minEstimate,
+          maxEstimate,
+          flags,
+          words);
     }
     words[0] &= ~(1L << Plan.ROOT);
     var selection = new PlanSelection(words);
     // A first page must not displace the whole result.
-    if (unbounded && (recent == null || selection.getCount() >= MIN_RECENT_COUNT)) {
+    if (unbounded && selection.getCount() >= MIN_RECENT_COUNT) {
       recentSelection = new RecentSelection(minEstimate, selection);
     }
     return selection;
   }
 
-  /** It has no branch on the estimates, which would be unpredictable. */
-  private long selectBits(int start, long minEstimate, long maxEstimate) {
-    long outside = -1;
-    for (int index = Math.min(plan.size(), start + Long.SIZE) - 1; index >= start; index--) {
-      long estimate = estimates[index];
-      outside = outside << 1 | ((estimate - minEstimate) | (maxEstimate - estimate)) >>> 63;
+  /**
+   * Takes a byte for each estimate first. A loop that shifts bits into a word is 4 times slower.
+   */
+  private void selectBits(
+      int start, int end, long minEstimate, long maxEstimate, byte[] flags, long[] words) {
+    for (int index = start; index < end; index++) {
+      flags[index - start] = (byte) isOutside(estimates[index], minEstimate, maxEstimate);
     }
-    return ~outside;
+    Arrays.fill(flags, end - start, flags.length, (byte) 1);
+    for (int offset = 0; offset < end - start; offset += Long.SIZE) {
+      long outside = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += Byte.SIZE) {
+        outside |= (((long) FLAG_WORDS.get(flags, offset + bit) * FLAG_MULTIPLIER) >>> 56) << bit;
+      }
+      words[(start + offset) / Long.SIZE] = ~outside;
+    }
+  }
+
+  /** Returns 1 or 0, because a branch would be unpredictable. */
+  private static long isOutside(long value, long minimum, long maximum) {
+    return ((value - minimum) | (maximum - value)) >>> (Long.SIZE - 1);
   }
 
   /** Returns a copy of {@code indexes} in result order: by descending estimate. */

@@ -5,7 +5,7 @@ import threading
 from types import SimpleNamespace
 
 import pyarrow
-import pyarrow.parquet
+import pyarrow.ipc
 from test_retries import ANSWER
 
 from bordermine.answer import parse_answer
@@ -20,9 +20,10 @@ def test_only_the_calling_thread_reads_a_download(monkeypatch):
             return super().read(*arguments)
 
     body = io.BytesIO()
-    pyarrow.parquet.write_table(
-        pyarrow.table({"items": [["tea"]], "count": [7], "support": [1.0]}), body
-    )
+    items = pyarrow.array(["tea"]).dictionary_encode()
+    tree = pyarrow.table({"parent": [-1], "item": items, "count": [7]})
+    with pyarrow.ipc.new_stream(body, tree.schema) as writer:
+        writer.write_table(tree)
     monkeypatch.setattr(pyarrow, "BufferReader", RecordingFile)
     coordinators = SimpleNamespace(fetch_bytes=lambda *_, **__: body.getvalue())
 

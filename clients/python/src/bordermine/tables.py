@@ -1,0 +1,129 @@
+"""Converts downloaded Arrow streams to tables and frame columns, without a loop over the rows."""
+
+import gc
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow
+import pyarrow.compute
+import pyarrow.ipc
+from numpy.typing import NDArray
+
+_Indexes = NDArray[np.int32]
+_ITEM_LIST = pyarrow.list_(pyarrow.field("element", pyarrow.string(), nullable=False))
+
+
+def read_stream(body: bytes) -> pyarrow.Table:
+    # A thread of Arrow that releases ``body`` while Python exits would abort the process.
+    options = pyarrow.ipc.IpcReadOptions(use_threads=False)
+    return pyarrow.ipc.open_stream(pyarrow.BufferReader(body), options=options).read_all()
+
+
+def expand_tree(tree: pyarrow.Table, basket_count: int) -> pyarrow.Table:
+    """Return the rows of ``format=arrow`` for those of ``format=tree``, with encoded items."""
+    is_exact = "count" in tree.column_names
+    order = _sort_rows(tree["count" if is_exact else "estimate"].to_numpy())
+    if not is_exact:
+        order = order[tree["listed"].to_numpy()[order]]
+    columns = {"items": _expand_items(tree, order)}
+    for name in ["count"] if is_exact else ["lowerBound", "upperBound", "estimate"]:
+        columns[name] = tree[name].to_numpy()[order]
+    if is_exact:
+        columns["support"] = columns["count"] / basket_count
+    return pyarrow.table(columns)
+
+
+def _sort_rows(counts: NDArray[np.int64]) -> _Indexes:
+    """Order by descending count, and then by row. This is faster than a stable ``argsort``."""
+    row_bits = len(counts).bit_length()
+    keys = ((counts.max(initial=0) - counts) << row_bits) | np.arange(len(counts))
+    keys.sort()
+    rows: _Indexes = (keys & ((1 << row_bits) - 1)).astype(np.int32)
+    return rows
+
+
+def _expand_items(tree: pyarrow.Table, order: _Indexes) -> Any:
+    """Return the sorted items of each row in ``order``."""
+    encoded = tree["item"].combine_chunks()
+    name_order = pyarrow.compute.array_sort_indices(encoded.dictionary).to_numpy()
+    items = np.argsort(name_order).astype(np.int32)[encoded.indices.to_numpy()]
+    parents = tree["parent"].to_numpy()
+    lengths = _compute_lengths(parents)
+    offsets = np.zeros(len(order) + 1, np.int32)
+    np.cumsum(lengths[order], out=offsets[1:])
+    # The rows that are only ancestors overwrite each other after the last list.
+    starts = np.full(len(parents), offsets[-1], np.int32)
+    starts[order] = offsets[:-1]
+    max_length = int(lengths.max(initial=0))
+    values = np.empty(offsets[-1] + max_length, np.int32)
+    # Column k has the k-th lowest item of each row of the current length.
+    columns: list[_Indexes] = []
+    positions = np.empty(len(parents), np.int32)
+    for length in range(1, max_length + 1):
+        rows = np.flatnonzero(lengths == length)
+        parent_positions = positions[parents[rows]]
+        positions[rows] = np.arange(len(rows))
+        largest = items[rows]
+        for index, column in enumerate(columns):
+            other = column[parent_positions]
+            columns[index], largest = np.minimum(other, largest), np.maximum(other, largest)
+        columns.append(largest)
+        row_starts = starts[rows].astype(np.intp)
+        for index, column in enumerate(columns):
+            values[row_starts + index] = column
+    names = encoded.dictionary.take(name_order)
+    elements = pyarrow.DictionaryArray.from_arrays(values[: offsets[-1]], names)
+    return pyarrow.ListArray.from_arrays(offsets, elements)
+
+
+def _compute_lengths(parents: _Indexes) -> _Indexes:
+    """Double the distance to each row's known ancestor, until all have reached the root."""
+    # The parent -1 addresses an appended root, which is its own ancestor.
+    ancestors = np.append(parents, -1).astype(np.intp)
+    lengths = np.append(np.ones(len(parents), np.int32), np.int32(0))
+    while ancestors.max() >= 0:
+        lengths += lengths[ancestors]
+        ancestors = ancestors[ancestors]
+    return lengths[:-1]
+
+
+def decode_items(table: pyarrow.Table) -> pyarrow.Table:
+    """Give a table of ``expand_tree`` the schema of ``format=arrow``. Any other already has it."""
+    fields = [
+        pyarrow.field(field.name, _ITEM_LIST if _is_list(field.type) else field.type, False)
+        for field in table.schema
+    ]
+    return table.cast(pyarrow.schema(fields))
+
+
+def _is_list(column_type: Any) -> bool:
+    return bool(pyarrow.types.is_list(column_type))
+
+
+def convert_column(column: Any) -> Any:
+    """Convert a list column to frozensets that share one string object per item."""
+    if not _is_list(column.type):
+        return column.to_pandas()
+    lists = column.combine_chunks()
+    encoded = lists.values.dictionary_encode()
+    names, items = encoded.dictionary.to_numpy(zero_copy_only=False), encoded.indices.to_numpy()
+    offsets = lists.offsets.to_numpy()
+    lengths = np.diff(offsets)
+    itemsets = np.empty(len(lengths), object)
+    # The cycle collector would rescan the new sets many times.
+    # See journal/decisions/python-client.md.
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        for length in np.flatnonzero(np.bincount(lengths)):
+            rows = np.flatnonzero(lengths == length)
+            starts = offsets[rows]
+            columns = [names[items[starts + index]].tolist() for index in range(length)]
+            itemsets[rows] = np.fromiter(
+                map(frozenset, zip(*columns, strict=True)), object, len(rows)
+            )
+        return pd.Series(itemsets, dtype=object)
+    finally:
+        if was_enabled:
+            gc.enable()
