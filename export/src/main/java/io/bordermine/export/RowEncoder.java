@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.core.io.JsonStringEncoder;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Encodes rows as JSON or CSV. Each item is escaped once, and an itemset row allocates nothing in
@@ -141,7 +140,7 @@ public final class RowEncoder {
       return format == OutputFormat.NDJSON ? "null" : "";
     }
     return switch (format) {
-      case NDJSON -> JsonMapper.shared().writeValueAsString(text);
+      case NDJSON -> quoteJson(text);
       case EXCEL -> '"' + SpreadsheetText.encodeText(text) + '"';
       default ->
           text.contains(",") || text.contains("\"") ? '"' + text.replace("\"", "\"\"") + '"' : text;
@@ -149,9 +148,13 @@ public final class RowEncoder {
   }
 
   private static String encodeItem(String label) {
+    return quoteJson(label) + ",";
+  }
+
+  private static String quoteJson(String label) {
     StringBuilder text = new StringBuilder("\"");
     JsonStringEncoder.getInstance().quoteAsString(label, text);
-    return text.append("\",").toString();
+    return text.append('"').toString();
   }
 
   /** In some locales a spreadsheet splits at semicolons, even inside these quotes. */
