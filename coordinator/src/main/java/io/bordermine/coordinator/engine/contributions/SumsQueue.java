@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * it is queued.
  */
 final class SumsQueue {
+  /**
+   * The event loop starts an operation only after another has ended. Without this many in the
+   * {@code WorkQueue}, a larger tier's work would take each thread that becomes free meanwhile.
+   */
+  private static final int QUEUED_ADDITIONS_PER_THREAD = 4;
+
   private final EngineContext context;
   private final Deque<Operation<?>> waiting = new ArrayDeque<>();
   private @Nullable CountSums sums;
@@ -26,7 +32,13 @@ final class SumsQueue {
   enum Mode {
     READ,
     ADD,
-    EXCLUSIVE
+    /** An addition that holds at most an encoded reply while it waits in the {@code WorkQueue}. */
+    QUEUED_ADD,
+    EXCLUSIVE;
+
+    boolean isAddition() {
+      return this == ADD || this == QUEUED_ADD;
+    }
   }
 
   private record Operation<T>(
@@ -63,12 +75,17 @@ final class SumsQueue {
     }
   }
 
-  /** One worker stays free for the other tiers. */
+  /** Unless the {@code WorkQueue} sees to it, one worker stays free for the other tiers. */
   private boolean mayStart(Mode mode) {
+    int threadCount = context.runtime().parallelism();
     return runningCount == 0
-        || (mode == runningMode
-            && mode != Mode.EXCLUSIVE
-            && runningCount < context.runtime().parallelism() - 1);
+        || ((mode.isAddition()
+                ? runningMode.isAddition()
+                : mode == Mode.READ && runningMode == Mode.READ)
+            && runningCount
+                < (mode == Mode.QUEUED_ADD
+                    ? QUEUED_ADDITIONS_PER_THREAD * threadCount
+                    : threadCount - 1));
   }
 
   private <T> void startOperation(Operation<T> operation, CountSums target) {
@@ -92,7 +109,7 @@ final class SumsQueue {
   }
 
   boolean isBacklogged() {
-    return waiting.size() > context.runtime().parallelism();
+    return waiting.size() + runningCount >= 2 * context.runtime().parallelism();
   }
 
   /** Returns why the sums are no longer valid. */

@@ -336,24 +336,23 @@ public final class TierCounts {
       vectors.retainUntil(
           forecast,
           queue.submit(
-              SumsQueue.Mode.ADD,
+              SumsQueue.Mode.QUEUED_ADD,
               sums -> vectors.loadReply(part).thenAcceptAsync(sums::addEncoded, executor)));
     }
     context.metrics().reportedCandidates().increment(VectorCodec.readSize(reply.getExcesses()));
     // Queries wait for a site that catches up with the settled version.
-    Executor workers =
+    boolean isBackground =
         settled.isBefore(target.version())
-                && base.isBefore(target.version())
-                && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES
-            ? context.runtime().backgroundWorkers()
-            : executor;
+            && base.isBefore(target.version())
+            && reply.getSerializedSize() > MAX_FOREGROUND_STEP_BYTES;
+    Executor workers = isBackground ? context.runtime().backgroundWorkers() : executor;
     // Only the candidates of the newest version are certain not to be tracked by any site.
     Reply added =
         base.equals(plan.getVersion())
             ? deferredExcesses.deferExcesses(reply, target.getQuota())
             : reply;
     return queue.submit(
-        SumsQueue.Mode.ADD,
+        isBackground ? SumsQueue.Mode.ADD : SumsQueue.Mode.QUEUED_ADD,
         sums ->
             CompletableFuture.runAsync(() -> sums.addAdvance(tree, base, target, added), workers));
   }
@@ -361,7 +360,7 @@ public final class TierCounts {
   private CompletableFuture<Void> addExcesses(Reply reply) {
     recordChange();
     return queue.submit(
-        SumsQueue.Mode.ADD,
+        SumsQueue.Mode.QUEUED_ADD,
         sums -> CompletableFuture.runAsync(() -> sums.addEncoded(reply), executor));
   }
 

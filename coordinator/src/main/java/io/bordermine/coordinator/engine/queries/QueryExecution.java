@@ -223,6 +223,14 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     return subsetReplaced;
   }
 
+  /**
+   * Without them, a converged answer lets each unreachable site add its whole window to a count.
+   */
+  private boolean awaitsItemBounds(Tier tier) {
+    return !isPastSlowSiteDelay()
+        && sources.tiers().getAbsentItemBounds().isReadingFor(tier.getCounts());
+  }
+
   /** Tries a larger tier only if the smaller one is current, but must grow or is not exact. */
   private void awaitFinalAnswer(List<Tier> serving) {
     if (serving.size() > 1 && isInteractive() && isPastSlowSiteDelay()) {
@@ -233,6 +241,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       sources.tiers().requestRefreshForQuery(tier);
       Lag lag = lagFinder.findAcceptableLag(tier).orElse(null);
       if (lag == null
+          || awaitsItemBounds(tier)
           || replaceIfBehind(tier, lag)
           || (!lag.permitsExact() && lag.unreachableSites().equals(convergedWithout))) {
         return;
@@ -391,9 +400,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     }
   }
 
-  /** Work on a smaller plan goes first. */
+  /** Work on a smaller plan goes first, but an answer precedes the replies of its own tier. */
   final Executor getExecutor(AnswerBasis basis) {
-    return task -> context.work().submitTask(basis.snapshot().getLayout().plan().size(), task);
+    return task -> context.work().submitTask(basis.snapshot().getLayout().plan().size() - 1, task);
   }
 
   @Override

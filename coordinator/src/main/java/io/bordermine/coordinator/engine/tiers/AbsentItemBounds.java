@@ -93,15 +93,29 @@ public final class AbsentItemBounds {
     return new Bounds(position, upperBounds, namedItems, new RecentMap<>(MAX_CACHED_GROUPS));
   }
 
+  /** With a predicate, the insertions also bound the number of baskets. */
+  private static boolean appliesTo(PlanScope scope) {
+    return scope.filtersBaskets() && scope.mapping() == null && !scope.limitsBaskets();
+  }
+
+  /**
+   * Returns whether bounds that are still being read will narrow the answers from {@code counts}.
+   */
+  public boolean isReadingFor(TierCounts counts) {
+    return reading
+        && appliesTo(counts.getSpace().scope())
+        && sites.stream()
+            .filter(site -> !boundsBySite.containsKey(site))
+            .map(counts.getContributions()::get)
+            .anyMatch(
+                contribution -> contribution != null && contribution.state().version().isEmpty());
+  }
+
   /** Lowers the insertions of {@code site} to what an itemset in {@code scope} can gain. */
   public CutChanges limitChanges(
       CutChanges changes, Site site, SitePosition position, PlanScope scope) {
-    Bounds bounds = scope.filtersBaskets() ? boundsBySite.get(site) : null;
-    // With a predicate, the insertions also bound the number of baskets.
-    if (bounds == null
-        || scope.mapping() != null
-        || scope.limitsBaskets()
-        || position.sequence() < bounds.position().sequence()) {
+    Bounds bounds = appliesTo(scope) ? boundsBySite.get(site) : null;
+    if (bounds == null || position.sequence() < bounds.position().sequence()) {
       return changes;
     }
     long itemBound =
