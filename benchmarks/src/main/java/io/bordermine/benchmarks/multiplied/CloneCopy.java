@@ -123,6 +123,10 @@ final class CloneCopy implements Uplink.Listener {
     if (message.hasAssignment()) {
       knownEpochId = message.getAssignment().getDirective().getKnownEpoch().getId();
     }
+    if (message.hasPlanChain()) {
+      RefreshComposer composer = clone.realSite.composer;
+      composer.executor().execute(() -> composer.joinCoding().acceptChain(message.getPlanChain()));
+    }
     if (message.hasRequest()) {
       handleRequest(link, message.getRequest());
     } else if (message.hasCancelledRequestId()) {
@@ -238,6 +242,9 @@ final class CloneCopy implements Uplink.Listener {
             .getRangesBuilder(0)
             .setSite(clone.name)
             .setNode(node);
+        if (request.hasForecast()) {
+          message.getReplyBuilder().getRangesBuilder(0).setTo(request.getRanges(0).getTo());
+        }
       } else {
         message.getRefusalBuilder().setRequestId(request.getId()).setSite(clone.name);
       }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
@@ -90,12 +91,15 @@ final class Multiplier implements Callable<Integer> {
                 .map(peer -> new Address(peer.getHost(), peer.nodePort(), Uplink.SERVICE))
                 .toList(),
             true);
+    var composer =
+        new RefreshComposer(Executors.newCachedThreadPool(), new JoinCoding(this::sendToLeader));
     FileDisk disk = new FileDisk(directory);
     for (int index = 0; index < topology.getSiteCount(); index++) {
       SiteConfiguration site = topology.cluster().sites().get(index);
       if (index < topology.realSiteCount()) {
         realSites.add(
-            new RealSite(site.id(), new ThreadEventLoop(site.id()), () -> conditions, usage));
+            new RealSite(
+                site.id(), new ThreadEventLoop(site.id()), () -> conditions, composer, usage));
       }
       RealSite real = realSites.get(topology.getRealIndex(index));
       Clone clone =
@@ -110,6 +114,12 @@ final class Multiplier implements Callable<Integer> {
         clone.copies.add(new CloneCopy(clone, clone.copies.size(), node, runtime, parents));
       }
     }
+  }
+
+  /** Uses the link of a site that is always connected, and has no clones. */
+  private void sendToLeader(UpstreamMessage message) {
+    RealSite real = realSites.get(Topology.SALE_INDEX);
+    real.loop.execute(() -> real.clones.getFirst().copies.getFirst().sendToLeader(message));
   }
 
   /** Returns the network with the credentials of {@code processId}. */

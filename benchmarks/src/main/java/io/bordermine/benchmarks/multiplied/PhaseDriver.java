@@ -55,6 +55,9 @@ final class PhaseDriver implements Callable<Integer> {
       description = "The phase expiry waits for midnight in the cluster's time zone.")
   private @Nullable ZoneId timeZone;
 
+  @Option(names = "--ndjson", description = "Download NDJSON with zstd, not the default format.")
+  private boolean ndjson;
+
   @Option(names = "--check", description = "Afterwards recount a sample of each phase's results.")
   private boolean check;
 
@@ -94,7 +97,7 @@ final class PhaseDriver implements Callable<Integer> {
         return 0;
       }
       List<QuerySample> samples = new ArrayList<>();
-      try (var runner = new PhaseRunner(scenarios, cluster, settings, writers)) {
+      try (var runner = new PhaseRunner(scenarios, cluster, settings, writers, ndjson)) {
         runner.prepareCluster(settleSeconds);
         phases.forEach(phase -> samples.addAll(runner.runPhase(phase)));
       }

@@ -58,7 +58,11 @@ final class PhaseRunner implements AutoCloseable {
   private volatile long phaseStartNanos;
 
   PhaseRunner(
-      Scenarios scenarios, ClusterFile cluster, ClientSettings settings, RealSiteWriters writers) {
+      Scenarios scenarios,
+      ClusterFile cluster,
+      ClientSettings settings,
+      RealSiteWriters writers,
+      boolean ndjson) {
     this.scenarios = scenarios;
     this.settings = settings;
     this.writers = writers;
@@ -68,7 +72,8 @@ final class PhaseRunner implements AutoCloseable {
     addedSite = new AddedSite(scenarios.topology(), client);
     coordinators = new CoordinatorUsage(cluster, settings);
     multiplier.setPhase("warm-up", 0);
-    features = Features.detectFeatures(client);
+    Features detected = Features.detectFeatures(client);
+    features = ndjson ? detected.withoutTreeResults() : detected;
   }
 
   /** Returns when the lowest threshold has been answered with all sites. */

@@ -30,6 +30,7 @@ final class RealSite {
 
   final EventLoop loop;
   final ReplyCache replies;
+  final RefreshComposer composer;
   final Usage usage;
 
   /** The first one has the name of the real site, and relays what is not about a request. */
@@ -43,11 +44,18 @@ final class RealSite {
   private SiteEpoch epoch = SiteEpoch.getDefaultInstance();
   private boolean commitScheduled;
 
-  RealSite(String name, EventLoop loop, Supplier<Conditions> conditions, Usage usage) {
+  RealSite(
+      String name,
+      EventLoop loop,
+      Supplier<Conditions> conditions,
+      RefreshComposer composer,
+      Usage usage) {
+    this.composer = composer;
     this.loop = loop;
     this.conditions = conditions;
     this.usage = usage;
-    replies = new ReplyCache(loop, name, message -> sendMessage(PRIMARY_INDEX, message), usage);
+    replies =
+        new ReplyCache(loop, name, message -> sendMessage(PRIMARY_INDEX, message), composer, usage);
   }
 
   @Nullable CopyStatus findStatus(int copyIndex) {
@@ -103,6 +111,7 @@ final class RealSite {
     boolean first = head.getSequence() == 0;
     head = status.getCommitted();
     if (first) {
+      replies.addPosition(head);
       clones.forEach(clone -> clone.commitPosition(head));
     } else if (!commitScheduled) {
       commitScheduled = true;
@@ -113,6 +122,7 @@ final class RealSite {
   private void spreadCommit() {
     commitScheduled = false;
     Position position = head;
+    replies.addPosition(position);
     long spreadMillis = conditions.get().spreadMillis();
     for (Clone clone : clones) {
       loop.schedule(

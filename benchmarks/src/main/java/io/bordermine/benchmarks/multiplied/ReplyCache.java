@@ -1,30 +1,44 @@
 package io.bordermine.benchmarks.multiplied;
 
 import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Position;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one real site once for each distinct request of its clones. A clone gets a cached reply as
- * late as the real site gave it. Confined to the real site's event loop.
+ * late as the real site gave it. A refresh is the sum of those of single commits: the real site
+ * would rewind its counts for each other range, and soon fall behind. Confined to the real site's
+ * event loop.
  */
 final class ReplyCache {
-  private static final Duration RETENTION = Duration.ofMinutes(3);
+  private static final Duration RETENTION = Duration.ofMinutes(5);
+
+  private static final Duration SUM_RETENTION = Duration.ofSeconds(20);
 
   private final EventLoop loop;
   private final String site;
   private final Consumer<DownstreamMessage> sender;
   private final Usage usage;
+  private final RefreshComposer composer;
+  private final NavigableMap<Long, Position> positionsBySequence = new TreeMap<>();
+  private final Map<Long, Position> forecastPositionsByExpiredCount = new HashMap<>();
   private final Map<Request, Computation> computations = new HashMap<>();
   private final Map<Long, Computation> runningById = new HashMap<>();
   private long nextRequestId = System.nanoTime();
@@ -47,7 +61,13 @@ final class ReplyCache {
     /** These clones have the counts in memory, so a repeat takes them no time. */
     private final Set<String> servedSites = new HashSet<>();
 
+    private final CompletableFuture<UpstreamMessage> completion = new CompletableFuture<>();
+
+    /** The refreshes of single commits that this one adds up; empty if the real site is asked. */
+    private List<Computation> parts = List.of();
+
     private boolean foreground;
+    private boolean isPart;
     private @Nullable UpstreamMessage outcome;
     private long serviceNanos;
 
@@ -57,17 +77,72 @@ final class ReplyCache {
 
     /** Repeats a background request in the foreground, if {@code request} is there. */
     void raisePriority(Request request) {
-      if (outcome == null && !foreground && !request.getBackground()) {
+      if (!parts.isEmpty()) {
+        parts.forEach(part -> part.raisePriority(request));
+      } else if (outcome == null && !foreground && !request.getBackground()) {
         sendRequest(request);
       }
     }
 
     void removeWaiter(Waiter waiter) {
       arrivalNanosByWaiter.remove(waiter);
-      if (arrivalNanosByWaiter.isEmpty() && runningById.remove(id) != null) {
+      if (arrivalNanosByWaiter.isEmpty() && !isPart && runningById.remove(id) != null) {
         computations.remove(key);
         sender.accept(DownstreamMessage.newBuilder().setCancelledRequestId(id).build());
       }
+    }
+
+    private void start(Request request) {
+      List<Request> partKeys = splitRefresh(key);
+      if (partKeys.isEmpty()) {
+        runningById.put(id, this);
+        sendRequest(request);
+        return;
+      }
+      parts = partKeys.stream().map(partKey -> openComputation(partKey, request)).toList();
+      parts.forEach(part -> part.isPart = true);
+      var _ =
+          CompletableFuture.allOf(
+                  parts.stream().map(part -> part.completion).toArray(CompletableFuture<?>[]::new))
+              .thenRun(this::composeParts);
+    }
+
+    private void composeParts() {
+      List<UpstreamMessage> outcomes = parts.stream().map(part -> part.completion.join()).toList();
+      long composeStartNanos = loop.nanoTime();
+      var _ =
+          composer
+              .composeOutcome(key, outcomes)
+              .thenAcceptAsync(
+                  sum -> complete(sum, sumPartNanos() + loop.nanoTime() - composeStartNanos), loop);
+    }
+
+    /** Counts the time in which a part waited for the previous one only once. */
+    private long sumPartNanos() {
+      long totalNanos = 0;
+      long previousEndNanos = parts.getFirst().startNanos;
+      for (Computation part : parts) {
+        long endNanos = part.startNanos + part.serviceNanos;
+        totalNanos += Math.clamp(endNanos - previousEndNanos, 0, part.serviceNanos);
+        previousEndNanos = endNanos;
+      }
+      return totalNanos;
+    }
+
+    private void complete(UpstreamMessage message, long nanos) {
+      outcome = message;
+      serviceNanos = nanos;
+      String task = parts.isEmpty() ? describeTask(key) : "sum";
+      usage.recordComputation(message.hasReply() ? task : "refusal", serviceNanos);
+      arrivalNanosByWaiter.forEach(
+          (waiter, arrivalNanos) -> scheduleOutcome(message, waiter, arrivalNanos));
+      arrivalNanosByWaiter.clear();
+      if (message.hasReply()) {
+        loop.schedule(parts.isEmpty() ? RETENTION : SUM_RETENTION, () -> computations.remove(key));
+      } else {
+        computations.remove(key);
+      }
+      completion.complete(message);
     }
 
     private void sendRequest(Request request) {
@@ -88,29 +163,85 @@ final class ReplyCache {
   }
 
   /** {@code sender} sends to the primary of {@code site}. */
-  ReplyCache(EventLoop loop, String site, Consumer<DownstreamMessage> sender, Usage usage) {
+  ReplyCache(
+      EventLoop loop,
+      String site,
+      Consumer<DownstreamMessage> sender,
+      RefreshComposer composer,
+      Usage usage) {
+    this.composer = composer;
     this.loop = loop;
     this.site = site;
     this.sender = sender;
     this.usage = usage;
   }
 
+  /** Records a position that clones will reach. */
+  void addPosition(Position position) {
+    positionsBySequence.put(position.getSequence(), position);
+  }
+
   Computation addWaiter(Request request, Waiter waiter) {
-    Request.Builder key =
-        request.toBuilder().clearId().clearSharedTaskId().clearBackground().clearCold();
-    key.getRangesBuilder(0).setSite(site).clearMemberId();
-    Computation computation = computations.computeIfAbsent(key.build(), Computation::new);
-    if (computation.outcome != null) {
+    Computation computation = openComputation(createKey(request), request);
+    if (computation.outcome == null) {
+      computation.arrivalNanosByWaiter.put(waiter, loop.nanoTime());
+    } else {
       computation.scheduleOutcome(computation.outcome, waiter, loop.nanoTime());
-      return computation;
     }
-    computation.arrivalNanosByWaiter.put(waiter, loop.nanoTime());
-    if (runningById.put(computation.id, computation) == null) {
-      computation.sendRequest(request);
+    return computation;
+  }
+
+  private Computation openComputation(Request key, Request request) {
+    Computation computation = computations.get(key);
+    if (computation == null) {
+      computation = new Computation(key);
+      computations.put(key, computation);
+      computation.start(request);
     } else {
       computation.raisePriority(request);
     }
     return computation;
+  }
+
+  /** Clears what does not change the reply. A forecast changes only with an expiry. */
+  private Request createKey(Request request) {
+    Request.Builder key =
+        request.toBuilder().clearId().clearSharedTaskId().clearBackground().clearCold();
+    SiteRange.Builder range = key.getRangesBuilder(0).setSite(site).clearMemberId();
+    long expiredCount = range.getTo().getExpiredBaskets();
+    if (request.hasForecast()) {
+      range.setTo(
+          forecastPositionsByExpiredCount.computeIfAbsent(expiredCount, _ -> range.getTo()));
+    } else if (range.getFrom().getExpiredBaskets() == expiredCount) {
+      range.clearForecastId();
+    }
+    return JoinCoding.isRequested(request) ? key.build() : JoinCoding.clearRequest(key.build());
+  }
+
+  /** Returns the keys of the single commits of a refresh, or none if it needs no sum. */
+  private List<Request> splitRefresh(Request key) {
+    Position from = key.getRanges(0).getFrom();
+    Position to = key.getRanges(0).getTo();
+    if (!isRefresh(key) || from.getSequence() >= to.getSequence()) {
+      return List.of();
+    }
+    List<Position> ends =
+        new ArrayList<>(
+            positionsBySequence
+                .subMap(from.getSequence(), false, to.getSequence(), false)
+                .values());
+    if (ends.isEmpty() && !JoinCoding.isRequested(key)) {
+      return List.of();
+    }
+    ends.add(to);
+    List<Request> partKeys = new ArrayList<>();
+    for (Position end : ends) {
+      Request.Builder part = JoinCoding.clearRequest(key).toBuilder();
+      part.getRangesBuilder(0).setFrom(from).setTo(end);
+      partKeys.add(createKey(part.build()));
+      from = end;
+    }
+    return partKeys;
   }
 
   /** Handles a reply, which is cached, or a refusal. */
@@ -120,20 +251,8 @@ final class ReplyCache {
             outcome.hasReply()
                 ? outcome.getReply().getRequestId()
                 : outcome.getRefusal().getRequestId());
-    if (computation == null) {
-      return;
-    }
-    computation.outcome = outcome;
-    computation.serviceNanos = loop.nanoTime() - computation.startNanos;
-    usage.recordComputation(
-        outcome.hasReply() ? describeTask(computation.key) : "refusal", computation.serviceNanos);
-    computation.arrivalNanosByWaiter.forEach(
-        (waiter, arrivalNanos) -> computation.scheduleOutcome(outcome, waiter, arrivalNanos));
-    computation.arrivalNanosByWaiter.clear();
-    if (outcome.hasReply()) {
-      loop.schedule(RETENTION, () -> computations.remove(computation.key));
-    } else {
-      computations.remove(computation.key);
+    if (computation != null) {
+      computation.complete(outcome, loop.nanoTime() - computation.startNanos);
     }
   }
 
@@ -142,10 +261,13 @@ final class ReplyCache {
     runningById.values().forEach(computation -> computation.sendRequest(computation.key));
   }
 
-  private static String describeTask(Request request) {
+  private static boolean isRefresh(Request request) {
     return request.hasAdvance()
-            && request.getAdvance().getBaseVersion() == request.getAdvance().getPlanVersion()
-        ? "refresh"
-        : request.getTaskCase().name().toLowerCase(Locale.ROOT);
+        && !request.getAdvance().getPrepareOnly()
+        && request.getAdvance().getBaseVersion() == request.getAdvance().getPlanVersion();
+  }
+
+  private static String describeTask(Request request) {
+    return isRefresh(request) ? "refresh" : request.getTaskCase().name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,7 +1,10 @@
 package io.bordermine.benchmarks.multiplied;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Position;
@@ -24,7 +27,10 @@ class ReplyCacheTest {
   private final EventLoop loop = simulation.addNode("multiplier").start().loop();
   private final List<DownstreamMessage> sent = new ArrayList<>();
   private final Map<String, Long> outcomeSeconds = new TreeMap<>();
-  private final ReplyCache cache = new ReplyCache(loop, "real", sent::add, new Usage());
+  private final ReplyCache cache =
+      new ReplyCache(
+          loop, "real", sent::add, new RefreshComposer(loop, new JoinCoding(_ -> {})), new Usage());
+  private final List<UpstreamMessage> outcomes = new ArrayList<>();
   private final long startNanos = loop.nanoTime();
 
   private ReplyCache.Waiter createWaiter(String site) {
@@ -36,6 +42,7 @@ class ReplyCacheTest {
 
       @Override
       public void sendOutcome(UpstreamMessage outcome) {
+        outcomes.add(outcome);
         outcomeSeconds.put(site, Math.round((loop.nanoTime() - startNanos) / 1e9));
       }
     };
@@ -51,6 +58,7 @@ class ReplyCacheTest {
             .addRanges(
                 SiteRange.newBuilder()
                     .setSite(waiter.getSite())
+                    .setFrom(Position.getDefaultInstance())
                     .setTo(Position.newBuilder().setSequence(toSequence)))
             .build(),
         waiter);
@@ -77,6 +85,38 @@ class ReplyCacheTest {
             .map(message -> message.getRequest().getRanges(0).getTo().getSequence())
             .toList());
     assertEquals(Map.of("first", 3L, "concurrent", 4L, "late", 13L), outcomeSeconds);
+  }
+
+  @Test
+  void aRefreshIsTheSumOfSingleCommitsAndTakesTheirServiceTimes() {
+    cache.addPosition(Position.newBuilder().setSequence(1).build());
+    addRequest(createWaiter("both"), 2, false);
+    for (int index = 0; index < 2; index++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      Request request = sent.get(index).getRequest();
+      assertEquals(index, request.getRanges(0).getFrom().getSequence());
+      assertEquals(index + 1, request.getRanges(0).getTo().getSequence());
+      var counts = new SparseVector(new long[] {0, index + 1}, new long[] {10, 3});
+      cache.acceptOutcome(
+          UpstreamMessage.newBuilder()
+              .setReply(
+                  Reply.newBuilder()
+                      .setRequestId(request.getId())
+                      .addRanges(request.getRanges(0).toBuilder().setForecastId(index == 0 ? 7 : 0))
+                      .setCounts(VectorCodec.encode(counts))
+                      .putItemExcesses("tea", index == 0 ? 4 : -4))
+              .build());
+    }
+    addRequest(createWaiter("first"), 1, false);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertEquals(2, sent.size());
+    assertEquals(Map.of("both", 2L, "first", 3L), outcomeSeconds);
+    Reply sum = outcomes.getFirst().getReply();
+    assertArrayEquals(new long[] {20, 3, 3}, VectorCodec.decode(sum.getCounts()).values());
+    assertEquals(Map.of(), sum.getItemExcessesMap());
+    assertEquals(2, sum.getRanges(0).getTo().getSequence());
+    assertEquals(7, sum.getRanges(0).getForecastId());
   }
 
   @Test

@@ -49,6 +49,14 @@ public record BorderTuning(
           256,
           80_000);
 
+  /** Beyond this, the join codec saves a third, and takes the leader a large part of a second. */
+  private static final int MAX_JOIN_CODED_CHANGES = 2_000_000;
+
+  /** Returns whether a refresh with {@code changeCount} changed counts suits the join codec. */
+  public boolean allowsJoinCoding(int changeCount) {
+    return changeCount >= minJoinCodedChanges && changeCount <= MAX_JOIN_CODED_CHANGES;
+  }
+
   /** Returns thresholds that a simulation with a few hundred baskets reaches. */
   public static BorderTuning drawRandom(RandomGenerator random) {
     return new BorderTuning(

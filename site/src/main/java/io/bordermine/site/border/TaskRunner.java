@@ -24,9 +24,6 @@ import java.util.function.LongConsumer;
 
 /** Computes replies, and owns all state that is derived from one log history. */
 final class TaskRunner {
-  /** Beyond this, the join codec saves a third, and takes the leader a large part of a second. */
-  private static final int MAX_JOIN_CODED_CHANGES = 2_000_000;
-
   final Window window;
   final MemoryBudget budget;
   final PlanRegistry registry;
@@ -133,8 +130,7 @@ final class TaskRunner {
     Optional<ByteString> joinCoded =
         request.getSlowLink()
                 && task.getAcceptsJoinCoding()
-                && report.counts().size() >= tuning.minJoinCodedChanges()
-                && report.counts().size() <= MAX_JOIN_CODED_CHANGES
+                && tuning.allowsJoinCoding(report.counts().size())
             ? JoinCodec.encode(advance.plan(), report.counts())
             : Optional.empty();
     return joinCoded
