@@ -18,6 +18,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Replacing a site copy](decisions/copy-replacement.md)
 - [The count codec](decisions/count-codec.md)
 - [The join codec](decisions/join-codec.md)
+- [Commits of ten baskets](decisions/small-commits.md)
 - [Deferred excess changes](decisions/deferred-excesses.md)
 - [The counting kernel](decisions/counting-kernel.md)
 - [Credentials](decisions/credentials.md)

@@ -5,6 +5,8 @@ import io.bordermine.core.plan.SparseVector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.ShortBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The encoding of a vector by plan index in which most values are small and negative, as in the
@@ -77,10 +79,33 @@ public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
 
   SparseVector toVector() {
     long[] values = new long[getLength()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = -(nibbles.get(getOffset(index)) >> getShift(index) & MAX_DECREMENT);
-    }
+    visitNibbles(part -> part.addTo(values));
     return SparseVector.fromDense(values, 0).add(VectorCodec.decodeSparse(outliers));
+  }
+
+  void visitParts(Consumer<SparseVector> consumer) {
+    visitNibbles(consumer);
+    var _ = VectorCodec.readParts(outliers, BLOCK_WORDS, consumer);
+  }
+
+  private void visitNibbles(Consumer<SparseVector> consumer) {
+    short[] words = new short[BLOCK_WORDS];
+    long[] keys = new long[BLOCK_WORDS];
+    long[] values = new long[BLOCK_WORDS];
+    for (int start = 0; start < getLength(); start += BLOCK_WORDS) {
+      nibbles.get(getOffset(start), words);
+      int shift = getShift(start);
+      int size = 0;
+      for (int offset = 0; offset < BLOCK_WORDS; offset++) {
+        int value = -(words[offset] >> shift & MAX_DECREMENT);
+        keys[size] = (long) start + offset;
+        values[size] = value;
+        size += value >>> 31;
+      }
+      if (size > 0) {
+        consumer.accept(new SparseVector(Arrays.copyOf(keys, size), Arrays.copyOf(values, size)));
+      }
+    }
   }
 
   static SparseVector decodeEarlierFormat(ByteString bytes) {

@@ -94,19 +94,20 @@ public final class VectorCodec {
   }
 
   /**
-   * Passes the elements to {@code consumer} in order, as vectors that fit in the first-level cache.
-   * Their arrays are overwritten when it returns. Malformed bytes may fail after some parts.
+   * Passes the elements to {@code consumer}, as vectors that fit in the first-level cache. They are
+   * in order, except a forecast's outliers. Their arrays are overwritten when it returns. Malformed
+   * bytes may fail after some parts.
    */
   public static void decodeInParts(ByteString bytes, Consumer<SparseVector> consumer) {
     switch (VectorFormat.of(bytes)) {
       case BYTE_GAPS, ENTROPY_CODED -> readParts(bytes, PART_SIZE, consumer);
-      case NIBBLES, BYTES -> consumer.accept(decode(bytes));
+      case NIBBLES -> DenseDecrements.decode(bytes).visitParts(consumer);
+      case BYTES -> consumer.accept(decode(bytes));
     }
   }
 
   /** Returns the last part. */
-  private static SparseVector readParts(
-      ByteString bytes, int partSize, Consumer<SparseVector> consumer) {
+  static SparseVector readParts(ByteString bytes, int partSize, Consumer<SparseVector> consumer) {
     if (bytes.isEmpty()) {
       return SparseVector.EMPTY;
     }

@@ -103,6 +103,9 @@ class CodecTest {
       SparseVector actual = VectorCodec.decode(bytes);
       assertArrayEquals(expected.keys(), actual.keys());
       assertArrayEquals(expected.values(), actual.values());
+      long[] sums = new long[values.length];
+      VectorCodec.decodeInParts(bytes, part -> part.addTo(sums));
+      assertArrayEquals(values, sums);
       if (!bytes.isEmpty()) {
         assertThrows(
             IllegalArgumentException.class,

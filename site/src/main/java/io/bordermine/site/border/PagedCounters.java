@@ -18,6 +18,9 @@ final class PagedCounters {
 
   private @Nullable PackedInts[] pages = new PackedInts[0];
 
+  /** Each refresh asks for it several times, which must not cost a pass over the pages. */
+  private long byteSize;
+
   /** Returns the counter at {@code index}. */
   int get(int index) {
     PackedInts page = index >> PAGE_BITS < pages.length ? pages[index >> PAGE_BITS] : null;
@@ -34,9 +37,12 @@ final class PagedCounters {
     if (page == null) {
       page = new PackedInts(PAGE_SIZE, difference);
       pages[pageIndex] = page;
+      byteSize += page.getByteSize();
     }
     int previous = page.get(index & (PAGE_SIZE - 1));
+    long pageBytes = page.getByteSize();
     page.set(index & (PAGE_SIZE - 1), previous + difference);
+    byteSize += page.getByteSize() - pageBytes;
     return previous;
   }
 
@@ -113,7 +119,11 @@ final class PagedCounters {
     PagedCounters counters = new PagedCounters();
     counters.pages = new PackedInts[input.readInt()];
     for (int pageIndex = 0; pageIndex < counters.pages.length; pageIndex++) {
-      counters.pages[pageIndex] = input.readBoolean() ? PackedInts.readFrom(input) : null;
+      if (input.readBoolean()) {
+        PackedInts page = PackedInts.readFrom(input);
+        counters.pages[pageIndex] = page;
+        counters.byteSize += page.getByteSize();
+      }
     }
     return counters;
   }
@@ -124,10 +134,11 @@ final class PagedCounters {
         Arrays.stream(pages)
             .map(page -> page == null ? null : page.copy())
             .toArray(PackedInts[]::new);
+    copy.byteSize = byteSize;
     return copy;
   }
 
   long getByteSize() {
-    return Arrays.stream(pages).filter(Objects::nonNull).mapToLong(PackedInts::getByteSize).sum();
+    return byteSize;
   }
 }

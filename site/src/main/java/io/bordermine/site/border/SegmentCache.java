@@ -233,12 +233,17 @@ final class SegmentCache {
   /** Frees a merged segment once half of its batches have expired. The others are merged again. */
   private void evictSparseGroup(long groupIndex) {
     MergedBatches group = groups.get(groupIndex);
-    if (group != null
-        && 2 * Arrays.stream(group.keys).filter(liveBatches::contains).count()
-            <= group.keys.length) {
+    if (group != null && isSparse(group, groupIndex)) {
       releaseCached(groups.remove(groupIndex).segment);
       streamLiveKeys(groupIndex).forEach(missingBatches::add);
     }
+  }
+
+  /** A group without small batches stays, or each commit would read all such groups again. */
+  private boolean isSparse(MergedBatches group, long groupIndex) {
+    return group.keys.length == 0
+        ? streamLiveKeys(groupIndex).findAny().isEmpty()
+        : 2 * Arrays.stream(group.keys).filter(liveBatches::contains).count() <= group.keys.length;
   }
 
   private void evictSegment(long key) {

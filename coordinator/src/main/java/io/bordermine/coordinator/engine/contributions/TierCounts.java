@@ -299,15 +299,15 @@ public final class TierCounts {
     recordChange();
   }
 
-  /** Replaces the start of a site's vector by an equivalent one. */
-  public void replaceVectorPrefix(Site site, SiteVector prefix, SiteVector replacement) {
+  /** Replaces a range of a site's vector by an equivalent one. */
+  public void replaceVectorRange(Site site, SiteVector range, SiteVector replacement) {
     contributions.computeIfPresent(
         site,
         (_, old) ->
             new Contribution(
                 old.state(),
                 old.position(),
-                old.vector().replacePrefix(prefix, replacement),
+                old.vector().replaceRange(range, replacement),
                 old.otherChain()));
   }
 

@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Lists the vectors and forecasts of one group of sites, without visiting the other sites. */
 final class LiveValues {
@@ -29,9 +31,17 @@ final class LiveValues {
    * A value in the log, and the task that writes it again as one record.
    *
    * @param byteCount the estimated length of that record
+   * @param tailRewriter merges only the {@linkplain SiteVector#selectTail tail}
    */
   public record Value(
-      SiteVector records, long byteCount, Supplier<CompletableFuture<?>> rewriter) {}
+      SiteVector records,
+      long byteCount,
+      Supplier<CompletableFuture<?>> rewriter,
+      Supplier<CompletableFuture<?>> tailRewriter) {
+    Value limitToTail() {
+      return new Value(records, byteCount, tailRewriter, tailRewriter);
+    }
+  }
 
   private record Partition(long structureRevision, Map<Integer, List<Site>> sitesByGroup) {}
 
@@ -61,7 +71,9 @@ final class LiveValues {
         if (!vectors.isReadable(contribution.vector())) {
           repair.addLostVector(tier, site);
         } else if (!contribution.vector().isEmpty()) {
-          values.add(describeValue(tier, contribution.vector(), () -> mergeVector(writer, site)));
+          values.add(
+              describeValue(
+                  tier, contribution.vector(), selector -> mergeVector(writer, site, selector)));
         }
         vectors
             .findForecast(tier.getId(), site)
@@ -69,7 +81,7 @@ final class LiveValues {
             .ifPresent(forecast ->
                 values.add(
                     describeValue(
-                        tier, forecast.getChanges(), () -> vectors.moveForecast(forecast))));
+                        tier, forecast.getChanges(), _ -> vectors.moveForecast(forecast))));
       }
     }
     return values;
@@ -91,21 +103,25 @@ final class LiveValues {
 
   /** The replies of a tier in construction have no counts in common, so they merge to their sum. */
   private static Value describeValue(
-      PersistentTier tier, SiteVector vector, Supplier<CompletableFuture<?>> rewriter) {
+      PersistentTier tier,
+      SiteVector vector,
+      Function<UnaryOperator<SiteVector>, CompletableFuture<?>> rewriter) {
     return new Value(
         vector,
         tier.isServing() ? vector.largestChunk().countBytes() : vector.countBytes(),
-        rewriter);
+        () -> rewriter.apply(UnaryOperator.identity()),
+        () -> rewriter.apply(SiteVector::selectTail));
   }
 
-  private CompletableFuture<Void> mergeVector(CheckpointWriter writer, Site site) {
+  private CompletableFuture<Void> mergeVector(
+      CheckpointWriter writer, Site site, UnaryOperator<SiteVector> selector) {
     PersistentTier tier = writer.getTier();
     Contribution contribution = tier.getCounts().getContributions().get(site);
     if (contribution == null || contribution.vector().isEmpty() || !writers.contains(writer)) {
       return CompletableFuture.completedFuture(null);
     }
     return vectors
-        .mergePrefix(contribution.vector())
+        .mergePrefix(selector.apply(contribution.vector()))
         .thenComposeAsync(
             merged ->
                 writers.contains(writer)

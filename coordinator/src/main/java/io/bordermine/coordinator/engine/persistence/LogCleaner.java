@@ -142,6 +142,7 @@ final class LogCleaner {
         addGroup(round, group).stream()
             .filter(value ->
                 mayRewrite && value.records().chunks().size() > context.tuning().maxChunkCount())
+            .map(Value::limitToTail)
             .forEach(round.rewrites::add);
       }
     }

@@ -77,7 +77,7 @@ final class VectorRepair {
           entry
               .tier()
               .getCounts()
-              .replaceVectorPrefix(entry.site(), contribution.vector(), SiteVector.UNKNOWN);
+              .replaceVectorRange(entry.site(), contribution.vector(), SiteVector.UNKNOWN);
         }
         if (mayFetch(entry, contribution)) {
           fetchVector(entry, contribution);
@@ -106,7 +106,7 @@ final class VectorRepair {
             new Call.Handler() {
               @Override
               public void onReply(Reply reply, List<Site> sites) {
-                replacePrefix(entry, SiteVector.UNKNOWN, vectors.saveReport(entry.site(), reply));
+                replaceRange(entry, SiteVector.UNKNOWN, vectors.saveReport(entry.site(), reply));
               }
 
               @Override
@@ -120,18 +120,18 @@ final class VectorRepair {
     call.start();
   }
 
-  /** Saves {@code report}, and puts it in place of {@code prefix} once it is on the disk. */
+  /** Saves {@code report}, and puts it in place of {@code range} once it is on the disk. */
   CompletableFuture<Void> replaceVector(
-      PersistentTier tier, Site site, SiteVector prefix, Reply report) {
+      PersistentTier tier, Site site, SiteVector range, Reply report) {
     SiteVector saved = vectors.saveReport(site, report);
     return vectors
         .awaitWrites()
-        .thenRunAsync(() -> replacePrefix(new Entry(tier, site), prefix, saved), context.loop());
+        .thenRunAsync(() -> replaceRange(new Entry(tier, site), range, saved), context.loop());
   }
 
-  private void replacePrefix(Entry entry, SiteVector prefix, SiteVector replacement) {
+  private void replaceRange(Entry entry, SiteVector range, SiteVector replacement) {
     if (vectors.isReadable(replacement) && entry.findContribution().isPresent()) {
-      entry.tier().getCounts().replaceVectorPrefix(entry.site(), prefix, replacement);
+      entry.tier().getCounts().replaceVectorRange(entry.site(), range, replacement);
       vectors.saveHeader(
           VectorStore.createHeader(entry.tier().getId())
               .setContribution(

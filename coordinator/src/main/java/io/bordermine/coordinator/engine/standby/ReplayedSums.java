@@ -165,7 +165,7 @@ public final class ReplayedSums {
   CompletableFuture<Void> loadPlans(
       SiteVector chain, List<StoredChunks> otherChains, Set<Long> usedIds) {
     SiteVector unread =
-        loadedChain.isEmpty() ? chain : chain.replacePrefix(loadedChain, SiteVector.EMPTY);
+        loadedChain.isEmpty() ? chain : chain.replaceRange(loadedChain, SiteVector.EMPTY);
     PlanChain.Builder suffix = PlanChain.newBuilder();
     return Futures.runForEach(
             unread.chunks(),

@@ -17,6 +17,9 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChu
   /** The vector of a site whose replies are in a tier's sums, but are not stored. */
   public static final SiteVector UNKNOWN = of(List.of(Chunk.UNKNOWN));
 
+  /** A longer tail would add too much to the log's live bytes. */
+  private static final int MAX_TAIL_DIVISOR = 4;
+
   public static SiteVector of(List<Chunk> chunks) {
     return new SiteVector(
         List.copyOf(chunks),
@@ -78,11 +81,24 @@ public record SiteVector(List<Chunk> chunks, long oldestOffset, Chunk largestChu
         selectLarger(largestChunk, suffix.largestChunk));
   }
 
-  /** Returns this vector with {@code replacement} instead of {@code prefix}, if it begins so. */
-  public SiteVector replacePrefix(SiteVector prefix, SiteVector replacement) {
-    int length = prefix.chunks.size();
-    return length <= chunks.size() && chunks.subList(0, length).equals(prefix.chunks)
-        ? replacement.append(of(chunks.subList(length, chunks.size())))
+  /** Returns this vector with {@code replacement} instead of {@code range}, if it contains that. */
+  public SiteVector replaceRange(SiteVector range, SiteVector replacement) {
+    int start = Collections.indexOfSubList(chunks, range.chunks);
+    return start < 0
+        ? this
+        : of(chunks.subList(0, start))
+            .append(replacement)
+            .append(of(chunks.subList(start + range.chunks.size(), chunks.size())));
+  }
+
+  /**
+   * Returns the chunks after the first if they are small beside it, or else all. Merging them
+   * shortens the vector at the cost of its recent replies alone.
+   */
+  public SiteVector selectTail() {
+    long firstBytes = chunks.getFirst().countBytes();
+    return chunks.size() > 2 && MAX_TAIL_DIVISOR * (countBytes() - firstBytes) < firstBytes
+        ? of(chunks.subList(1, chunks.size()))
         : this;
   }
 }

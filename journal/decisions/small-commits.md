@@ -1,0 +1,23 @@
+# Commits of ten baskets
+
+## Problem
+
+Tills commit a few baskets every second, but all measurements had commits of ten minutes. A refresh of ten baskets should cost ten baskets' work.
+
+## Three passes that did not follow the change
+
+`TierBenchmark` now refreshes after commits of ten baskets, at one site of 7.5M baskets.
+
+| Pass | Cause | Change |
+|---|---|---|
+| Each refresh visited all pages of the counters five times | The memory budget asks for their size | `PagedCounters` keeps it |
+| After each commit, the site visited all batches of its window | A group of 256 sequences without small batches counted as half expired, so it was evicted and loaded again | Such a group stays while it has a live batch |
+| The leader's cleaner merged a whole vector after every 256 replies, which at 600 commits a second is 2.3 deep vectors a second | The limit on chunks ignored their size | A tail of less than a quarter of the first chunk is merged by itself |
+
+The third change is not measured in a cluster. In `SiteVectorTest`'s model of 5,000 replies of 1.5 KB on a vector of 9 MB, merges read a third as much or less.
+
+## What remains
+
+- A change of the quota visits all explicit candidates. At the real rate that happens about once a day for the deep tier.
+- A count allocates a few arrays with an element for each item.
+- Merging a tail still adds it up in pages that span the plan, once for 256 replies.
