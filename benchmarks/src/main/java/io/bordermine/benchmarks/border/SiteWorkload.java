@@ -4,6 +4,7 @@ import static io.bordermine.workload.generator.Chain.WINDOW_INTERVALS;
 
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.PlanChain;
@@ -83,7 +84,7 @@ final class SiteWorkload {
       deltas.add(delta);
       Reply reply = sample.expandPlan(delta).reply();
       List<String> names =
-          reply.getItemExcessesMap().entrySet().stream()
+          ItemExcessCodec.decode(reply).entrySet().stream()
               .filter(entry -> entry.getValue() >= pollExcess)
               .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
               .map(Map.Entry::getKey)

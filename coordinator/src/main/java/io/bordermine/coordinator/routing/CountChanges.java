@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.routing;
 
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.util.Map;
@@ -12,14 +13,14 @@ public record CountChanges(
     return new CountChanges(
         VectorCodec.decode(reply.getCounts()),
         VectorCodec.decode(reply.getExcesses()),
-        reply.getItemExcessesMap());
+        ItemExcessCodec.decode(reply));
   }
 
   public Reply.Builder encode() {
     return Reply.newBuilder()
         .setCounts(VectorCodec.encode(counts))
         .setExcesses(VectorCodec.encode(excesses))
-        .putAllItemExcesses(itemExcesses);
+        .addAllItemExcesses(ItemExcessCodec.encode(itemExcesses));
   }
 
   /** Adds {@code sign} times {@code added} to {@code sums}, and removes the sums that become 0. */

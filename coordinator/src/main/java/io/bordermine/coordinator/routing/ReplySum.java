@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.routing;
 
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ public final class ReplySum {
   private void addChanges(Reply reply) {
     VectorCodec.decodeInParts(reply.getCounts(), this::addCounts);
     synchronized (this) {
-      CountChanges.addItemExcesses(reply.getItemExcessesMap(), 1, itemExcesses);
+      CountChanges.addItemExcesses(ItemExcessCodec.decode(reply), 1, itemExcesses);
     }
     SparseVector sum = VectorCodec.decode(reply.getExcesses());
     for (SparseVector other; (other = storeOrTake(sum)) != null; ) {

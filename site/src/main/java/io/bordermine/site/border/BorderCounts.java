@@ -12,6 +12,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.stream.IntStream;
 
 /**
@@ -288,6 +289,17 @@ final class BorderCounts {
         tracked.subtract(base.tracked),
         explicit.subtractExcesses(quota, base.explicit, base.quota),
         untrackedItems.subtractExcesses(quota, base.untrackedItems, base.quota));
+  }
+
+  /**
+   * Returns the counts and excesses that {@code base} lacks. It must have the same baskets and
+   * quota, so that no others have changed, except by a poll.
+   */
+  Report reportAdditions(BorderCounts base) {
+    return new Report(
+        tracked.subtract(base.tracked),
+        explicit.findAddedExcesses(quota, base.explicit),
+        Collections.emptySortedMap());
   }
 
   void writeTo(DataOutput output) throws IOException {

@@ -120,6 +120,23 @@ final class CandidateTable {
     return differences.build();
   }
 
+  /** Returns the excesses under {@code quota} of the keys that {@code base} lacks. */
+  SparseVector findAddedExcesses(long quota, CandidateTable base) {
+    VectorBuilder excesses = new VectorBuilder();
+    int[] starts = new int[BLOCK_ROWS + 1];
+    int[] baseStarts = new int[BLOCK_ROWS + 1];
+    for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
+      Block block = blocks[blockIndex];
+      Block baseBlock = base.getBlock(blockIndex);
+      if (block.size() > 0 && !block.hasSameKeys(baseBlock)) {
+        block.offsets.readAll(starts);
+        baseBlock.offsets.readAll(baseStarts);
+        block.listAddedExcesses(blockIndex, quota, starts, baseBlock, baseStarts, excesses);
+      }
+    }
+    return excesses.build();
+  }
+
   /**
    * Subtracts the counts of {@code decreases}, and appends the keys that it lacks to {@code
    * missingKeys}. Returns the change of the excesses under {@code quota}.
@@ -215,9 +232,12 @@ final class CandidateTable {
     }
 
     int findOffset(long key) {
-      int end = offsets.get(getRow(key) + 1);
-      int item = Plan.getKeyItem(key);
-      int offset = items.findLowerBound(offsets.get(getRow(key)), end, item);
+      return findOffset(
+          offsets.get(getRow(key)), offsets.get(getRow(key) + 1), Plan.getKeyItem(key));
+    }
+
+    private int findOffset(int start, int end, int item) {
+      int offset = items.findLowerBound(start, end, item);
       return offset == end || items.get(offset) != item ? ABSENT : offset;
     }
 
@@ -299,9 +319,54 @@ final class CandidateTable {
     }
 
     boolean hasSameBytes(Block other) {
-      return counts.hasSameBytes(other.counts)
-          && items.hasSameBytes(other.items)
-          && offsets.hasSameBytes(other.offsets);
+      return counts.hasSameBytes(other.counts) && hasSameKeys(other);
+    }
+
+    boolean hasSameKeys(Block other) {
+      return offsets.hasSameBytes(other.offsets) && items.hasSameBytes(other.items);
+    }
+
+    /**
+     * Takes the offsets of both blocks. Most rows are short, so it handles runs of them at once.
+     */
+    void listAddedExcesses(
+        int blockIndex,
+        long quota,
+        int[] starts,
+        Block base,
+        int[] baseStarts,
+        VectorBuilder excesses) {
+      for (int row = 0, endRow; row < BLOCK_ROWS; row = endRow) {
+        int distance = starts[row] - baseStarts[row];
+        endRow = row;
+        while (endRow < BLOCK_ROWS && starts[endRow + 1] - baseStarts[endRow + 1] == distance) {
+          endRow++;
+        }
+        if (endRow > row
+            && items.hasSameRange(
+                starts[row], starts[endRow], base.items, baseStarts[row], baseStarts[endRow])) {
+          continue;
+        }
+        endRow = Math.max(endRow, row + 1);
+        while (endRow < BLOCK_ROWS && baseStarts[endRow + 1] == baseStarts[endRow]) {
+          endRow++;
+        }
+        int end = starts[endRow];
+        for (int offset = counts.findAbove(starts[row], end, quota);
+            offset < end;
+            offset = counts.findAbove(offset + 1, end, quota)) {
+          while (starts[row + 1] <= offset) {
+            row++;
+          }
+          int item = items.get(offset);
+          if (baseStarts[row] == baseStarts[row + 1]
+              || base.findOffset(baseStarts[row], baseStarts[row + 1], item) == ABSENT) {
+            excesses.add(
+                Plan.createKey(blockIndex * BLOCK_ROWS + row, item),
+                Plan.computeExcess(counts.get(offset), quota));
+          }
+        }
+      }
     }
 
     /** Merges the rows of two blocks. A key that one of them lacks has no excess there. */

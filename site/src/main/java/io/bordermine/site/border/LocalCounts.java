@@ -554,8 +554,11 @@ final class LocalCounts {
 
   /** Returns the reply to an advance from {@code base}, or from the empty plan if it is null. */
   Report reportAdvance(@Nullable LocalCounts base) {
-    return base == null
-        ? counts.subtractReport(new BorderCounts(0, window.getDictionary()))
+    if (base == null) {
+      return counts.subtractReport(new BorderCounts(0, window.getDictionary()));
+    }
+    return base.position.equals(position) && base.counts.getQuota() == counts.getQuota()
+        ? counts.reportAdditions(base.counts)
         : counts.subtractReport(base.counts).add(reportPolledExcesses(base.getPlan()));
   }
 

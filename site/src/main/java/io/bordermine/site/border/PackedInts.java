@@ -65,6 +65,13 @@ final class PackedInts {
     };
   }
 
+  /** Fills {@code target}, which has this size. */
+  void readAll(int[] target) {
+    for (int index = 0; index < target.length; index++) {
+      target[index] = get(index);
+    }
+  }
+
   void set(int index, int value) {
     if (value < 0) {
       throw new IllegalStateException("element %d would be %d".formatted(index, value));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.JoinCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
@@ -148,7 +149,7 @@ final class TaskRunner {
         .addRanges(range)
         .setCounts(VectorCodec.encode(report.counts()))
         .setExcesses(VectorCodec.encode(report.excesses()))
-        .putAllItemExcesses(report.itemExcesses());
+        .addAllItemExcesses(ItemExcessCodec.encode(report.itemExcesses()));
   }
 
   void close() {

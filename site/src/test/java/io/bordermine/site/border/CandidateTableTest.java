@@ -51,6 +51,9 @@ final class CandidateTableTest {
               - Plan.computeExcess(baseCounts.getOrDefault(key, 0L), baseQuota));
       differences.values().removeIf(difference -> difference == 0);
       assertEquals(differences, convertToMap(table.subtractExcesses(quota, base, baseQuota)));
+      added.replaceAll((_, count) -> Plan.computeExcess(count, quota));
+      added.values().removeIf(excess -> excess == 0);
+      assertEquals(added, convertToMap(table.findAddedExcesses(quota, base)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.bordermine.site.border;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ record ReferenceReport(
     return new ReferenceReport(
         toMap(VectorCodec.decode(reply.getCounts())),
         toMap(VectorCodec.decode(reply.getExcesses())),
-        new TreeMap<>(reply.getItemExcessesMap()));
+        new TreeMap<>(ItemExcessCodec.decode(reply)));
   }
 
   private static Map<Long, Long> toMap(SparseVector vector) {

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.DenseDecrements;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /**
@@ -36,7 +38,7 @@ public final class CountSums {
   private CountSums(Totals totals, ExcessTable excesses, Map<String, Long> itemExcesses) {
     this.totals = totals;
     this.excesses = excesses;
-    this.itemExcesses = new HashMap<>(itemExcesses);
+    this.itemExcesses = new ConcurrentHashMap<>(itemExcesses);
   }
 
   public CountSums copy() {
@@ -68,14 +70,8 @@ public final class CountSums {
   public void add(CountChanges changes, int sign) {
     totals.addVector(changes.counts(), sign);
     excesses.add(changes.excesses(), sign);
-    addItemExcesses(changes.itemExcesses(), sign);
+    CountChanges.addItemExcesses(changes.itemExcesses(), sign, itemExcesses);
     checkSize();
-  }
-
-  private void addItemExcesses(Map<String, Long> added, int sign) {
-    synchronized (itemExcesses) {
-      CountChanges.addItemExcesses(added, sign, itemExcesses);
-    }
   }
 
   /** Adds the changes in {@code reply}, without expanding them in memory. */
@@ -97,7 +93,7 @@ public final class CountSums {
           excesses.add(part, 1);
           checkSize();
         });
-    addItemExcesses(reply.getItemExcessesMap(), 1);
+    CountChanges.addItemExcesses(ItemExcessCodec.decode(reply), 1, itemExcesses);
   }
 
   /** Applies the reply with which a site has moved from version {@code base} to {@code target}. */

@@ -260,7 +260,7 @@ public final class Growth {
           // The sites count a new item's itemsets in their newest batches, which delays no refresh.
           boolean skipsPreparation =
               strategy.skipsPreparation()
-                  ? isUsualSize(step.delta())
+                  ? isUsualSize(step.delta()) || strategy.expectsFit()
                   : isUsualSize(delta)
                       && plan.getPlan().size() <= goal.siteCapacity()
                       && NewItemPrediction.hasOnlyRisingItemsets(plan.getPlan(), delta, trend);
@@ -313,13 +313,13 @@ public final class Growth {
                   prediction -> takeStep(prediction::delta, NO_ESTIMATES),
                   () -> prepareStep(() -> quota)));
     } else if (strategy.samples()) {
-      sampleStep(predicted);
+      sampleStep(predicted, strategy);
     } else {
       prepareStep(() -> quota);
     }
   }
 
-  private void sampleStep(Prediction.Goal predicted) {
+  private void sampleStep(Prediction.Goal predicted, StepStrategy strategy) {
     Speculation speculation =
         new Speculation(
             context,
@@ -334,7 +334,13 @@ public final class Growth {
         result ->
             result.ifPresentOrElse(
                 prediction -> takeStep(prediction::delta, prediction.supports()),
-                () -> prepareStep(predicted::quota)));
+                () -> {
+                  if (strategy.expectsFit()) {
+                    takeStep(predicted::quota, NO_ESTIMATES);
+                  } else {
+                    prepareStep(predicted::quota);
+                  }
+                }));
   }
 
   private void takeStep(Supplier<PlanDelta> planner, float[] estimates) {

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.policy;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
+import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountMemoryException;
 import io.bordermine.core.ErrorCode;
@@ -45,6 +46,9 @@ public final class TierPolicy {
 
   /** From this count in the window on, rounding hardly changes the support in a part of it. */
   private static final int MIN_UNROUNDED_COUNT = 5000;
+
+  /** A curve with fewer itemsets than a large plan divided by this says little about a lowering. */
+  private static final int MIN_CURVE_DIVISOR = 40;
 
   private final List<TierView> tiers;
   private final ClusterView cluster;
@@ -121,6 +125,21 @@ public final class TierPolicy {
   public static boolean expectsRefusal(
       List<TierView> tiers, Demand demand, ClusterView cluster, EngineSettings settings) {
     return new RefusalPolicy(tiers, cluster, settings).predictSizeFailure(demand).isPresent();
+  }
+
+  /** Returns whether even a high estimate of the result at {@code support} is within the limit. */
+  public static boolean expectsFit(
+      List<TierView> tiers, SearchSpace space, double support, EngineSettings settings) {
+    return findDeepestTier(tiers, space)
+        .flatMap(TierView::findCurrentStatistics)
+        .map(TierStatistics::curve)
+        .filter(curve ->
+            curve.getProvenSize(curve.getLowestCompleteCount())
+                >= settings.tuning().largePlanSize() / MIN_CURVE_DIVISOR)
+        .filter(curve ->
+            curve.estimateMaxSize(Floor.toCount(support, curve.getBasketCount()))
+                <= settings.maxResultItemsets())
+        .isPresent();
   }
 
   /** Returns the deepest current tier of a wider space that has all itemsets of {@code space}. */

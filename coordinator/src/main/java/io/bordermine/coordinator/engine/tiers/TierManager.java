@@ -623,7 +623,8 @@ public final class TierManager {
                   : Optional.empty(),
           // A restricted search has few levels, or few baskets to scan.
           isNew && !space.isRestricted(),
-          true);
+          true,
+          isNew && TierPolicy.expectsFit(views, space, tier.getSupport(), context.settings()));
     }
   }
 }

@@ -132,6 +132,16 @@ class TierPolicyTest {
   }
 
   @Test
+  void buildIsExpectedToFitOnlyOnEvidence() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.005);
+    assertFalse(TierPolicy.expectsFit(tiers, SearchSpace.DEFAULT, 0.0005, SETTINGS));
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    assertTrue(TierPolicy.expectsFit(tiers, SearchSpace.DEFAULT, 0.00005, SETTINGS));
+    assertFalse(TierPolicy.expectsFit(tiers, SearchSpace.DEFAULT, 0.00002, SETTINGS));
+    assertFalse(TierPolicy.expectsFit(tiers, createSiteSpace(0), 0.00005, SETTINGS));
+  }
+
+  @Test
   void largeTierIsForkedSoThatItsQueriesDoNotWait() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
     assertEquals(0.00004, getForkSupport(decideActions("0.004%")), 1e-9);
