@@ -166,3 +166,15 @@ def test_commands_write_arrow(answer: Answer, cluster_directory: Path, tmp_path:
     rows = pyarrow.ipc.open_stream(output.read_bytes()).read_all()["items"].to_pylist()
     assert set(itertools.chain(*rows)) == set(ITEMS[:3])
     assert len(rows) == sum(count >= 14 for count in answer.to_arrow()["count"].to_pylist())
+
+
+def test_command_ranks_a_large_tree_like_the_server(
+    client: Client, cluster_directory: Path
+) -> None:
+    items = [f"item {index}" for index in range(19)]
+    client.insert_baskets([items, items[:9]], site="site-000", batch_id=uuid.uuid4().hex)
+    query = (ROOT / "bin/bordermine", "query", "--min-count=1", "--cluster", cluster_directory)
+    # With a limit, the server sorts and formats the rows.
+    expected = run_command(*query, "--format=csv", f"--limit={2**19}").splitlines()
+    assert len(expected) == 2**19
+    assert run_command(*query, "--format=csv").splitlines() == expected

@@ -328,13 +328,19 @@ public final class BordermineClient implements AutoCloseable {
    */
   public <T> T downloadWholeResult(
       String resultId, ResponseReader<T> treeReader, ResponseReader<T> ndjsonReader) {
+    return findTree(resultId, treeReader)
+        .orElseGet(() -> downloadResult(resultId, Map.of("format", "ndjson"), ndjsonReader));
+  }
+
+  /** Returns what {@code reader} makes of a result's tree, or nothing if it has none. */
+  public <T> Optional<T> findTree(String resultId, ResponseReader<T> reader) {
     try {
-      return downloadResult(resultId, Map.of("format", "tree"), treeReader);
+      return Optional.of(downloadResult(resultId, Map.of("format", "tree"), reader));
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT && e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
         throw e;
       }
-      return downloadResult(resultId, Map.of("format", "ndjson"), ndjsonReader);
+      return Optional.empty();
     }
   }
 

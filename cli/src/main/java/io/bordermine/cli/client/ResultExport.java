@@ -2,13 +2,18 @@ package io.bordermine.cli.client;
 
 import io.bordermine.cli.options.MixedValues;
 import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.cli.options.OutputOptions.ResultWriter;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.TreeParser;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.export.OutputFormat;
+import io.bordermine.export.ResultColumns;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -17,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -32,6 +38,9 @@ import tools.jackson.databind.JsonNode;
 final class ResultExport {
   private static final int TERMINAL_ROW_COUNT = 30;
   private static final int BLOCK_BYTES = 1 << 20;
+
+  /** The coordinator formats fewer rows sooner than a new JVM does. */
+  private static final int MIN_TREE_ROW_COUNT = 500_000;
 
   @Option(
       names = "--limit",
@@ -148,7 +157,7 @@ final class ResultExport {
     fields.put("heartbeats", true);
     var progress = new ProgressPrinter(System.err, System::nanoTime);
     try (BordermineClient client = connection.createClient().withProgressListener(progress)) {
-      Supplier<List<byte[]>> queryAndDownload =
+      Supplier<ResultWriter> queryAndDownload =
           () ->
               downloadAndSave(
                   client,
@@ -157,7 +166,7 @@ final class ResultExport {
                   downloadFields,
                   false);
       try {
-        writeBlocks(
+        output.writeOutput(
             BordermineClient.repeatIfExpired(() -> {
               try {
                 return queryAndDownload.get();
@@ -174,7 +183,8 @@ final class ResultExport {
         if (approximateAllowed
             && lastAnswer != null
             && (e.getCode() == ErrorCode.TIMEOUT || e.getCode() == ErrorCode.SITE_UNREACHABLE)) {
-          writeBlocks(downloadAndSave(client, lastAnswer.resultId(), type, downloadFields, true));
+          output.writeOutput(
+              downloadAndSave(client, lastAnswer.resultId(), type, downloadFields, true));
         }
         throw e;
       }
@@ -262,17 +272,17 @@ final class ResultExport {
    * @param queryFailed whether the command fails in any case, so that it must replace no saved
    *     result
    */
-  private List<byte[]> downloadAndSave(
+  private ResultWriter downloadAndSave(
       BordermineClient client,
       String resultId,
       RowType type,
       Map<String, Object> parameters,
       boolean queryFailed) {
-    List<byte[]> blocks = downloadResult(client, resultId, type, parameters);
+    ResultWriter rows = downloadResult(client, resultId, type, parameters);
     if (saveName == null) {
-      return blocks;
+      return rows;
     }
-    output.checkOutput(createWriter(blocks));
+    output.checkOutput(rows);
     JsonNode saved;
     try {
       saved =
@@ -284,18 +294,18 @@ final class ResultExport {
       }
       System.err.println(
           "not saved: the bounds of a failed query do not replace '" + saveName + "'");
-      return blocks;
+      return rows;
     }
     System.err.println("saved as '" + saveName + "'");
     if (!output.hasMetadata()) {
-      return blocks;
+      return rows;
     }
     // The metadata names the saved result. The heap need not hold both downloads.
-    blocks.clear();
+    rows = null;
     return downloadResult(client, saved.path("resultId").asString(), type, parameters);
   }
 
-  private List<byte[]> downloadResult(
+  private ResultWriter downloadResult(
       BordermineClient client, String resultId, RowType type, Map<String, Object> parameters) {
     Map<String, Object> allParameters = new HashMap<>(parameters);
     allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
@@ -315,10 +325,14 @@ final class ResultExport {
         && output.getFormat() != OutputFormat.TREE
         && !parameters.containsKey("sort")
         && !parameters.containsKey("order")) {
+      Optional<ResultWriter> expanded = downloadTree(client, resultId, allParameters);
+      if (expanded.isPresent()) {
+        return expanded.get();
+      }
       Map<String, Object> ranked = new HashMap<>(allParameters);
       ranked.put("sort", "rank");
       try {
-        return downloadBlocks(client, path, ranked);
+        return downloadFile(client, path, ranked);
       } catch (BordermineException e) {
         // Sorting needs the whole result in the coordinator's heap, and the stored order does not.
         if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
@@ -329,16 +343,40 @@ final class ResultExport {
     if (type == RowType.RULES && reportedExact) {
       return downloadExactRules(client, path, allParameters);
     }
-    return downloadBlocks(client, path, allParameters);
+    return downloadFile(client, path, allParameters);
+  }
+
+  /** Sorts and formats a large whole result here, unless {@code parameters} need the server. */
+  private Optional<ResultWriter> downloadTree(
+      BordermineClient client, String resultId, Map<String, Object> parameters) {
+    QueryAnswer answer = lastAnswer;
+    boolean hasOptions =
+        parameters.entrySet().stream()
+            .anyMatch(field ->
+                !field.getKey().equals("format") && !Boolean.FALSE.equals(field.getValue()));
+    if (hasOptions || answer == null || answer.itemsetCount() < MIN_TREE_ROW_COUNT) {
+      return Optional.empty();
+    }
+    return client
+        .findTree(resultId, TreeParser::parseTree)
+        .map(table -> {
+          ItemsetTable ranked =
+              new FrequentItemsets(table, answer.basketCount(), answer.minCount())
+                  .selectAll()
+                  .keepTop(Integer.MAX_VALUE)
+                  .toTable();
+          var columns = ResultColumns.ofItemsets(ranked, answer.basketCount(), null);
+          return stream -> output.getFormat().write(columns, stream);
+        });
   }
 
   /** The rules of an exact result are intervals if a site cannot count their subsets. */
-  private List<byte[]> downloadExactRules(
+  private ResultWriter downloadExactRules(
       BordermineClient client, String path, Map<String, Object> parameters) {
     Map<String, Object> exactParameters = new HashMap<>(parameters);
     exactParameters.put("exactOnly", true);
     try {
-      return downloadBlocks(client, path, exactParameters);
+      return downloadFile(client, path, exactParameters);
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.SITE_UNREACHABLE) {
         throw e;
@@ -349,7 +387,7 @@ final class ResultExport {
       if (!stopWhenConverged && !allowLag.equalsIgnoreCase("unreachable")) {
         throw e;
       }
-      return downloadBlocks(client, path, parameters);
+      return downloadFile(client, path, parameters);
     }
   }
 
@@ -360,11 +398,9 @@ final class ResultExport {
         ApiRequest.createPost(path, parameters), ResultExport::readBlocks);
   }
 
-  private void writeBlocks(List<byte[]> blocks) {
-    output.writeOutput(createWriter(blocks));
-  }
-
-  private static OutputOptions.ResultWriter createWriter(List<byte[]> blocks) {
+  private static ResultWriter downloadFile(
+      BordermineClient client, String path, Map<String, Object> parameters) {
+    List<byte[]> blocks = downloadBlocks(client, path, parameters);
     return stream -> {
       for (byte[] block : blocks) {
         stream.write(block);

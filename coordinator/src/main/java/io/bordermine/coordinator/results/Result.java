@@ -11,6 +11,7 @@ import io.bordermine.core.analysis.ItemsetKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +135,7 @@ public record Result(
   }
 
   /** Reads all listed itemsets onto the heap. */
-  public FrequentItemsets readItemsets() {
+  public FrequentItemsets readItemsets(Executor executor) {
     // A superset disproves maximality only if it is frequent at the highest basket count too.
     long maxBaskets = basketCountBounds.upperBound();
     long highestMinCount =
@@ -142,7 +143,7 @@ public record Result(
             ? minCount
             : (long) Math.ceil((double) minCount * maxBaskets / Math.max(1, basketCount));
     return new FrequentItemsets(
-        rows.readTable(),
+        rows.readTable(executor),
         basketCountBounds,
         highestMinCount,
         unlistedUpperBound,

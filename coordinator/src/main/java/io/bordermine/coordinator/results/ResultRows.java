@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -103,5 +104,22 @@ public record ResultRows(
   /** Reads all rows onto the heap. */
   public ItemsetTable readTable() {
     return Tables.joinBlocks(itemNames, getRowCount(), !exact, this);
+  }
+
+  /** Does the same, and finds the items of a snapshot's rows on {@code executor}. */
+  ItemsetTable readTable(Executor executor) {
+    if (prefix == null) {
+      return readTable();
+    }
+    List<RowBlock> blocks = blocks();
+    return Tables.joinBlocks(
+        itemNames,
+        getRowCount(),
+        !exact,
+        Pipeline.runInOrder(
+            blocks.size(),
+            index ->
+                CompletableFuture.supplyAsync(
+                    () -> adjustCounts(blocks.get(index).readRows(itemNames, !exact)), executor)));
   }
 }

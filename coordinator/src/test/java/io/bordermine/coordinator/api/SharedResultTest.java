@@ -10,6 +10,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.export.OutputFormat;
@@ -18,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +106,29 @@ class SharedResultTest {
           assertArrayEquals(
               expected.toByteArray(), body.readAllBytes(), format + " in step " + step);
         }
+      }
+    }
+  }
+
+  @Test
+  void everyPageByRankEqualsThatOfACompleteSort() throws Exception {
+    // The names descend with the plan index, so the stored order of ties is not that of rank.
+    List<String> names = PLAN.getItemNames().reversed();
+    Plan plan = Plan.EMPTY.extend(new PlanDelta(0, names, new long[0], new int[0]));
+    for (int distinctCount : List.of(1, 3, 1000)) {
+      long[] counts = random.longs(plan.size(), 1, 1 + distinctCount).toArray();
+      ItemsetListing listing = ItemsetListing.ofExact(new CountSnapshot(plan, counts), 1);
+      String result = createResult(listing);
+      var ranked =
+          new FrequentItemsets(listing.toTable(), BASKET_COUNT, 1).selectAll().keepTop(ROW_COUNT);
+      for (int offset : List.of(0, 50, 9000, ROW_COUNT - 20, ROW_COUNT + 1)) {
+        var expected = new ByteArrayOutputStream();
+        OutputFormat.NDJSON.write(
+            ResultColumns.ofItemsets(ranked.getPage(offset, 50).toTable(), BASKET_COUNT, null),
+            expected);
+        var response = api.sendGet(result + "?sort=rank&limit=50&offset=" + offset);
+        assertEquals(expected.toString(StandardCharsets.UTF_8), response.body());
+        assertEquals(List.of("" + ROW_COUNT), response.headers().allValues("X-Total-Count"));
       }
     }
   }

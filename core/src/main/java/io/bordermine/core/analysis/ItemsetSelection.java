@@ -65,8 +65,22 @@ public final class ItemsetSelection {
       end++;
     }
     int[] candidates = copyRows(0, end);
-    IntArrays.quickSort(candidates, this::compareRows);
+    sortRows(candidates);
     return new ItemsetSelection(source, Arrays.copyOf(candidates, Math.min(topK, end)));
+  }
+
+  /** Rows that are in descending order of count need only their ties sorted. */
+  private void sortRows(int[] candidates) {
+    long[] counts = table.counts();
+    for (int start = 0, end = 1; start < candidates.length; end++) {
+      if (end == candidates.length || counts[candidates[end]] < counts[candidates[start]]) {
+        IntArrays.quickSort(candidates, start, end, this::compareRows);
+        start = end;
+      } else if (counts[candidates[end]] > counts[candidates[start]]) {
+        IntArrays.quickSort(candidates, this::compareRows);
+        return;
+      }
+    }
   }
 
   private int compareRows(int first, int second) {

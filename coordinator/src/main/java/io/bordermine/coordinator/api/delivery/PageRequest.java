@@ -82,9 +82,18 @@ public record PageRequest(
 
   /** Returns the matching rows before paging, if {@code result} has stored them in this order. */
   @Nullable ResultRows findStoredMatches(Result result) {
-    if (result.base() != null
-        || !filter.equals(ItemsetFilter.NONE)
-        || !sort.equals(ItemsetSort.RESULT_DEFAULT)) {
+    return sort.equals(ItemsetSort.RESULT_DEFAULT) ? findMatchesByCount(result) : null;
+  }
+
+  /** Does the same for a request by descending rank, whose ties the caller must sort. */
+  @Nullable ResultRows findRankedMatches(Result result) {
+    return sort.equals(new ItemsetSort(ItemsetSort.Key.RANK, SortOrder.DESC))
+        ? findMatchesByCount(result)
+        : null;
+  }
+
+  private @Nullable ResultRows findMatchesByCount(Result result) {
+    if (result.base() != null || !filter.equals(ItemsetFilter.NONE)) {
       return null;
     }
     return result.view().keepsAll() ? result.rows() : result.viewMatches();

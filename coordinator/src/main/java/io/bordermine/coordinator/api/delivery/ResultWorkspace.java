@@ -58,6 +58,8 @@ public final class ResultWorkspace {
   /** A longer page is a download, which is not followed by the next. */
   private static final int MAX_BROWSED_PAGE_ROWS = 1000;
 
+  private static final int MAX_RANKED_ROWS = 1 << 16;
+
   private record OrderKey(
       Result result,
       ItemsetFilter filter,
@@ -228,6 +230,10 @@ public final class ResultWorkspace {
 
     /** Like {@link #readPage}, but sorts all rows once, and keeps their order for further pages. */
     public Page browsePage(Result result, PageRequest request) {
+      Page firstRanks = findFirstRanks(result, request);
+      if (firstRanks != null) {
+        return firstRanks;
+      }
       // The command line prints only the first ranks, which need no complete sort.
       if (request.findStoredMatches(result) != null
           || request.limit() == 0
@@ -245,6 +251,29 @@ public final class ResultWorkspace {
       }
       reserveReply(2 * request.limit(), false);
       return sorted.readPage(result, request, (side, rows) -> side.rows().gatherRows(rows));
+    }
+
+    /**
+     * The order {@code rank} differs from the stored one only in ties, so an early page needs the
+     * rows only up to the end of its last tie. Returns null for any other page.
+     */
+    private @Nullable Page findFirstRanks(Result result, PageRequest request) {
+      ResultRows matches = request.findRankedMatches(result);
+      if (matches == null || request.limit() == 0) {
+        return null;
+      }
+      for (long rowCount = 2 * request.getEndRow(); rowCount <= MAX_RANKED_ROWS; rowCount *= 4) {
+        reserveReply((int) rowCount, matches.exact());
+        ItemsetTable first = getStoredPage(matches, 0, (int) rowCount).readTable();
+        int endRow = (int) request.getEndRow();
+        if (first.getRowCount() < rowCount
+            || first.counts()[first.getRowCount() - 1] < first.counts()[endRow - 1]) {
+          ItemsetSelection ranked = new FrequentItemsets(first, 0, 0).selectAll().keepTop(endRow);
+          ItemsetTable page = ranked.getPage(request.offset(), request.limit()).toTable();
+          return new Page(matches.getRowCount(), 0, List.of(page), null);
+        }
+      }
+      return null;
     }
 
     private Page readFilteredPage(Result result, PageRequest request) {
@@ -372,7 +401,8 @@ public final class ResultWorkspace {
     }
 
     private FrequentItemsets readItemsets(Result result) {
-      return tables.get(result.withView(ResultView.ALL), Result::readItemsets);
+      return tables.get(
+          result.withView(ResultView.ALL), whole -> whole.readItemsets(getExecutor()));
     }
 
     /** Accounts only for the {@code rowCount} rows that remain to be sent. */
