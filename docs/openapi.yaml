@@ -1085,6 +1085,12 @@ components:
         weekdays: {type: array, minItems: 1, items: {enum: [mon, tue, wed, thu, fri, sat, sun]}}
         tags: {type: object, maxProperties: 16, additionalProperties: {type: array, minItems: 1, items: {type: string}}}
         level: {type: string}
+        itemGroups:
+          type: object
+          additionalProperties:
+            type: object
+            required: [level, values]
+            properties: {level: {type: string}, values: {type: array, minItems: 1, items: {type: string}}}
     SiteGroup:
       type: object
       required: [sites]

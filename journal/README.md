@@ -31,6 +31,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Repeating an ingestion without counting twice](decisions/ingest-resumption.md)
 - [Detecting the layout of a file](decisions/input-detection.md)
 - [A strict grammar in place of guessing](decisions/input-grammar.md)
+- [Item groups in a scope](decisions/item-groups-in-scopes.md)
 - [A successor that has already run the leader's code](decisions/warm-successor.md)
 - [A site counts before it joins](decisions/joining-sites.md)
 - [The leader's work follows the change](decisions/leader-work.md)

@@ -228,7 +228,7 @@ function refreshViews() {
 
 /** Returns whether the rows, or their order, depend on the catalog. */
 function dependsOnCatalog() {
-  const fields = ["level", "search", "includeCategory", "excludeCategory"];
+  const fields = ["level", "itemGroups", "search", "includeCategory", "excludeCategory"];
   return fields.some(getValue) || getValue("sort") === "items";
 }
 

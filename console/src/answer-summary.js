@@ -100,7 +100,9 @@ function listFacts(answer, elapsedMs) {
     (base ? [answer, base] : [answer]).map(formatSide).join(" vs ");
   return {
     Scope: describeScope(answer.scope, answer.cut),
-    ...(base && { Baseline: describeScope({ ...base.scope, level: undefined }, base.cut) }),
+    ...(base && {
+      Baseline: describeScope({ ...base.scope, level: undefined, itemGroups: undefined }, base.cut),
+    }),
     [item ? "Other items" : "Itemsets"]: formatCount(answer.itemsetCount),
     Baskets: formatSides((side) => formatInterval(readBasketInterval(side), COUNT)),
     ...([answer, base].some((side) => side?.untaggedBasketCount !== undefined) && {

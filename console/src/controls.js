@@ -55,7 +55,15 @@ const PAGE_INDEPENDENT_FIELDS = ["page", "itemset", "metadata", ...TREND_FIELDS]
 const slider = getInput("slider");
 const getLevel = () => (getValue("saved") ? getScope()?.level : getValue("level") || undefined);
 const getContext = () => ({ level: getLevel(), answer: getSession()?.answer });
-const itemSource = createItemSource(getContext);
+const catalogSource = createItemSource(getContext);
+/** The catalog lacks the item groups of the scope. @type {typeof catalogSource} */
+const itemSource = {
+  ...catalogSource,
+  findMatches: async (text, signal) =>
+    Object.hasOwn(getScope()?.itemGroups ?? {}, text)
+      ? { items: [{ code: text }], matchCount: 1 }
+      : catalogSource.findMatches(text, signal),
+};
 const pickers = [
   ...ITEM_FIELDS.map((name) => new Picker(getField(name), itemSource)),
   ...["includeCategory", "excludeCategory"].map(

@@ -5,9 +5,9 @@ import { InputError } from "./errors.js";
 import { formatCount, formatNames, formatQuantity } from "./format.js";
 import { LABELS } from "./labels.js";
 import { getDefaults, getField, getList, getValue, writeFields } from "./state.js";
-import { describeTags, parseTags } from "./tags.js";
+import { describeItemGroups, describeTags, parseItemGroups, parseTags } from "./tags.js";
 
-/** @typedef {{sites?: string[], siteGroup?: string, fromDate?: string, toDate?: string, weekdays?: string[], tags?: import("./tags.js").Tags, level?: string}} Scope */
+/** @typedef {{sites?: string[], siteGroup?: string, fromDate?: string, toDate?: string, weekdays?: string[], tags?: import("./tags.js").Tags, level?: string, itemGroups?: import("./tags.js").ItemGroups}} Scope */
 
 const CONDITION_FIELDS = ["weekdays", "hours", "tags"];
 export const BASELINE_FIELDS = [
@@ -49,6 +49,7 @@ export function readScope(prefix = "") {
     weekdays: getValue(`${prefix}weekdays`).match(/[^\s,]+/g) ?? undefined,
     tags: parseTags(getValue(`${prefix}tags`), getValue(`${prefix}hours`)),
     level: getValue("level") || undefined,
+    itemGroups: parseItemGroups(getValue("itemGroups")),
   };
 }
 
@@ -58,10 +59,10 @@ export function limitsBaskets({ fromDate, toDate, weekdays, tags }) {
 }
 
 /** Returns the definitions on which the meaning of `scope` depends. @param {Scope} scope */
-export function getScopeDefinitions({ siteGroup, level } = {}) {
+export function getScopeDefinitions({ siteGroup, level, itemGroups } = {}) {
   return [
     directory.siteGroups.find(({ name }) => name === siteGroup),
-    level && directory.catalog.catalogVersion,
+    (level || itemGroups) && directory.catalog.catalogVersion,
   ];
 }
 
@@ -94,7 +95,11 @@ function describeSites({ sites, siteGroup }, cut) {
 /** @param {Scope} scope @param {object} [cut] has a key for each counted site */
 export function describeScope(scope = {}, cut) {
   const level = scope.level ? `, by ${scope.level}` : "";
-  const conditions = [scope.weekdays?.join(" and ") ?? [], describeTags(scope.tags)].flat();
+  const conditions = [
+    scope.weekdays?.join(" and ") ?? [],
+    describeTags(scope.tags),
+    describeItemGroups(scope.itemGroups),
+  ].flat();
   return [describeSites(scope, cut), describeDates(scope), ...conditions].join(", ") + level;
 }
 

@@ -1,8 +1,9 @@
-/** Converts between the tags of a scope and the text of the fields Tags and Hours. */
+/** Converts between a scope and the text of the fields Tags, Hours and Item groups. */
 import { InputError } from "./errors.js";
 import { formatItems, parseItems } from "./format.js";
 
 /** @typedef {Record<string, string[]>} Tags */
+/** @typedef {Record<string, {level: string, values: string[]}>} ItemGroups */
 
 const HOURS_PER_DAY = 24;
 
@@ -19,12 +20,34 @@ function parseHours(text) {
   return [...new Set(hours)];
 }
 
+/** Splits at the semicolons outside quotes. @param {string} text */
+function splitConditions(text) {
+  return (text.match(/(?:"(?:[^"\\]|\\.)*"|[^;])+/g) ?? []).filter((part) => part.trim());
+}
+
+/** @param {string} text such as "acme=brand:103, 104" @returns {ItemGroups | undefined} */
+export function parseItemGroups(text) {
+  const entries = splitConditions(text).map((condition) => {
+    const [, name, level, values] = /^([^=]+)=([^:]+):(.+)$/.exec(condition.trim()) ?? [];
+    if (!name) throw new InputError("Write an item group as name=level:value, value.");
+    return [name.trim(), { level: level.trim(), values: parseItems(values) }];
+  });
+  const groups = Object.fromEntries(entries);
+  if (Object.keys(groups).length < entries.length)
+    throw new InputError("Name each item group only once.");
+  return entries.length > 0 ? groups : undefined;
+}
+
+/** @param {ItemGroups} groups */
+export function describeItemGroups(groups = {}) {
+  return Object.entries(groups).map(
+    ([name, { level, values }]) => `${level} ${formatItems(values)} as ${name}`,
+  );
+}
+
 /** @param {string} text such as "segment=loyal, new; channel=web" @param {string} hours @returns {Tags | undefined} */
 export function parseTags(text, hours) {
-  const conditions = (text.match(/(?:"(?:[^"\\]|\\.)*"|[^;])+/g) ?? []).filter((part) =>
-    part.trim(),
-  );
-  const entries = conditions.map((condition) => {
+  const entries = splitConditions(text).map((condition) => {
     const [, name = "", values = ""] = /^([^=]*)=(.*)$/.exec(condition) ?? [];
     if (!name.trim() || !values.trim())
       throw new InputError(

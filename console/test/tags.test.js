@@ -55,3 +55,11 @@ test("explains a malformed or unknown condition, and an analyst's refusal", asyn
   await enterText("Sites", "north");
   await waitForText("#answer", "cannot combine tags with sites");
 });
+
+test("counts an item group as one item", async () => {
+  await openConsole("threshold=20%");
+  await enterText("Item groups", "pantry=department:Grocery");
+  await waitForText("#answer-facts", "department Grocery as pantry Itemsets 4");
+  await enterText("Include items", "pantry");
+  await waitForText("#result-table tbody", /^pantry 1 75 /);
+});

@@ -84,3 +84,17 @@ def test_bad_tags_insert_nothing(client: Client) -> None:
     with pytest.raises(InvalidInputError, match="'Card_Type' exceeds the limit of 128 values"):
         insert_frame(client, cards.assign(sold=pd.date_range("2026-03-01 09:00", periods=129)))
     assert client.list_partitions("site-000") == []
+
+
+def test_item_group_counts_as_one_item(client: Client) -> None:
+    client.insert_baskets([[1, 2, 9], [2, 3], [3]], site="site-000", date="2026-03-02")
+    catalog = pd.DataFrame({"code": [1, 2, 3], "maker": [103, 103, 7]})
+    client.replace_catalog(catalog, levels="maker")
+    scope = Scope(item_groups={"Acme_Inc": {"level": "maker", "values": [103]}})
+    frame = client.run_query(min_count=1, scope=scope, include="Acme_Inc").fetch_itemsets()
+    assert dict(zip(frame["itemsets"], frame["count"], strict=True)) == {
+        frozenset(["Acme_Inc"]): 2,
+        frozenset(["Acme_Inc", "3"]): 1,
+        frozenset(["Acme_Inc", "9"]): 1,
+    }
+    client.replace_catalog(catalog[["code"]])

@@ -153,7 +153,7 @@ class Answer:
         return decode_items(self._fetch_table(row_type, options))
 
     def _resolve_spellings(self, fields: dict[str, Any]) -> dict[str, Any]:
-        if "level" in self.scope:
+        if "level" in self.scope or "item_groups" in self.scope:
             return fields
         if self.result_id.startswith(_SAVED_ID_PREFIX):
             check_saved_spellings(fields, self._has_item)

@@ -39,6 +39,13 @@ class Filters(TypedDict, total=False):
     search: str
 
 
+class ItemGroup(TypedDict):
+    """The items that have one of ``values`` at the catalog's ``level``."""
+
+    level: str
+    values: Item | Iterable[Item]
+
+
 class Scope(TypedDict, total=False):
     """Which baskets are counted, and at which catalog level. The fields intersect."""
 
@@ -49,6 +56,7 @@ class Scope(TypedDict, total=False):
     weekdays: Iterable[str]
     tags: Mapping[str, Item | Iterable[Item]]
     level: str
+    item_groups: Mapping[str, ItemGroup]
 
 
 class WatchOptions(Filters, total=False):
@@ -128,6 +136,7 @@ _LIST_OPTIONS = frozenset(
         "consequent",
         "sites",
         "weekdays",
+        "values",
     ]
 )
 
@@ -144,6 +153,8 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
             fields[field] = _format_list(name, value)
         elif name == "tags" and isinstance(value, Mapping):
             fields[field] = {tag: _format_list(tag, values) for tag, values in value.items()}
+        elif name == "item_groups" and isinstance(value, Mapping):
+            fields[field] = {key: encode_options(group) for key, group in value.items()}
         elif isinstance(value, Mapping):
             fields[field] = encode_options(value)
         elif isinstance(value, datetime.date):

@@ -80,7 +80,8 @@ def check_watched_spellings(coordinators: NodeGroup, fields: dict[str, Any]) -> 
 
 def has_level(fields: dict[str, Any]) -> bool:
     """The catalog has the values of a level, and the server refuses any other."""
-    return isinstance(fields.get("scope"), dict) and "level" in fields["scope"]
+    scope = fields.get("scope")
+    return isinstance(scope, dict) and ("level" in scope or "itemGroups" in scope)
 
 
 def _collect_items(fields: dict[str, Any]) -> set[str]:

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +94,7 @@ public final class ScopeFilter {
 
   /** Returns null unless the scope only maps the items, and to few enough values. */
   @Nullable ValuePairs countValuePairs(List<Segment> segments, ScanContext context) {
-    return scope.mapping() != null
+    return scope.mapsToLevel()
             && !scope.filtersBaskets()
             && ValuePairs.isFaster(segments, valueCodes.length)
         ? new ValuePairs(segments, getMapping(), valueCodes, context)
@@ -112,7 +113,10 @@ public final class ScopeFilter {
 
   private int[] createMapping() {
     int[] itemCodes = dictionary.findCodes(packed.items());
-    int[] mapping = Entries.createMapping(dictionary.size() + 1);
+    int[] mapping =
+        !scope.mapsToLevel()
+            ? IntStream.rangeClosed(0, dictionary.size()).toArray()
+            : Entries.createMapping(dictionary.size() + 1);
     for (int index = 0; index < itemCodes.length; index++) {
       mapping[itemCodes[index]] = valueCodes[packed.valueIndexes()[index]];
     }

@@ -107,6 +107,9 @@ public final class ScopeCodec {
       for (String value : valuesByItem.values()) {
         output.writeUInt32NoTag(Collections.binarySearch(values, value));
       }
+      if (mapping.keepsOthers()) {
+        output.writeBoolNoTag(true);
+      }
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -141,10 +144,10 @@ public final class ScopeCodec {
       for (String name : items) {
         valuesByItem.put(name, values.get(input.readUInt32()));
       }
+      return new ItemMapping(valuesByItem, !input.isAtEnd() && input.readBool());
     } catch (IndexOutOfBoundsException e) {
       throw new IOException("a prefix length or a value index of the mapping is out of range", e);
     }
-    return new ItemMapping(valuesByItem);
   }
 
   static void writeStrings(List<String> strings, CodedOutputStream output) throws IOException {

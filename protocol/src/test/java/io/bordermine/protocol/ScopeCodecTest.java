@@ -32,6 +32,7 @@ class ScopeCodecTest {
         List.of(
             mapped,
             createScope(Map.of()),
+            new PlanScope(BasketPredicate.ALL, new ItemMapping(Map.of("a", "b"), true)),
             mapped.withRequiredGroups(groups),
             PlanScope.ALL.withRequiredGroups(groups))) {
       assertEquals(scope, ScopeCodec.decode(ScopeCodec.encode(scope)));

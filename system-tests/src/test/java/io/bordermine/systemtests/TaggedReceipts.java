@@ -9,11 +9,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Seeded receipts of two sites and three weeks, as a CSV file and for counting by brute force. */
 final class TaggedReceipts {
@@ -51,6 +54,20 @@ final class TaggedReceipts {
                   .formatted(sale.site, sale.id, sale.date, sale.hour, sale.segment, item)));
     }
     return Files.writeString(file, text);
+  }
+
+  /** Returns the same receipts with other items. A null item is dropped. */
+  TaggedReceipts mapItems(Function<String, @Nullable String> mapper) {
+    var mapped = new TaggedReceipts();
+    mapped.sales.replaceAll(sale ->
+        new Sale(
+            sale.site,
+            sale.date,
+            sale.id,
+            sale.hour,
+            sale.segment,
+            sale.items.stream().map(mapper).filter(Objects::nonNull).collect(Collectors.toSet())));
+    return mapped;
   }
 
   long countSales(Predicate<Sale> scope, String... items) {

@@ -14,6 +14,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.systemtests.TaggedReceipts.Sale;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashSet;
@@ -101,11 +102,7 @@ final class TagsTest {
   private QueryAnswer assertQuery(BordermineClient client, String scope, Predicate<Sale> expected) {
     QueryAnswer answer = runQuery(client, scope);
     assertEquals(receipts.countSales(expected), answer.basketCount(), scope);
-    assertEquals(
-        receipts.mineSales(expected, 20),
-        answer.itemsets().stream()
-            .collect(Collectors.toMap(row -> Set.copyOf(row.items()), QueryAnswer.Itemset::count)),
-        scope);
+    assertEquals(receipts.mineSales(expected, 20), collectCounts(answer), scope);
     assertEquals(
         receipts.countSales(expected, "item2", "item3"),
         countItemsets(client, "'scope': {" + scope + "}").at("/itemsets/0/count").asLong(),
@@ -315,6 +312,72 @@ final class TagsTest {
         ErrorCode.PERMISSION_DENIED,
         "tags with sites",
         () -> countItemsets(analyst, "'groupBy': 'hour', 'scope': {'sites': ['north']}"));
+  }
+
+  @Test
+  void itemGroupCountsAsOneItem() throws Exception {
+    // The catalog lacks item3 and the later ones.
+    Path catalog =
+        Files.writeString(
+            directory.resolve("catalog.csv"),
+            "code,category,maker\nitem0,tea,7\nitem1,tea,103\nitem2,jam,103\n");
+    runCommand("catalog|" + catalog).assertSuccess();
+    String scope = LOYAL_SCOPE + ", 'itemGroups': {'acme': {'level': 'maker', 'values': ['103']}}";
+    String levelScope = scope + ", 'level': 'category'";
+    Map<String, String> names = Map.of("item1", "acme", "item2", "acme");
+    assertEquals(
+        receipts.mapItems(item -> names.getOrDefault(item, item)).mineSales(LOYAL, 20),
+        collectCounts(runQuery(analyst, scope)));
+    assertEquals(
+        receipts
+            .mapItems(item -> item.equals("item0") ? "tea" : names.get(item))
+            .mineSales(_ -> true, 20),
+        collectCounts(runQuery(administrator, levelScope.replace(LOYAL_SCOPE + ",", ""))));
+
+    String options = "|--item-group=acme=maker:103|--min-count=20|--include=acme|--format=csv";
+    assertEquals(
+        runCommand("mine|" + file + "|" + INPUT_OPTIONS + "|--catalog=" + catalog + options)
+            .assertSuccess(),
+        runCommand("query" + options).assertSuccess());
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        "counts as the item group 'acme'",
+        () -> countItemsets(analyst, "'scope': {" + scope + "}"));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        "no such value",
+        () -> runQuery(analyst, scope.replace("103", "104")));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        "the name of an item",
+        () -> runQuery(analyst, scope.replace("acme", "item0")));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT,
+        "is in the item groups",
+        () ->
+            runQuery(
+                analyst,
+                scope.replace(
+                    "{'acme'", "{'b': {'level': 'category', 'values': ['tea']}, 'acme'")));
+    for (String refused :
+        List.of(levelScope, "'itemGroups': {'acme': {'level': 'maker', 'values': ['7', '103']}}")) {
+      assertRefused(
+          ErrorCode.PERMISSION_DENIED, "one value each", () -> runQuery(analyst, refused));
+      String resultId = runQuery(administrator, refused).resultId();
+      assertRefused(
+          ErrorCode.PERMISSION_DENIED,
+          "isolate",
+          () ->
+              analyst.callCoordinator(
+                  ApiRequest.createGet("/v1/results/" + resultId, Map.of("limit", 1))));
+      assertTrue(
+          administrator.saveResult("groups", resultId, true, Map.of()).has("administratorOnly"));
+    }
+  }
+
+  private static Map<Set<String>, Long> collectCounts(QueryAnswer answer) {
+    return answer.itemsets().stream()
+        .collect(Collectors.toMap(row -> Set.copyOf(row.items()), QueryAnswer.Itemset::count));
   }
 
   @Test

@@ -232,6 +232,7 @@ final class ItemSpellings {
   }
 
   private static boolean hasLevel(Map<String, Object> fields) {
-    return fields.get("scope") instanceof Map<?, ?> scope && scope.containsKey("level");
+    return fields.get("scope") instanceof Map<?, ?> scope
+        && (scope.containsKey("level") || scope.containsKey("itemGroups"));
   }
 }

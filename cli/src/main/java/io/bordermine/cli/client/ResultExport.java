@@ -231,7 +231,7 @@ final class ResultExport {
                 answer.has("base") ? "compare" : answer.has("item") ? "substitutes" : "query"));
     QueryAnswer parsed = QueryAnswer.parseJson(answer);
     // The server itself refuses a value that a level lacks.
-    if (savedName != null && !answer.path("scope").has("level")) {
+    if (savedName != null && !answer.has("catalogVersion")) {
       ItemSpellings.checkSavedItems(
           connection, downloadFields, item -> hasItem(client, parsed.resultId(), item));
     }

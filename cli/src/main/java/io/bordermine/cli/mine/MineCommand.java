@@ -139,7 +139,7 @@ public final class MineCommand implements Runnable {
   private void mineFiles(ScanContext context) {
     ItemCatalog items = readCatalog();
     FileScope scope = new FileScope(scopeOptions, items);
-    ItemCatalog catalog = items.selectLevel(scopeOptions.getLevel());
+    ItemCatalog catalog = items.selectView(scopeOptions.toItemView());
     if (groupBy != null) {
       writeTrend(Grouping.parse("--by", groupBy), scope, catalog, context);
       return;
@@ -177,10 +177,11 @@ public final class MineCommand implements Runnable {
     coverage
         .findProblem()
         .ifPresent(problem -> {
-          Validation.checkArgument(coverage.hasMatch() || scopeOptions.getLevel() == null, problem);
+          Validation.checkArgument(
+              coverage.hasMatch() || !scopeOptions.toItemView().replacesItems(), problem);
           System.err.println("warning: " + problem);
         });
-    if (scopeOptions.getLevel() == null) {
+    if (!scopeOptions.toItemView().replacesItems()) {
       List<String> namedItems = new ArrayList<>(filter.include());
       namedItems.addAll(filter.exclude());
       if (ruleQuery != null) {
@@ -260,8 +261,8 @@ public final class MineCommand implements Runnable {
   private ItemCatalog readCatalog() {
     if (catalogFile == null) {
       Validation.checkArgument(
-          scopeOptions.getLevel() == null && !filterOptions.hasNames(),
-          "--level and --names require --catalog");
+          !scopeOptions.toItemView().replacesItems() && !filterOptions.hasNames(),
+          "--level, --item-group and --names require --catalog");
       return ItemCatalog.EMPTY;
     }
     CatalogReader reader = inputOptions.createCatalogReader();

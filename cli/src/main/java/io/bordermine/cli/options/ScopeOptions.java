@@ -2,6 +2,7 @@ package io.bordermine.cli.options;
 
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemView;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.plan.TagRules;
@@ -9,17 +10,22 @@ import io.bordermine.core.plan.Weekdays;
 import io.bordermine.formats.CellValues;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which baskets a command counts, and at which catalog level. */
 public final class ScopeOptions {
+  private static final Pattern ITEM_GROUP = Pattern.compile("([^=]+)=([^:]+):(.+)");
+
   /** A backslash makes a comma a part of a value. */
   private static final Pattern VALUE_SEPARATOR = Pattern.compile("(?<!\\\\),");
 
@@ -72,12 +78,21 @@ public final class ScopeOptions {
       description = "Replace each item by its value at this catalog level, such as category.")
   private @Nullable String level;
 
+  @Option(
+      names = "--item-group",
+      paramLabel = "NAME=LEVEL:A,B",
+      description = "Count the items with these values at LEVEL as the one item NAME. Repeatable.")
+  private List<String> itemGroups = new ArrayList<>();
+
   /** Returns a mutable map of the fields of the API's {@code scope}. */
   public Map<String, Object> toFields() {
     Map<String, Object> fields =
         createFields(sites, siteGroup, fromDate, toDate, weekdays, parseTags());
     if (level != null) {
       fields.put("level", level);
+    }
+    if (!itemGroups.isEmpty()) {
+      fields.put("itemGroups", toItemView().groups());
     }
     return fields;
   }
@@ -94,11 +109,9 @@ public final class ScopeOptions {
       String[] parts = tag.split("=", 2);
       Validation.checkArgument(
           parts.length == 2, "%stag is '%.100s', expected NAME=VALUE,VALUE".formatted(prefix, tag));
-      for (String value : VALUE_SEPARATOR.split(parts[1], -1)) {
-        valuesByName
-            .computeIfAbsent(parts[0].strip(), _ -> new ArrayList<>())
-            .add(CellValues.normalizeText(value.replace("\\,", ",")));
-      }
+      valuesByName
+          .computeIfAbsent(parts[0].strip(), _ -> new ArrayList<>())
+          .addAll(splitValues(parts[1]));
     }
     if (hours != null
         && valuesByName.put(TagRules.HOUR, TagRules.parseHours(prefix + "hours", hours)) != null) {
@@ -111,8 +124,25 @@ public final class ScopeOptions {
     return sites;
   }
 
-  public @Nullable String getLevel() {
-    return level;
+  private static List<String> splitValues(String text) {
+    return Stream.of(VALUE_SEPARATOR.split(text, -1))
+        .map(value -> CellValues.normalizeText(value.replace("\\,", ",")))
+        .toList();
+  }
+
+  public ItemView toItemView() {
+    Map<String, ItemView.Group> groups = new HashMap<>();
+    for (String text : itemGroups) {
+      Matcher parts = ITEM_GROUP.matcher(text);
+      Validation.checkArgument(
+          parts.matches(),
+          "--item-group is '%.100s', expected NAME=LEVEL:VALUE,VALUE".formatted(text));
+      var group = new ItemView.Group(parts.group(2).strip(), splitValues(parts.group(3)));
+      Validation.checkArgument(
+          groups.put(parts.group(1).strip(), group) == null,
+          "--item-group names '%s' twice".formatted(parts.group(1)));
+    }
+    return new ItemView(level, groups);
   }
 
   /** Returns all but the sites. */
@@ -124,7 +154,7 @@ public final class ScopeOptions {
         BasketPredicate.ofDates(first, last)
             .withWeekdays(Weekdays.parseDays(weekdays))
             .withTags(parseTags()),
-        level);
+        toItemView());
   }
 
   public static Map<String, Object> createFields(

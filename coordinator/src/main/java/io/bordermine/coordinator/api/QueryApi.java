@@ -149,7 +149,10 @@ public final class QueryApi implements AutoCloseable {
     var disclosure = new DisclosurePolicy(engine, limits.minDisclosedCount(), settings);
     var scopes =
         new ScopeResolver(
-            documents, new CatalogEndpoints(documents), new SiteGroupEndpoints(documents, engine));
+            documents,
+            new CatalogEndpoints(documents),
+            new SiteGroupEndpoints(documents, engine),
+            disclosure::checkItemView);
     var services = new ApiServices(engine, results, workspace, disclosure, scopes, audit);
     var query = new QueryEndpoint(services, router.localId(), metrics);
     var watch = new WatchEndpoint(services);

@@ -32,6 +32,7 @@ public final class ItemCatalog {
   public static final String CATEGORY_LEVEL = "category";
 
   private static final int MAX_SUGGESTION_COUNT = 5;
+  private static final int MAX_CACHED_VIEW_COUNT = 8;
 
   private final Map<String, Item> itemsByCode;
   private final WeakCache<String[], String[]> namesByCodes;
@@ -41,6 +42,12 @@ public final class ItemCatalog {
   private final SortedSet<String> levelNames;
   private final CatalogMatches fixedMatches;
   private final Map<String, Level> levelsByName = new ConcurrentHashMap<>();
+  private final Map<ItemView, Level> groupedLevels = new ConcurrentHashMap<>();
+
+  /**
+   * The item group that counts in place of each code, in a catalog without {@link #levelValues}.
+   */
+  private final Map<String, String> groupsByCode;
 
   /**
    * One item.
@@ -96,6 +103,7 @@ public final class ItemCatalog {
     categoriesByMixedValue = new HashMap<>();
     levelNames = new TreeSet<>();
     fixedMatches = CatalogMatches.NONE;
+    groupsByCode = new HashMap<>();
     for (Item item : items) {
       if (item.category() != null && !item.category().isEmpty()) {
         categories.add(item.category());
@@ -117,6 +125,7 @@ public final class ItemCatalog {
     categories = source.categories;
     categoriesByMixedValue = source.categoriesByMixedValue;
     levelNames = source.levelNames;
+    groupsByCode = source.groupsByCode;
     this.fixedMatches = fixedMatches;
   }
 
@@ -169,41 +178,83 @@ public final class ItemCatalog {
               .formatted(
                   name, levelNames.isEmpty() ? "no levels" : "only the levels " + levelNames));
     }
-    return levelsByName.computeIfAbsent(name, this::createLevel);
+    return levelsByName.computeIfAbsent(name, _ -> createLevel(name, Map.of()));
   }
 
-  /** A null {@code level} keeps the items themselves. */
-  public PlanScope createScope(BasketPredicate predicate, @Nullable String level) {
-    return new PlanScope(predicate, level == null ? null : getLevel(level).mapping());
+  public PlanScope createScope(BasketPredicate predicate, ItemView view) {
+    return new PlanScope(predicate, view.replacesItems() ? getLevel(view).mapping() : null);
   }
 
-  /** Returns the catalog of the values of {@code level}, or this one for null. */
-  public ItemCatalog selectLevel(@Nullable String level) {
-    return level == null ? this : getLevel(level).values();
+  /** Returns the catalog of the items that {@code view} counts. */
+  public ItemCatalog selectView(ItemView view) {
+    return view.replacesItems() ? getLevel(view).values() : this;
   }
 
-  private Level createLevel(String name) {
+  private Level getLevel(ItemView view) {
+    if (view.groups().isEmpty()) {
+      return getLevel(Objects.requireNonNull(view.level()));
+    }
+    if (groupedLevels.size() >= MAX_CACHED_VIEW_COUNT && !groupedLevels.containsKey(view)) {
+      groupedLevels.clear();
+    }
+    return groupedLevels.computeIfAbsent(view, _ -> createLevel(view.level(), assignGroups(view)));
+  }
+
+  /** Returns the group of each item that has one. */
+  private Map<String, String> assignGroups(ItemView view) {
+    ItemCatalog others = view.level() == null ? this : getLevel(view.level()).values();
+    Map<String, String> groups = new HashMap<>();
+    view.groups()
+        .forEach((name, group) -> {
+          Validation.checkArgument(
+              !others.itemsByCode.containsKey(name),
+              "the item group '%s' has the name of an item or value; choose another"
+                  .formatted(name));
+          Level level = getLevel(group.level());
+          level.values().checkItems("the item group '" + name + "'", group.values());
+          Set<String> values = Set.copyOf(group.values());
+          level
+              .mapping()
+              .getValuesByItem()
+              .forEach((code, value) -> {
+                String other = values.contains(value) ? groups.put(code, name) : null;
+                if (other != null) {
+                  throw Validation.createError(
+                      "the item '%s' is in the item groups '%s' and '%s'"
+                          .formatted(code, other, name));
+                }
+              });
+        });
+    return groups;
+  }
+
+  /** With a null {@code name}, the items outside {@code groups} remain. */
+  private Level createLevel(@Nullable String name, Map<String, String> groups) {
     Map<String, String> valuesByCode = new HashMap<>();
     Map<String, Map<String, Integer>> itemCounts = new LinkedHashMap<>();
+    List<Item> items = new ArrayList<>();
     for (Item item : itemsByCode.values()) {
-      String value = item.getValue(name);
+      String value = groups.getOrDefault(item.code(), name == null ? "" : item.getValue(name));
       if (!value.isEmpty()) {
         valuesByCode.put(item.code(), value);
         itemCounts
             .computeIfAbsent(value, _ -> new HashMap<>())
             .merge(item.getValue(CATEGORY_LEVEL), 1, Integer::sum);
+      } else if (name == null) {
+        items.add(item);
       }
     }
-    List<Item> items = new ArrayList<>();
     itemCounts.forEach(
         (value, counts) -> items.add(new Item(value, value, findMostCommonCategory(counts))));
-    ItemCatalog values = createLevelValues(items, getCategories());
+    var values = new ItemCatalog(items, name != null);
+    values.categories.addAll(categories);
+    values.groupsByCode.putAll(name == null ? groups : Map.of());
     itemCounts.forEach((value, counts) -> {
       if (counts.size() > 1) {
         values.categoriesByMixedValue.put(value, Set.copyOf(counts.keySet()));
       }
     });
-    return new Level(new ItemMapping(valuesByCode), values);
+    return new Level(new ItemMapping(valuesByCode, name == null), values);
   }
 
   /** A tie goes to the first name, and to a name before no category. */
@@ -281,6 +332,11 @@ public final class ItemCatalog {
    */
   public void checkItems(String parameterName, List<String> codes) {
     for (String code : codes) {
+      if (groupsByCode.containsKey(code)) {
+        throw Validation.createError(
+            "%s has '%.100s', which counts as the item group '%s'"
+                .formatted(parameterName, code, groupsByCode.get(code)));
+      }
       if (levelValues && !itemsByCode.containsKey(code)) {
         throw Validation.createError(
             "%s has '%.100s', but the level has no such value; its values include %s"

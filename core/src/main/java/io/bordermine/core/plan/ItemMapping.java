@@ -13,16 +13,26 @@ import java.util.TreeMap;
 
 /**
  * Each item's value at one catalog level. Equal values in a basket count once, and an item without
- * a value is dropped. Instances are compared by a digest, because a catalog is large.
+ * a value is dropped, unless the mapping {@link #keepsOthers}. Instances are compared by a digest,
+ * because a catalog is large.
  */
 public final class ItemMapping {
   private final SortedMap<String, String> valuesByItem;
+  private final boolean keepsOthers;
   private final long digest;
 
   public ItemMapping(Map<String, String> valuesByItem) {
+    this(valuesByItem, false);
+  }
+
+  public ItemMapping(Map<String, String> valuesByItem, boolean keepsOthers) {
+    this.keepsOthers = keepsOthers;
     this.valuesByItem = Collections.unmodifiableSortedMap(new TreeMap<>(valuesByItem));
     MessageDigest sha256 = Digests.createSha256();
     this.valuesByItem.forEach((item, value) -> addStrings(sha256, List.of(item, value)));
+    if (keepsOthers) {
+      addStrings(sha256, List.of(""));
+    }
     this.digest = ByteBuffer.wrap(sha256.digest()).getLong();
   }
 
@@ -32,6 +42,11 @@ public final class ItemMapping {
 
   public SortedMap<String, String> getValuesByItem() {
     return valuesByItem;
+  }
+
+  /** Returns whether an item without a value counts as itself. */
+  public boolean keepsOthers() {
+    return keepsOthers;
   }
 
   public long getDigest() {

@@ -38,6 +38,11 @@ public record PlanScope(
     this(predicate, mapping, List.of(), List.of());
   }
 
+  /** Returns whether only the values of the mapping remain, which are few and dense. */
+  public boolean mapsToLevel() {
+    return mapping != null && !mapping.keepsOthers();
+  }
+
   /** Returns whether required items or groups empty some baskets. */
   public boolean filtersBaskets() {
     return !requiredItems.isEmpty() || !requiredGroups.isEmpty();

@@ -19,7 +19,8 @@ final class ItemCatalogTest {
                 List.of(
                     new ItemCatalog.Item("tea", null, "Grocery", levels),
                     new ItemCatalog.Item("gin", null, "Alcohol", levels)))
-            .selectLevel("brand");
+            .getLevel("brand")
+            .values();
     assertDoesNotThrow(() -> brands.checkCategory("excludeCategory", "Grocery"));
     assertEquals("Alcohol", brands.getCategory("Own"));
     assertThrows(BordermineException.class, () -> brands.checkCategory("excludeCategory", "Toys"));
@@ -62,6 +63,6 @@ final class ItemCatalogTest {
             items.add(
                 new ItemCatalog.Item(
                     "item" + items.size(), null, category, Map.of("type", type)))));
-    return new ItemCatalog(items).selectLevel("type");
+    return new ItemCatalog(items).getLevel("type").values();
   }
 }

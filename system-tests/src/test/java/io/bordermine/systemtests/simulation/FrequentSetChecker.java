@@ -110,7 +110,7 @@ record FrequentSetChecker(SimulatedCluster cluster, RecordingClient client) {
             client.history.batches,
             recorded.scope(),
             recorded.restriction(),
-            mapping == null ? Map.of() : mapping.getValuesByItem());
+            mapping == null ? Map.of() : HistoryForms.convertMapping(mapping));
     Map<String, List<LogEntry>> logs = client.history.readLogs(sites);
     Map<String, Long> cut = new TreeMap<>();
     logs.forEach((site, log) -> cut.put(site, (long) log.size()));

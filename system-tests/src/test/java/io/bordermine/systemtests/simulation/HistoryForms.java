@@ -22,6 +22,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
 /** Converts the engine's requests and replies to what a client of the HTTP API would record. */
 final class HistoryForms {
   static final String LEVEL = "category";
+
+  /** Above the number of each item that {@link RandomWorkload} draws. */
+  private static final int ITEM_NUMBER_BOUND = 200;
 
   private HistoryForms() {}
 
@@ -159,6 +163,16 @@ final class HistoryForms {
         grouping.unit() == Grouping.Unit.WEEKDAY ? List.of(key) : scope.weekdays(),
         tags,
         scope.level());
+  }
+
+  /**
+   * The oracle drops an item without a value, so each item that a mapping keeps is its own value.
+   */
+  static Map<String, String> convertMapping(ItemMapping mapping) {
+    Map<String, String> values = new HashMap<>(mapping.getValuesByItem());
+    IntStream.range(0, mapping.keepsOthers() ? ITEM_NUMBER_BOUND : 0)
+        .forEach(item -> values.putIfAbsent("item-" + item, "item-" + item));
+    return values;
   }
 
   static long getCatalogVersion(QueryEngine.Scope scope) {

@@ -57,7 +57,7 @@ final class RandomWorkload {
     catalog = drawCatalog(random);
   }
 
-  /** Gives most of the following baskets tags, and most scopes weekdays or tags. */
+  /** Gives most of the following baskets tags, and most scopes weekdays, tags or an item group. */
   void enableTags() {
     scoped = true;
     tagged = true;
@@ -135,7 +135,17 @@ final class RandomWorkload {
                 .limit(3)
                 .map(LocalDate::getDayOfWeek)
                 .collect(Collectors.toSet());
-    return new PlanScope(scope.predicate().withWeekdays(weekdays).withTags(tags), scope.mapping());
+    return new PlanScope(
+        scope.predicate().withWeekdays(weekdays).withTags(tags),
+        random.nextInt(4) == 0
+            ? new ItemMapping(
+                Map.of(
+                    "item-" + random.nextInt(3),
+                    "item-199",
+                    "item-" + random.nextInt(3, 9),
+                    "item-199"),
+                true)
+            : scope.mapping());
   }
 
   private CompletableFuture<Void> sendInsert(Site site, String batchId) {

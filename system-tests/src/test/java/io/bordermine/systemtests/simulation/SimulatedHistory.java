@@ -107,7 +107,7 @@ final class SimulatedHistory {
           history.addCatalogLevel(
               HistoryForms.getCatalogVersion(scope),
               HistoryForms.LEVEL,
-              mapping.getValuesByItem()));
+              HistoryForms.convertMapping(mapping)));
     }
   }
 

@@ -18,6 +18,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.ItemView;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.Grouping;
 import io.bordermine.runtime.security.Token;
@@ -128,6 +129,15 @@ public final class DisclosurePolicy {
     permit.checkTags();
     permit.renew();
     return permit;
+  }
+
+  /** Refuses the item groups that would unmask small counts for a restricted token. */
+  public void checkItemView(Context context, ItemView view) {
+    if (view.mayIsolateItems() && !getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          "an analyst token's item groups must have one value each, and no level beside them, because two such answers could differ by one basket; an administrator can add the group to the catalog as a level");
+    }
   }
 
   /** Checks the groups of a {@code scope} that {@link #checkRequest} permits, for any token. */
@@ -386,7 +396,9 @@ public final class DisclosurePolicy {
      */
     public void retainCut(ResultStore.Lease result, Answer answer) {
       if (disclosure.equals(strictestDisclosure)
-          || (scope.sites().isEmpty() && !scope.baskets().limitsBaskets())) {
+          || (scope.sites().isEmpty()
+              && !scope.baskets().limitsBaskets()
+              && scope.baskets().mapping() == null)) {
         return;
       }
       Map<String, SitePosition> positions = new TreeMap<>(answer.cut().positions());

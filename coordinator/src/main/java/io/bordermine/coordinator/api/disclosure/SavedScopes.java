@@ -71,7 +71,8 @@ public final class SavedScopes {
       return true;
     }
     ScopeRequest request = ScopeRequest.readField(new RequestParameters("answer", answer), "scope");
-    if (request.sites() != null && request.toPredicate().limitsTags()) {
+    if ((request.sites() != null && request.toPredicate().limitsTags())
+        || request.toItemView().mayIsolateItems()) {
       return false;
     }
     Map<String, SitePosition> positions = new TreeMap<>();

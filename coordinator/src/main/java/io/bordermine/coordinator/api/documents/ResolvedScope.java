@@ -36,7 +36,7 @@ public record ResolvedScope(
     if (!json.isEmpty()) {
       fields.put("scope", json);
     }
-    if (request.level() != null) {
+    if (request.toItemView().replacesItems()) {
       fields.put("catalogVersion", catalogVersion);
     }
     return fields;

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api.documents;
 
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemView;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.TagRules;
 import io.bordermine.core.plan.Weekdays;
@@ -23,9 +24,10 @@ public record ScopeRequest(
     @Nullable LocalDate toDate,
     @Nullable List<String> weekdays,
     @Nullable Map<String, List<String>> tags,
-    @Nullable String level) {
+    @Nullable String level,
+    @Nullable Map<String, ItemView.Group> itemGroups) {
   private static final ScopeRequest ALL =
-      new ScopeRequest(null, null, null, null, null, null, null);
+      new ScopeRequest(null, null, null, null, null, null, null, null);
 
   public static ScopeRequest readField(RequestParameters parameters, String name) {
     return parameters
@@ -43,7 +45,8 @@ public record ScopeRequest(
             Validation.parseDate("toDate", fields.findText("toDate").orElse(null)),
             fields.findField("weekdays").map(_ -> fields.getStrings("weekdays")).orElse(null),
             fields.findField("tags").map(ScopeRequest::readTags).orElse(null),
-            fields.findText("level").orElse(null));
+            fields.findText("level").orElse(null),
+            fields.findField("itemGroups").map(ScopeRequest::readItemGroups).orElse(null));
     fields.rejectUnknownNames();
     Validation.checkArgument(
         scope.sites == null || !scope.sites.isEmpty(),
@@ -58,6 +61,27 @@ public record ScopeRequest(
     json.propertyNames()
         .forEach(name -> valuesByName.put(name, tags.getStrings(TagRules.checkName(name))));
     return valuesByName;
+  }
+
+  private static Map<String, ItemView.Group> readItemGroups(JsonNode json) {
+    Map<String, ItemView.Group> groups = new TreeMap<>();
+    new RequestParameters("itemGroups", json)
+        .getFields()
+        .forEachEntry((name, group) -> {
+          var fields = new RequestParameters("an item group", group);
+          String level =
+              fields
+                  .findText("level")
+                  .orElseThrow(
+                      () -> Validation.createError("an item group needs level and values"));
+          groups.put(name, new ItemView.Group(level, fields.getStrings("values")));
+          fields.rejectUnknownNames();
+        });
+    return groups;
+  }
+
+  public ItemView toItemView() {
+    return new ItemView(level, Objects.requireNonNullElse(itemGroups, Map.of()));
   }
 
   public BasketPredicate toPredicate() {

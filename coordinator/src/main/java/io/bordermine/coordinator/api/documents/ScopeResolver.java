@@ -8,6 +8,7 @@ import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ItemView;
 import io.bordermine.core.plan.PlanScope;
 import io.javalin.http.Context;
 import java.util.Collections;
@@ -17,13 +18,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 
-/** Translates the scopes of requests into those of the engine. */
+/**
+ * Translates the scopes of requests into those of the engine.
+ *
+ * @param itemViewCheck throws if the client may not use the view
+ */
 public record ScopeResolver(
-    DocumentStore documents, CatalogEndpoints catalogs, SiteGroupEndpoints groups) {
+    DocumentStore documents,
+    CatalogEndpoints catalogs,
+    SiteGroupEndpoints groups,
+    BiConsumer<Context, ItemView> itemViewCheck) {
   public ResolvedScope readScope(Context context, RequestParameters parameters, String name)
       throws InterruptedException, ExecutionException {
-    return resolveScope(ClientConnection.of(context), ScopeRequest.readField(parameters, name));
+    ScopeRequest request = ScopeRequest.readField(parameters, name);
+    itemViewCheck.accept(context, request.toItemView());
+    return resolveScope(ClientConnection.of(context), request);
   }
 
   public ResolvedScope resolveScope(ClientConnection connection, ScopeRequest request)
@@ -46,12 +57,12 @@ public record ScopeResolver(
           "the scope has no site, because no site of siteGroup '%s' is in sites"
               .formatted(request.siteGroup()));
     }
-    PlanScope baskets = catalog.items().createScope(request.toPredicate(), request.level());
+    PlanScope baskets = catalog.items().createScope(request.toPredicate(), request.toItemView());
     return new ResolvedScope(
         request,
         new QueryEngine.Scope(
             Collections.unmodifiableSet(sites), baskets, group.isPresent() && namedSites.isEmpty()),
-        catalog.items().selectLevel(request.level()),
+        catalog.items().selectView(request.toItemView()),
         catalog.version(),
         group,
         lossNoticeChangeCount);

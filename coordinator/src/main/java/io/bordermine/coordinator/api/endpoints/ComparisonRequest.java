@@ -14,7 +14,6 @@ import io.bordermine.core.analysis.ItemsetFilter;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import tools.jackson.databind.JsonNode;
 
@@ -54,8 +53,8 @@ record ComparisonRequest(
         !scope.request().equals(baseScope.request()),
         "the scope and the base scope must differ in their sites, dates, weekdays or tags");
     Validation.checkArgument(
-        Objects.equals(scope.request().level(), baseScope.request().level()),
-        "scope and baseScope must have the same level");
+        scope.request().toItemView().equals(baseScope.request().toItemView()),
+        "scope and baseScope must have the same level and itemGroups");
     if (scope.catalogVersion() != baseScope.catalogVersion()) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "the catalog is changing; repeat the request");

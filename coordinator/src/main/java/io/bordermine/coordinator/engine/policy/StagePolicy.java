@@ -75,7 +75,7 @@ record StagePolicy(List<TierView> tiers, ClusterView cluster, EngineSettings set
    * baskets before the size is known.
    */
   private double selectFirstStage(SearchSpace space, long basketCount) {
-    if (space.scope().mapping() == null
+    if (!space.scope().mapsToLevel()
         || space.maxLength() <= MAX_UNSTAGED_LENGTH
         || space.scope().filtersBaskets()) {
       return 0;

@@ -1,0 +1,27 @@
+# Item groups in a scope
+
+## Problem
+
+"What sells with this brand?" needs the brand as one item beside ordinary products or categories. A catalog level replaces every item.
+
+## Design
+
+An item group is an `ItemMapping`, so tiers, lookups and absent sites need nothing new. With `level`, the group overrides some values. Without it, the mapping
+*keeps the others*: listing every item as its own value would have sent 100,000 names with each request, and dropped the items that the catalog lacks.
+Such a plan is predicted from the chain's tier as if no item were replaced, and growth adds the group's itemsets.
+
+A group with the name of a catalog item or value is refused. The coordinator cannot know an item that only the baskets have, so one with the group's name counts as a member.
+
+## Disclosure
+
+A group is a union, which no request could count before. With a rare item r and a common one p, the count of {r or p, x} minus that of {p, x} is the baskets with
+r and x but not p, exactly, although both terms are large. Over all x, that lists a basket. A group beside `level` does the same: a category minus that category
+without the group is the baskets that have only the group's items of it.
+
+| Option | Outcome |
+|---|---|
+| Each value of a group must be in 5 baskets | Choose a p that 4 of those baskets have |
+| Count it as a known difference of exact answers | Those need two itemsets that nearly coincide. This works for any basket with a rare item. |
+| Analysts get one value for each group, and no `level` (chosen) | Every count is then that of an itemset with one value of a level, and is masked as usual |
+
+The price is that an analyst token cannot ask for a brand against categories. An administrator can ask, or can put that grouping into the catalog as a level.
