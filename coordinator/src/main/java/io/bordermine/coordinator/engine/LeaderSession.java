@@ -59,6 +59,9 @@ final class LeaderSession implements ChildRegistry.Listener {
   /** Passes are at least this far apart, so that many sites' events share one. */
   private static final long PASS_INTERVAL_NANOS_PER_SITE = 3_000;
 
+  /** A pass spends about a tenth of this on each open request. */
+  private static final long PASS_INTERVAL_NANOS_PER_REQUEST = 30_000;
+
   private final EngineContext context;
   private final ChildRegistry children;
   private final ClusterStateStore store;
@@ -266,7 +269,10 @@ final class LeaderSession implements ChildRegistry.Listener {
 
   private void runPass() {
     passScheduled = false;
-    nextPassNanos = context.nanoTime() + PASS_INTERVAL_NANOS_PER_SITE * directory.getSites().size();
+    nextPassNanos =
+        context.nanoTime()
+            + PASS_INTERVAL_NANOS_PER_SITE * directory.getSites().size()
+            + PASS_INTERVAL_NANOS_PER_REQUEST * executions.size();
     if (closed) {
       return;
     }

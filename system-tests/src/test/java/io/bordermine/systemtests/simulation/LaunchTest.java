@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +12,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.ItemsetTable;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -117,8 +120,46 @@ class LaunchTest extends SimulatedClusterTest {
                     .toList());
     System.out.println(summary);
     assertTrue(blockedQueries.size() <= waitsMillis.size() / 8, summary);
-    client.runUntilConverged(
-        Threshold.parseSupport(SUPPORT), QueryEngine.Scope.ALL, Duration.ofSeconds(10));
+    checkWidths(
+        client
+            .runUntilConverged(
+                Threshold.parseSupport(SUPPORT), QueryEngine.Scope.ALL, Duration.ofSeconds(10))
+            .answers
+            .getLast());
+  }
+
+  /** The absent site has missed every step of the launch, and is bounded from the sums. */
+  private static void checkWidths(Answer answer) {
+    ItemsetTable table = answer.itemsets();
+    ItemsetTable.Bounds bounds = requireNonNull(table.bounds());
+    IntToLongFunction computeWidth = row -> bounds.upper()[row] - bounds.lower()[row];
+    int[] oldRows =
+        IntStream.range(0, table.getRowCount())
+            .filter(row ->
+                table.getItems(row).stream()
+                    .allMatch(item -> Integer.parseInt(item) < Chain.FIRST_NEW_ITEM_CODE))
+            .toArray();
+    long exactCount =
+        Arrays.stream(oldRows).mapToLong(computeWidth).filter(width -> width == 0).count();
+    long[] widths =
+        IntStream.range(0, table.getRowCount())
+            .mapToLong(computeWidth)
+            .filter(width -> width > 0)
+            .sorted()
+            .toArray();
+    String summary =
+        "%d of %d old itemsets have no width; widths: median %d, highest %d, at minCount %d"
+            .formatted(
+                exactCount,
+                oldRows.length,
+                widths[widths.length / 2],
+                widths[widths.length - 1],
+                answer.minCount());
+    System.out.println(summary);
+    assertTrue(
+        exactCount >= 0.99 * oldRows.length
+            && widths[widths.length / 2] <= 0.02 * answer.minCount(),
+        summary);
   }
 
   /** Returns the index of the site that is off, which is the smallest. */

@@ -45,23 +45,29 @@ record AnswerBasis(
       Threshold threshold,
       AbsentItemBounds itemBounds) {
     TierLayout layout = snapshot.getLayout();
-    Cut cut =
-        SiteDirectory.createCut(
-            sites,
-            site ->
-                site.selectAnswerPosition(layout.cut().getPosition(site.getName()), minimumCut));
-    long timeMillis =
-        sites.stream()
-            .mapToLong(site -> site.getConfirmedMillis(cut.getPosition(site.getName())))
-            .min()
-            .orElse(0);
+    boolean isSnapshotCut = sites.size() == layout.cut().positions().size();
+    long timeMillis = sites.isEmpty() ? 0 : Long.MAX_VALUE;
     CutChanges widening = CutChanges.NONE;
     for (Site site : sites) {
-      SitePosition position = cut.getPosition(site.getName());
-      CutChanges changes = CutChanges.between(layout.cut().getPosition(site.getName()), position);
-      widening =
-          widening.add(itemBounds.limitChanges(changes, site, position, layout.space().scope()));
+      SitePosition counted = layout.cut().getPosition(site.getName());
+      SitePosition position = site.selectAnswerPosition(counted, minimumCut);
+      timeMillis = site.limitToConfirmedMillis(position, timeMillis);
+      if (counted.sequence() == 0 || !position.equals(counted)) {
+        isSnapshotCut = false;
+        widening =
+            widening.add(
+                itemBounds.limitChanges(
+                    CutChanges.between(counted, position), site, position, layout.space().scope()));
+      }
     }
+    Cut cut =
+        isSnapshotCut
+            ? layout.cut()
+            : SiteDirectory.createCut(
+                sites,
+                site ->
+                    site.selectAnswerPosition(
+                        layout.cut().getPosition(site.getName()), minimumCut));
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     CountInterval bounds =
         layout.space().scope().limitsBaskets()

@@ -196,7 +196,7 @@ public final class Site {
   /**
    * Returns when {@code position} was last known to be current, by a probe or a heartbeat, or 0.
    */
-  public long getConfirmedMillis(SitePosition position) {
+  private long getConfirmedMillis(SitePosition position) {
     for (SiteCopy copy : getCopies()) {
       if (copy.status().getLoggedSequence() == verified.getSequence()) {
         long contactMillis =
@@ -221,6 +221,16 @@ public final class Site {
       }
     }
     return timeMillis;
+  }
+
+  /**
+   * Returns the lower of {@code millis} and {@link #getConfirmedMillis}, mostly without reading the
+   * heartbeats.
+   */
+  public long limitToConfirmedMillis(SitePosition position, long millis) {
+    return position.sequence() >= verified.getSequence() && verified.getTimeMillis() >= millis
+        ? millis
+        : Math.min(millis, getConfirmedMillis(position));
   }
 
   /**
