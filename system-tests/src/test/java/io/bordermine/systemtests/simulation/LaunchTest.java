@@ -11,8 +11,8 @@ import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.Threshold;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.Threshold;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -79,6 +79,22 @@ class LaunchTest extends SimulatedClusterTest {
         List.of(false, false, false), steps.stream().map(AdvanceTask::getPrepareOnly).toList());
   }
 
+  @Test
+  void itemThatIsBoughtAloneGetsNoSupersets() {
+    startCluster(3);
+    insertAtEverySite("2000x tea jam / 2000x rye");
+    client.queryCounts("2%");
+    runSeconds(3);
+    long pollCount = cluster.sumCounter(POLLS);
+    for (int second = 0; second < 10; second++) {
+      insertAtEverySite("20x oil");
+      runSeconds(1);
+    }
+
+    assertEquals(600, client.queryCounts("2%").get("oil"));
+    assertEquals(pollCount + 1, cluster.sumCounter(POLLS));
+  }
+
   /**
    * As in the deep tier of the compressed day, one new item reaches the threshold within two
    * seconds, and 1,500 others follow. One site is off, and one counts slowly.
@@ -128,7 +144,10 @@ class LaunchTest extends SimulatedClusterTest {
             .getLast());
   }
 
-  /** The absent site has missed every step of the launch, and is bounded from the sums. */
+  /**
+   * The absent site has missed every step of the launch, and is bounded from the sums. Its quota is
+   * about 2% of {@code minCount}.
+   */
   private static void checkWidths(Answer answer) {
     ItemsetTable table = answer.itemsets();
     ItemsetTable.Bounds bounds = requireNonNull(table.bounds());
@@ -158,7 +177,7 @@ class LaunchTest extends SimulatedClusterTest {
     System.out.println(summary);
     assertTrue(
         exactCount >= 0.99 * oldRows.length
-            && widths[widths.length / 2] <= 0.02 * answer.minCount(),
+            && widths[widths.length / 2] <= 0.03 * answer.minCount(),
         summary);
   }
 

@@ -110,12 +110,20 @@ public final class ItemTrend {
     }
     Sample from = arrivals.end();
     long insertedCount = to.insertedCount() - from.insertedCount();
-    if (insertedCount == 0 || to.timeNanos() - from.timeNanos() < MIN_SHARE_PERIOD.toNanos()) {
+    double expiredCount = from.basketCount() + insertedCount - to.basketCount();
+    if (expiredCount > insertedCount) {
+      // The expired baskets' deviations from the supports would hide the inserted ones.
+      return new Arrivals(to, arrivals.basketsPerSecond(), arrivals.shares());
+    }
+    if (insertedCount <= 0 || to.timeNanos() - from.timeNanos() < MIN_SHARE_PERIOD.toNanos()) {
       return arrivals;
     }
     DoubleBinaryOperator computeShare =
         (earlier, later) ->
-            Math.min(1, (later * to.basketCount() - earlier * from.basketCount()) / insertedCount);
+            Math.min(
+                1,
+                (later * to.basketCount() - earlier * (from.basketCount() - expiredCount))
+                    / insertedCount);
     Map<String, Double> shares = new HashMap<>();
     to.named()
         .forEach(
@@ -132,7 +140,7 @@ public final class ItemTrend {
       }
     }
     shares.values().removeIf(share -> share < MIN_SHARE);
-    return new Arrivals(to, Math.max(0, insertedCount) / computeSeconds(from, to), shares);
+    return new Arrivals(to, insertedCount / computeSeconds(from, to), shares);
   }
 
   /**

@@ -28,8 +28,16 @@ public final class NewItemPrediction {
   /** An item is new if its count doubles within the horizon. */
   private static final double MIN_RATE = 1 / HORIZON_SECONDS;
 
-  /** The horizon is divided by {@link #HORIZON_RATIO} until the prediction has no more itemsets. */
+  /**
+   * The horizon is divided by {@link #HORIZON_RATIO} until the prediction fits its budget, which is
+   * at most this.
+   */
   private static final int MAX_ITEMSET_COUNT = 10_000;
+
+  /** A wrong prediction must not make a plan so large that it is rebuilt. */
+  private static final int MAX_GROWTH_DIVISOR = 4;
+
+  private static final int MIN_BUDGET = 100;
 
   private static final double HORIZON_RATIO = 2;
 
@@ -67,7 +75,7 @@ public final class NewItemPrediction {
     TierLayout layout = snapshot.getLayout();
     long maxCount =
         Math.min(
-            MAX_ITEMSET_COUNT,
+            Math.clamp(layout.plan().size() / MAX_GROWTH_DIVISOR, MIN_BUDGET, MAX_ITEMSET_COUNT),
             (maxPlanSize
                     - layout.plan().size()
                     - step.itemNames().size()
@@ -122,8 +130,7 @@ public final class NewItemPrediction {
       if (base.isExpanded(node) || Arrays.binarySearch(step.expandedIndexes(), node) >= 0) {
         double count =
             (double) (isTracked ? snapshot.getLowerBound(node) : layout.getPresentQuotaSum());
-        double share =
-            Math.max(trend.getArrivalShare(name), count / Math.max(1, layout.basketCount()));
+        double share = trend.getArrivalShare(name);
         boolean isNew = trend.computeRate(id, name) >= MIN_RATE;
         items.add(
             new Item(
