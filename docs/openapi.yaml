@@ -896,6 +896,7 @@ components:
         minCount: {type: integer, format: int64}
         laggingSites: {type: array, items: {type: string}}
         unreachableSites: {type: array, items: {type: string}}
+        sitesWithoutBaskets: {type: array, items: {type: string}, description: Only in a scope with dates and without tags}
     Answer:
       allOf: [{$ref: "#/components/schemas/AnswerFields"}]
       required: [status, resultId, itemsetCount, itemsets]

@@ -83,6 +83,13 @@ function describeUncertainty(answer, waitsForSites) {
 }
 
 /** @param {Answer} answer */
+function describeEmptySites({ sitesWithoutBaskets: sites = [] }) {
+  return sites.length > 0
+    ? `No basket on these dates at ${formatQuantity(sites.length, "site")}: ${formatNames(sites)}.`
+    : "";
+}
+
+/** @param {Answer} answer */
 function describeMixedValues({ mixedValues = {} }) {
   const names = Object.entries(mixedValues).map(
     ([value, category]) => `${value} (${category || "no category"})`,
@@ -143,6 +150,7 @@ export function renderAnswerSummary(answer, waitsForSites, lacksSubsets) {
   getElement("answer-warning").textContent = [
     lacksSubsets && SUBSETS_WARNING,
     describeUncertainty(answer, waitsForSites),
+    describeEmptySites(answer),
     describeMixedValues(answer),
   ]
     .filter(Boolean)

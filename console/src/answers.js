@@ -22,6 +22,7 @@ import { hasErrorCode } from "./errors.js";
  * @property {string} resultId
  * @property {number} itemsetCount
  * @property {boolean} [converged]
+ * @property {string[]} [sitesWithoutBaskets]
  * @property {Record<string, string>} [mixedValues] the category that each counts as
  * @property {ScopeFields & Coverage} [base] only in a comparison
  * @property {boolean} [hasIntervals] only in a comparison, and with `item`

@@ -59,7 +59,8 @@ test("names a stopped feed and an offline node, but no idle spare", async (conte
     assert.ok(nodeId, status);
     return nodeId;
   });
-  await openConsole("threshold=10%");
+  await openConsole("threshold=10%&fromDate=2024-03-10");
+  await waitForText("#answer-warning", "No basket on these dates at 1 site: north.");
   await waitForText("#health-details", "feed may have stopped: no basket after 2024-03-04");
   await insertTemporaryBaskets(context, "north", "2024-03-11", [[1, ["tea"]]]);
   await waitForText("#health-summary", "2 healthy");

@@ -96,6 +96,8 @@ class Answer:
     has_intervals: bool = False
     #: The values of a level that a filtered category contains in part, and their categories.
     mixed_values: dict[str, str] = field(default_factory=dict)
+    #: In a scope with dates and without tags, the sites that have no basket in it.
+    sites_without_baskets: list[str] = field(default_factory=list)
 
     def fetch_itemsets(self, **options: Unpack[ResultOptions]) -> ResultFrame:
         """Download the itemsets, by default by descending count.
@@ -247,6 +249,7 @@ def parse_answer(line: dict[str, Any], coordinators: NodeGroup) -> Answer:
         has_intervals=line.get("hasIntervals", False),
         stage_millis=line.get("stageMillis", {}),
         mixed_values=line.get("mixedValues", {}),
+        sites_without_baskets=line.get("sitesWithoutBaskets", []),
     )
 
 

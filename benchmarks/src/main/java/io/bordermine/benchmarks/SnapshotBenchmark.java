@@ -125,7 +125,8 @@ public final class SnapshotBenchmark {
             BASKET_COUNT,
             QUOTA_SUM,
             QUOTA_SUM,
-            absent);
+            absent,
+            List.of());
     var snapshot = new TierSnapshot(sums, layout);
     System.out.printf("%s: untracked bound %d%n", name, snapshot.getUntrackedBound());
     printTime("snapshot", () -> new TierSnapshot(sums, layout));

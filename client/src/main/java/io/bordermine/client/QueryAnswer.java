@@ -15,6 +15,8 @@ import tools.jackson.databind.JsonNode;
  *     category that it counts as
  * @param untaggedBasketCount the baskets on the sites and dates in scope that lack one of its tags
  * @param untaggedBasketCountBounds contain that number, if the tags of a site are unknown
+ * @param sitesWithoutBaskets in a scope with dates and without tags, the sites that have no basket
+ *     in it
  */
 public record QueryAnswer(
     String status,
@@ -33,13 +35,15 @@ public record QueryAnswer(
     CountInterval basketCountBounds,
     Map<String, String> mixedValues,
     long untaggedBasketCount,
-    CountInterval untaggedBasketCountBounds) {
+    CountInterval untaggedBasketCountBounds,
+    List<String> sitesWithoutBaskets) {
   public QueryAnswer {
     basketCountBounds =
         Objects.requireNonNullElse(basketCountBounds, CountInterval.ofCount(basketCount));
     untaggedBasketCountBounds =
         Objects.requireNonNullElse(
             untaggedBasketCountBounds, CountInterval.ofCount(untaggedBasketCount));
+    sitesWithoutBaskets = Objects.requireNonNullElse(sitesWithoutBaskets, List.of());
     stageMillis = Objects.requireNonNullElse(stageMillis, Map.of());
     mixedValues = Objects.requireNonNullElse(mixedValues, Map.of());
   }
@@ -75,7 +79,8 @@ public record QueryAnswer(
         CountInterval.ofCount(basketCount),
         Map.of(),
         0,
-        CountInterval.ofCount(0));
+        CountInterval.ofCount(0),
+        List.of());
   }
 
   public static QueryAnswer parseJson(JsonNode line) {

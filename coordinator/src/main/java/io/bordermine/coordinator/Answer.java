@@ -21,6 +21,7 @@ import java.util.List;
  *     With {@code include}, each listed itemset stands for its union with those items.
  * @param countedCut where each site was counted; sequence 0 if only its size bounds its counts
  * @param unmasked whether the bounds may depend on counts that analysts must not see
+ * @param emptySites in a scope with dates, the sites that are known to have no basket in it
  */
 public record Answer(
     Cut cut,
@@ -36,7 +37,8 @@ public record Answer(
     QueryEngine.Restriction restriction,
     CountInterval datedCountBounds,
     Cut countedCut,
-    boolean unmasked) {
+    boolean unmasked,
+    List<String> emptySites) {
 
   /** Creates an answer that knows nothing about the dates of the baskets. */
   public Answer(
@@ -65,7 +67,8 @@ public record Answer(
         restriction,
         new CountInterval(0, Math.max(basketCount, cut.getBasketCount())),
         cut,
-        false);
+        false,
+        List.of());
   }
 
   public CountInterval getBasketCountBounds(QueryEngine.Scope scope) {

@@ -133,6 +133,21 @@ final class ScopesTest {
         JsonMapper.shared().valueToTree(parseFields("{" + scope + "}")), counts.path("scope"));
   }
 
+  @Test
+  void answerAndStatusNameASiteWhoseFeedHasStopped() throws Exception {
+    assertEquals(List.of("site-002"), runQuery("'fromDate': '2026-03-03'").sitesWithoutBaskets());
+    assertEquals(
+        List.of("site-001"),
+        runQuery("'siteGroup': 'the north', 'toDate': '2026-03-02'").sitesWithoutBaskets());
+    assertEquals(List.of(), runQuery("'toDate': '2026-03-09'").sitesWithoutBaskets());
+    String status = runCommand("status").assertSuccess();
+    assertTrue(status.contains("1 with problems"), status);
+    assertTrue(
+        status.matches(
+            "(?s).*site-002 .* 2026-03-02  \\S+Z  no basket after 2026-03-02, but other sites have 2026-03-09.*"),
+        status);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -27,6 +27,7 @@ final class AnswerSummary {
         + formatUntagged(answer.untaggedBasketCountBounds())
         + formatSites("lagging", answer.laggingSites())
         + formatSites("unreachable", answer.unreachableSites())
+        + formatSites("no basket on these dates", answer.sitesWithoutBaskets())
         + (answer.isExact()
                 && answer.catalogVersion() > 0
                 && answer.itemsetCount() == 0

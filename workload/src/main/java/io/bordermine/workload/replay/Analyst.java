@@ -165,7 +165,8 @@ final class Analyst implements AutoCloseable {
           line.basketCountBounds(),
           line.mixedValues(),
           line.untaggedBasketCount(),
-          line.untaggedBasketCountBounds());
+          line.untaggedBasketCountBounds(),
+          line.sitesWithoutBaskets());
     }
 
     List<Chunk> downloadResult(QueryAnswer line) {

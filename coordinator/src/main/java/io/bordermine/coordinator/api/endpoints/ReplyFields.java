@@ -5,6 +5,7 @@ import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
+import io.bordermine.core.plan.BasketPredicate;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,11 @@ public final class ReplyFields {
     fields.put("minCount", answer.minCount());
     fields.put("laggingSites", answer.laggingSites());
     fields.put("unreachableSites", answer.unreachableSites());
+    BasketPredicate predicate = scope.engineScope().baskets().predicate();
+    // With tags, the list would tell an analyst at which sites a tag occurs.
+    if (predicate.limitsDates() && !predicate.limitsTags()) {
+      fields.put("sitesWithoutBaskets", answer.emptySites());
+    }
     CountInterval baskets = answer.getBasketCountBounds(scope.engineScope());
     if (baskets.computeWidth() > 0) {
       fields.put("basketCountBounds", baskets);

@@ -543,13 +543,29 @@ public final class TierCounts {
             .mapToLong(SiteState::getQuota)
             .sum();
     Cut cut = getCut();
+    List<String> emptySites =
+        space.scope().predicate().limitsDates()
+            ? contributions.keySet().stream()
+                .filter(site -> getContribution(site).state().basketCount() == 0)
+                .map(Site::getName)
+                .sorted()
+                .toList()
+            : List.of();
     Plan tree = plan.getPlan();
     PlanVersion version = settled;
     return absentSites
         .computeBounds(settled)
         .thenApply(bounds ->
             new TierLayout(
-                tree, version, space, cut, basketCount, quotaSum, newestQuotaSum, bounds));
+                tree,
+                version,
+                space,
+                cut,
+                basketCount,
+                quotaSum,
+                newestQuotaSum,
+                bounds,
+                emptySites));
   }
 
   public Cut getCut() {

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.counts;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
+import java.util.List;
 
 /**
  * What the sums of a tier mean at one moment.
@@ -13,6 +14,7 @@ import io.bordermine.core.plan.Plan;
  * @param quotaSum the quotas of all sites, each under its own version
  * @param newestQuotaSum the quotas of the sites that have the newest version
  * @param absent the bounds of the sites that lack the settled version
+ * @param emptySites in a scope with dates, the sites that have no basket in it at {@code cut}
  */
 public record TierLayout(
     Plan plan,
@@ -22,7 +24,8 @@ public record TierLayout(
     long basketCount,
     long quotaSum,
     long newestQuotaSum,
-    AbsentBounds absent) {
+    AbsentBounds absent,
+    List<String> emptySites) {
   public boolean hasAbsentBaskets() {
     return absent.getBasketCount() > 0;
   }

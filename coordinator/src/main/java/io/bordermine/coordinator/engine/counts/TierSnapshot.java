@@ -70,7 +70,8 @@ public final class TierSnapshot {
             0,
             0,
             0,
-            new AbsentBounds(Plan.EMPTY, PlanVersion.EMPTY, 1)));
+            new AbsentBounds(Plan.EMPTY, PlanVersion.EMPTY, 1),
+            List.of()));
   }
 
   /** Only the itemsets that were added after a site had left need more than their totals. */

@@ -222,6 +222,12 @@ record AnswerBasis(
             space.scope().requiredItems(), space.maxLength(), space.scope().requiredGroups()),
         basketCountBounds,
         snapshot.getLayout().cut(),
-        unmasked);
+        unmasked,
+        // An uncounted change may have brought baskets.
+        snapshot.getLayout().emptySites().stream()
+            .filter(site ->
+                cut.positions().containsKey(site)
+                    && cut.getPosition(site).equals(snapshot.getLayout().cut().getPosition(site)))
+            .toList());
   }
 }

@@ -264,7 +264,8 @@ final class TierModel {
             cut.getBasketCount(),
             quotaSum,
             newestQuotaSum,
-            absent));
+            absent,
+            List.of()));
   }
 
   private Cut createCut(Function<ModelSite, SitePosition> positions) {
