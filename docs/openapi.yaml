@@ -697,6 +697,26 @@ paths:
           description: What was newly confirmed
           content: {application/json: {schema: {$ref: "#/components/schemas/Adoption"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/erasures:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [site]
+      summary: Remove a receipt from every date and file; 404 if there is none
+      parameters:
+        - {name: receipt, in: query, required: true, schema: {type: string}, description: "With several fields, NAME=VALUE,NAME=VALUE"}
+        - {$ref: "#/components/parameters/dryRun"}
+      responses:
+        "200":
+          description: No running node has its items
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  basketCount: {type: integer, description: The baskets that have left the window}
+                  dates: {type: array, items: {type: [string, "null"], format: date}}
+                  offlineNodes: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/log:
     parameters: [{$ref: "#/components/parameters/site"}]
     get:

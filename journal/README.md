@@ -27,6 +27,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The generator](decisions/generator.md)
 - [Sites advance independently in plan version](decisions/independent-plan-versions.md)
 - [An `ingest` that names its keys](decisions/ingest-command.md)
+- [Erasing a receipt](decisions/erasure.md)
 - [Following a directory](decisions/following-a-directory.md)
 - [Repeating an ingestion without counting twice](decisions/ingest-resumption.md)
 - [Detecting the layout of a file](decisions/input-detection.md)

@@ -41,4 +41,15 @@ Raise the version in `Release`, and `MIN_VERSION` to the former one. Read both f
 two aggregators and two sites with spares, rolls back, and upgrades again. While the releases are mixed, it pauses, kills and wipes a coordinator and a site process of each. No request of the Java client may fail,
 and the history is checked.
 
+No request failed in any run. The longest request, with its retries, in each pass over all eight processes, with two writers and two analysts. All processes shared 3 cores of a busy machine, and a site process stops with `SIGTERM`.
+
+| Run | Pass | Writes | Longest write | Exact queries | Longest query |
+|---|---|---|---|---|---|
+| 1, load average 140 | Upgrade | 2,004 | 2.0 s | 1,223 | 3.8 s |
+| | Rollback | 2,202 | 1.1 s | 1,695 | 3.2 s |
+| 2 | Upgrade | 1,723 | 1.1 s | 1,258 | 2.0 s |
+| | Rollback | 1,593 | 1.3 s | 1,301 | 2.1 s |
+
+The target for the write pause is 5 s. A paused site process, which is no step of an upgrade, delayed the requests by 2.8 and 5.1 s in run 2.
+
 Its first run changed no format, because the next build computed its version as one above its own. The check of the epoch files caught that, and the test now also requires a new message.

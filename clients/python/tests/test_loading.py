@@ -63,6 +63,16 @@ def test_void_before_its_sale_holds(client: Client) -> None:
     assert fetch_counts(client) == {"jam": 1}
 
 
+def test_erased_receipt_stays_out(client: Client) -> None:
+    # An erasure is permanent, so no other test may have this id.
+    rows = (f"{MONDAY} erased tea 1", f"{MONDAY} 2 jam 1")
+    insert_rows(client, *rows)
+    reply = client.erase_receipt("site-000", "erased")
+    assert (reply["basket_count"], reply["dates"]) == (1, [str(MONDAY)])
+    insert_rows(client, *rows, replace=True)
+    assert fetch_counts(client) == {"jam": 1}
+
+
 def test_overwrite_stays_within_the_named_dates(client: Client) -> None:
     insert_rows(client, f"{MONDAY} 1 tea 1", f"{TUESDAY} 1 tea 1")
     rows = (f"{MONDAY} 2 rye 1", f"{TUESDAY} 1 jam 1")

@@ -209,6 +209,17 @@ class LoadingClient:
         return self._change_sites(site, "POST", "adoptions", parameters)
 
     @convert_errors()
+    def erase_receipt(self, site: str, receipt: str, *, dry_run: bool = False) -> dict[str, Any]:
+        """Remove a receipt from every date and file. Return its ``dates`` and ``basket_count``.
+
+        An id of several fields is ``"NAME=VALUE,NAME=VALUE"``.
+        """
+        reply = self._get_site(site).fetch_json(
+            "POST", f"/v1/sites/{site}/erasures", params={"receipt": receipt, "dryRun": dry_run}
+        )
+        return decode_names(reply)
+
+    @convert_errors()
     def list_partitions(self, site: str) -> list[dict[str, Any]]:
         """Return the ``date``, ``kind``, ``basket_count`` and other fields of each partition."""
         reply = self._get_site(site).fetch_json("GET", f"/v1/sites/{site}/partitions")

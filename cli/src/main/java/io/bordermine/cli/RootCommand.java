@@ -16,6 +16,7 @@ import io.bordermine.cli.client.WatchCommand;
 import io.bordermine.cli.cluster.ClusterCommand;
 import io.bordermine.cli.cluster.NodeCommand;
 import io.bordermine.cli.ingest.AdoptCommand;
+import io.bordermine.cli.ingest.EraseCommand;
 import io.bordermine.cli.ingest.ExpireCommand;
 import io.bordermine.cli.ingest.IngestCommand;
 import io.bordermine.cli.ingest.RetainedCommand;
@@ -46,6 +47,7 @@ final class RootCommand {
           IngestCommand.class,
           ExpireCommand.class,
           AdoptCommand.class,
+          EraseCommand.class,
           RetainedCommand.class,
           QueryCommand.class,
           RulesCommand.class,

@@ -112,6 +112,20 @@ public final class SiteLoader {
     return sendRequest("POST", "/adoptions", parameters, EMPTY_BODY, AdoptionReply.class);
   }
 
+  /**
+   * Removes a receipt from every date and from the files of all running nodes, for good.
+   *
+   * @param receiptId an id of several fields is {@code NAME=VALUE,NAME=VALUE}
+   */
+  public ErasureReply eraseReceipt(String receiptId, boolean dryRun) {
+    return sendRequest(
+        "POST",
+        "/erasures",
+        Map.of("receipt", receiptId, "dryRun", dryRun),
+        EMPTY_BODY,
+        ErasureReply.class);
+  }
+
   private <T> T putBatch(
       Load load,
       String batchId,

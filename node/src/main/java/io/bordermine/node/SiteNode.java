@@ -42,6 +42,9 @@ public final class SiteNode {
 
   /** Returns why the copy has not caught up, or "" if it serves or is a spare that is ready. */
   public String getNotReadyReason() {
+    if (ingestion.getLog().hasErasedItems()) {
+      return ingestion.getSite() + ": an erased receipt awaits its removal from the files";
+    }
     CommittedLog.State state = ingestion.getLog().getState();
     return state.committed() != null || ingestion.getLog().isSpare()
         ? ""

@@ -51,6 +51,13 @@ public interface CommittedLog {
     return 0;
   }
 
+  /**
+   * Returns the sequence of the last erasure of a receipt, or 0. No file may keep earlier counts.
+   */
+  default long findLastErasure() {
+    return 0;
+  }
+
   /** Returns a committed operation above the base sequence, without blocking. */
   Operation getOperation(long sequence);
 

@@ -117,9 +117,22 @@ final class CommitLoad extends SiteLoad {
         : List.of();
   }
 
-  /** The reply has only sums. What a concurrent write has changed counts for the last date. */
+  /**
+   * The reply has only sums. Erased receipts, and what a concurrent write has changed, count for
+   * the last date.
+   */
   private void countCommit(Commit commit, List<PartitionEntry> overwritten, WriteReply reply) {
     countBatches(commit, reply.basketCount() > 0 ? Outcome.INSERTED : Outcome.PRESENT);
+    if (reply.basketCount() > 0 || reply.voidedCount() > 0) {
+      long erasedCount =
+          commit.batches.stream().mapToLong(batch -> batch.baskets().size()).sum()
+              - reply.basketCount();
+      counts.addCount(
+          commit.batches.getLast().date(),
+          reply.basketCount() > 0 ? Outcome.INSERTED : Outcome.PRESENT,
+          -erasedCount);
+      counts.addCount(commit.batches.getLast().date(), Outcome.SUPERSEDED, erasedCount);
+    }
     long removedCount = reply.removedCount();
     for (PartitionEntry stored : overwritten) {
       long count = Math.min(removedCount, stored.basketCount());

@@ -32,10 +32,7 @@ public record IdFields(List<String> fields) {
 
   private static String parseField(String text) {
     String[] parts = text.split(":", 2);
-    String name =
-        NAME_NOISE
-            .matcher(TextNormalization.normalizeText(parts[0]).toLowerCase(Locale.ROOT))
-            .replaceAll("");
+    String name = normalizeName(parts[0]);
     String type = parts.length == 1 ? "text" : parts[1].strip();
     Validation.checkArgument(
         !name.isEmpty()
@@ -44,6 +41,12 @@ public record IdFields(List<String> fields) {
         "idFields has \"%.100s\", expected NAME, NAME:text or NAME:time with 1 to %d letters or digits"
             .formatted(text, MAX_NAME_LENGTH));
     return type.equals("text") ? name : name + ":" + type;
+  }
+
+  public static String normalizeName(String name) {
+    return NAME_NOISE
+        .matcher(TextNormalization.normalizeText(name).toLowerCase(Locale.ROOT))
+        .replaceAll("");
   }
 
   public int size() {

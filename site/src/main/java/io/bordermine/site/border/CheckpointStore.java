@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdOutputStream;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanOutline;
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.log.Erasures;
 import io.bordermine.site.log.StateFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 record CheckpointStore(CopyContext copy) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
-  private static final String FILE_PREFIX = "border-";
+  private static final String FILE_PREFIX = Erasures.CHECKPOINT_PREFIX;
 
   /** Covers every {@code writeTo} method, the page and block sizes and the sketch's hash. */
   private static final int FORMAT_VERSION = 2;
@@ -35,7 +36,11 @@ record CheckpointStore(CopyContext copy) {
 
   /** Replaces the checkpoint of the tier of {@code counts}. */
   void saveCounts(LocalCounts counts) {
-    StateFile file = openFile(counts.getPlan());
+    long erasureSequence = copy.window().findLastErasure();
+    if (counts.getPosition().sequence() < erasureSequence) {
+      return;
+    }
+    StateFile file = openFile(counts.getPlan(), erasureSequence);
     try {
       var bytes = new ByteArrayOutputStream();
       try (var output =
@@ -46,6 +51,9 @@ record CheckpointStore(CopyContext copy) {
         counts.writeTo(output);
       }
       file.writeContent(bytes.toByteArray());
+      if (copy.window().findLastErasure() != erasureSequence) {
+        file.disk().delete(file.name());
+      }
       copy.metrics().recordCheckpoint("written");
     } catch (IOException e) {
       LOGGER.warn("Cannot write the checkpoint {}: {}", file.name(), e.toString());
@@ -71,7 +79,7 @@ record CheckpointStore(CopyContext copy) {
    * Returns the stored counts of {@code prepared} or of a predecessor, or null if none is usable.
    */
   @Nullable LocalCounts restoreCounts(PreparedPlan prepared) {
-    StateFile file = openFile(prepared.plan());
+    StateFile file = openFile(prepared.plan(), copy.window().findLastErasure());
     try {
       byte[] content = file.readContent();
       if (content == null) {
@@ -107,8 +115,10 @@ record CheckpointStore(CopyContext copy) {
     return counts;
   }
 
-  private StateFile openFile(Plan plan) {
-    return new StateFile(copy.runtime().disk(), formatName(plan.getTierId()));
+  private StateFile openFile(Plan plan, long erasureSequence) {
+    return new StateFile(
+        copy.runtime().disk(),
+        formatName(plan.getTierId()) + Erasures.formatCheckpointSuffix(erasureSequence));
   }
 
   private static String formatName(long tierId) {

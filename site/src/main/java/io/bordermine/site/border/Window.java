@@ -65,6 +65,10 @@ final class Window {
     observedSequence = sequence;
   }
 
+  long findLastErasure() {
+    return log.findLastErasure();
+  }
+
   /** Returns whether the committed log contains {@code position}, chain hash included. */
   boolean containsPosition(SitePosition position) {
     SitePosition committed = log.getState().committed();

@@ -41,12 +41,14 @@ public final class IngestionService {
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final AutomaticWindow window;
+  private final ErasureRequests erasures;
   private final IngestionMetrics metrics;
 
   public IngestionService(NodeRuntime runtime, SiteSettings settings, MeterRegistry registry) {
     this.settings = settings;
     loop = runtime.loop();
     log = new ReplicatedLog(runtime, settings);
+    erasures = new ErasureRequests(settings.getSite(), log);
     window = new AutomaticWindow(runtime, settings, log);
     metrics = new IngestionMetrics(registry, settings.getSite(), log, window);
   }
@@ -78,6 +80,10 @@ public final class IngestionService {
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  public ErasureRequests getErasures() {
+    return erasures;
   }
 
   /** Returns the base URL of the site's primary, or "" if that is this node or is not yet known. */

@@ -76,6 +76,15 @@ final class PartitionHandlers {
     return site.runCommand(planner -> Map.of("partitions", planner.listPartitions(range)));
   }
 
+  static CompletableFuture<?> eraseReceipt(IngestionService site, JsonExchange exchange) {
+    var parameters = new QueryParameters(exchange.getQueryParameters(), "receipt", "dryRun");
+    String receiptId = parameters.findValue("receipt");
+    if (receiptId == null || receiptId.isEmpty()) {
+      throw Validation.createError("receipt must name the id to erase");
+    }
+    return site.getErasures().eraseReceipt(receiptId, parameters.parseFlag("dryRun"));
+  }
+
   static CompletableFuture<?> getDayRule(IngestionService site, JsonExchange exchange) {
     var _ = new QueryParameters(exchange.getQueryParameters());
     return site.runCommand(WritePlanner::findDayRule)

@@ -76,6 +76,7 @@ public final class SiteRoutes {
         routes, "DELETE", SITE_PATH + "/partitions", PartitionHandlers::expirePartitions);
     addPrimaryRoute(routes, "GET", SITE_PATH + "/day-rule", PartitionHandlers::getDayRule);
     addPrimaryRoute(routes, "POST", SITE_PATH + "/adoptions", PartitionHandlers::adoptBatches);
+    addPrimaryRoute(routes, "POST", SITE_PATH + "/erasures", PartitionHandlers::eraseReceipt);
     routes.get(
         SITE_PATH + "/log",
         Access.INGESTION,

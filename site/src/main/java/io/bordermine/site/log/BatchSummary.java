@@ -8,9 +8,13 @@ package io.bordermine.site.log;
  */
 public record BatchSummary(
     int basketCount, long contentHash, int payloadSize, int payloadCrc, ReceiptSummary receipts) {
-  /** Returns whether the {@code length} bytes at {@code offset} are this batch's payload. */
+  /**
+   * Returns whether the {@code length} bytes at {@code offset} are this batch's payload, or its
+   * {@link Redaction}.
+   */
   boolean matchesPayload(byte[] bytes, int offset, int length) {
-    return length == payloadSize && Checksums.computeCrc(bytes, offset, length) == payloadCrc;
+    return (length == payloadSize && Checksums.computeCrc(bytes, offset, length) == payloadCrc)
+        || (length > 0 && Redaction.findSize(this, bytes, offset, length) == length);
   }
 
   /** Returns {@link #basketCount} plus the baskets of the batches that the operation activates. */

@@ -2,8 +2,11 @@ package io.bordermine.site.log;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -202,6 +205,43 @@ final class Compactor {
     }
   }
 
+  /**
+   * Rewrites each sealed segment that may hold the items of a receipt erased up to {@code
+   * erasureSequence}.
+   */
+  void removeErasedItems(long erasureSequence) throws IOException {
+    Map<Long, BitSet> erasedBaskets = index.getErasures().collectBaskets(erasureSequence);
+    LongSet segments = new LongOpenHashSet();
+    for (long sequence = index.getBase().getSequence() + 1;
+        sequence < erasureSequence;
+        sequence++) {
+      IndexEntry entry = index.findEntry(sequence);
+      // Each copy keeps other expired payloads, so the primary could not search them.
+      if (entry != null
+          && entry.storesPayload()
+          && (index.isExpiredAt(sequence, erasureSequence)
+              || mayHoldErasedItems(sequence, erasedBaskets.get(sequence)))) {
+        segments.add(entry.segment());
+      }
+    }
+    files.deleteTemporaryFile();
+    for (Usage usage : measureSegments(erasureSequence).values()) {
+      // Garbage includes superseded frames and those below the base.
+      if (segments.contains(usage.segment) || usage.getGarbageSize() > 0) {
+        rewriteSegments(List.of(usage), erasureSequence);
+      }
+    }
+  }
+
+  private boolean mayHoldErasedItems(long sequence, @Nullable BitSet erasedBaskets)
+      throws IOException {
+    if (erasedBaskets == null) {
+      return false;
+    }
+    byte[] payload = files.readPayloadOrThrow(sequence);
+    return payload == null || !Redaction.of(payload).containsAll(erasedBaskets);
+  }
+
   /** Returns the sequence up to which expired batches are no longer retained. */
   private long findReclaimSequence() {
     long remaining = Math.max(settings.minRetainedBytes(), index.getLiveBytes() / 10);
@@ -245,6 +285,8 @@ final class Compactor {
       }
     }
     List<LogRecord> records = new ArrayList<>();
+    Map<Long, BitSet> erasedBaskets =
+        index.getErasures().collectBaskets(index.getCommitted().sequence());
     UnreadableException failure = null;
     for (IndexEntry entry : entries) {
       long sequence = entry.getSequence();
@@ -256,6 +298,10 @@ final class Compactor {
                 : files.readPayloadOrThrow(sequence);
       } catch (UnreadableException e) {
         failure = index.isExpiredAt(sequence, index.getCommitted().sequence()) ? failure : e;
+      }
+      BitSet erased = erasedBaskets.get(sequence);
+      if (payload != null && erased != null && !Redaction.of(payload).containsAll(erased)) {
+        payload = Redaction.of(payload).eraseBaskets(erased, entry.header().summary());
       }
       records.add(new LogRecord(entry.header(), payload));
     }

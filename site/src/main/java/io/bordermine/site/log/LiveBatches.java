@@ -16,6 +16,9 @@ final class LiveBatches {
   private record Block(long epochDay, long firstSequence) {}
 
   void setLive(RecordHeader insert, boolean live) {
+    if (Erasures.isErasure(insert)) {
+      return;
+    }
     int bit = (int) (insert.getSequence() % BLOCK_SEQUENCES);
     var block = new Block(insert.epochDay(), insert.getSequence() - bit);
     BitSet bitmap = bitmaps.computeIfAbsent(block, _ -> new BitSet());

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -38,6 +39,7 @@ public final class LogIndex {
   private long lastRetainSequence;
 
   private RevisionTable revisions;
+  private final Erasures erasures = new Erasures();
 
   private final NavigableSet<Long> missingPayloads = new TreeSet<>();
   private long liveBytes;
@@ -64,6 +66,20 @@ public final class LogIndex {
 
   public synchronized RecordHeader getHeader(long sequence) {
     return getEntry(sequence).header();
+  }
+
+  /** Returns nothing for a record that has been dropped or truncated meanwhile. */
+  public synchronized Optional<RecordHeader> findHeader(long sequence) {
+    return isInChain(sequence) ? Optional.of(getHeader(sequence)) : Optional.empty();
+  }
+
+  public Erasures getErasures() {
+    return erasures;
+  }
+
+  /** Returns the sequence of the last committed erasure, or 0. */
+  public synchronized long findLastErasure() {
+    return erasures.findLastSequence(committed.sequence());
   }
 
   public synchronized LogBase getBase() {
@@ -514,6 +530,7 @@ public final class LogIndex {
     liveBatches = new LiveBatches();
     retainedBatches = new RetainedBatches();
     lastRetainSequence = 0;
+    erasures.clear();
     revisions.release();
     revisions = new RevisionTable(disk);
     missingPayloads.clear();
@@ -623,6 +640,9 @@ public final class LogIndex {
     if (entries.getExpirySequence(insert.getSequence()) >= 0) {
       liveBatches.setLive(insert.header(), live);
       liveBytes += (live ? 1L : -1L) * insert.header().summary().payloadSize();
+    }
+    if (Erasures.isErasure(insert.header())) {
+      erasures.setLive(insert.header(), live);
     }
     if (live && !insert.hasPayload()) {
       missingPayloads.add(insert.getSequence());

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,14 @@ public final class LogStore implements Closeable {
 
   /** The committed sequence that a recovery after a power loss would find. */
   private volatile long storedCommittedSequence;
+
+  /** Counts the changes that may have brought erased items back: repairs, and new logs. */
+  private final AtomicLong repairCount = new AtomicLong();
+
+  private volatile Sweep lastSweep = new Sweep(0, 0);
+
+  /** Names a removal of erased items. It covers the segments that were sealed at its start. */
+  public record Sweep(long erasureSequence, long repairCount) {}
 
   public LogStore(Disk disk, String site, LogSettings settings) {
     this.disk = disk;
@@ -183,6 +192,9 @@ public final class LogStore implements Closeable {
           lacksPayload ? new LogRecord(header, files.readDetachedPayload(header)) : record);
     }
     if (!completed.isEmpty()) {
+      if (completed.getFirst().header().getSequence() <= index.getTail().sequence()) {
+        repairCount.incrementAndGet();
+      }
       index.addEntries(writer.writeRecords(completed, index.getCommitted(), index.getBase()));
     }
   }
@@ -193,6 +205,7 @@ public final class LogStore implements Closeable {
       writer.sealSegment();
       var _ = writer.writeRecords(List.of(), index.getCommitted(), base);
       index.adoptBase(base);
+      repairCount.incrementAndGet();
     }
   }
 
@@ -201,7 +214,10 @@ public final class LogStore implements Closeable {
     return new LogRecord(index.getHeader(sequence), files.readPayload(sequence));
   }
 
-  /** Reads what {@code revisionCount} revisions leave of a batch, or null if it has no payload. */
+  /**
+   * Reads what {@code revisionCount} revisions leave of a batch, or null if that is reclaimed,
+   * corrupt or erased.
+   */
   public @Nullable BasketBatch readBaskets(long insertSequence, int revisionCount)
       throws IOException {
     return decodeBaskets(insertSequence, index.findAbsentBaskets(insertSequence, revisionCount));
@@ -231,16 +247,22 @@ public final class LogStore implements Closeable {
       return new BasketBatch(new String[0], new int[1], new int[0]);
     }
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null
-        ? null
-        : BatchCodec.decodeBatch(payload, false).removeBaskets(absentBaskets).baskets();
+    if (payload == null) {
+      return null;
+    }
+    Redaction stored = Redaction.of(payload);
+    return stored.erasedBaskets().stream().allMatch(absentBaskets::get)
+        ? BatchCodec.decodeBatch(stored.content(), false).removeBaskets(absentBaskets).baskets()
+        : null;
   }
 
   /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */
   public @Nullable BasketHashes readHashes(long insertSequence, IdFields idFields)
       throws IOException {
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null ? null : BasketHashes.of(BatchCodec.decodeBatch(payload), idFields);
+    return payload == null
+        ? null
+        : BasketHashes.of(BatchCodec.decodeBatch(Redaction.of(payload).content()), idFields);
   }
 
   public BasketHashes requireHashes(long insertSequence, IdFields idFields) throws IOException {
@@ -269,6 +291,51 @@ public final class LogStore implements Closeable {
       boolean rewroteSegment = index.isComplete() && compactor.compactOnce();
       index.unloadMappedBlocks();
       return rewroteSegment;
+    }
+  }
+
+  /** Returns the last erasure whose items are in no file, or 0. Any thread may call it. */
+  public long getErasedSequence() {
+    Sweep sweep = lastSweep;
+    return sweep.repairCount == repairCount.get() ? sweep.erasureSequence : 0;
+  }
+
+  /** Must not run concurrently with an append. */
+  public Sweep startSweep() throws IOException {
+    writer.sealSegment();
+    return new Sweep(index.findLastErasure(), repairCount.get());
+  }
+
+  /**
+   * Removes the items of erased receipts from all files. It stores no state, so each start repeats
+   * it.
+   */
+  public void runSweep(Sweep sweep) throws IOException {
+    synchronized (compactor) {
+      if (!index.isComplete() || sweep.repairCount != repairCount.get()) {
+        return;
+      }
+      compactor.removeErasedItems(sweep.erasureSequence);
+      String suffix = Erasures.formatCheckpointSuffix(sweep.erasureSequence);
+      for (String name : disk.listFiles()) {
+        if (name.startsWith(Erasures.CHECKPOINT_PREFIX)
+            && !name.endsWith(suffix)
+            && !name.endsWith(suffix + ".tmp")) {
+          disk.delete(name);
+        }
+      }
+      disk.syncDirectory();
+      index.unloadMappedBlocks();
+      lastSweep = sweep;
+    }
+  }
+
+  /** Returns true if it cannot tell. */
+  public boolean mayHaveArchive() {
+    try {
+      return files.hasArchive();
+    } catch (IOException _) {
+      return true;
     }
   }
 
@@ -310,6 +377,7 @@ public final class LogStore implements Closeable {
       writer.sealSegment();
       commitFile.deleteFile();
       files.archiveSegments();
+      repairCount.incrementAndGet();
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
       storedCommittedSequence = 0;

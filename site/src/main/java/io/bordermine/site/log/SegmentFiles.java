@@ -19,6 +19,7 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final Pattern NAME = Pattern.compile("[0-9]{12}\\.log");
   private static final String TEMPORARY_NAME = "compaction.tmp";
+  private static final String ARCHIVE_PREFIX = "archive-";
   private static final int PAGE_BYTES = 4096;
 
   private final Disk disk;
@@ -174,8 +175,8 @@ final class SegmentFiles {
         || !frame.header().equals(entry.header())) {
       return null;
     }
-    int payloadSize = entry.header().summary().payloadSize();
-    return Arrays.copyOfRange(bytes, bytes.length - payloadSize, bytes.length);
+    return Arrays.copyOfRange(
+        bytes, SegmentFormat.computeSizeWithoutPayload(entry.header()), bytes.length);
   }
 
   /**
@@ -214,12 +215,21 @@ final class SegmentFiles {
     }
   }
 
+  /** Deletes the file that an interrupted compaction has left. */
+  void deleteTemporaryFile() throws IOException {
+    disk.delete(TEMPORARY_NAME);
+  }
+
+  boolean hasArchive() throws IOException {
+    return disk.listFiles().stream().anyMatch(name -> name.startsWith(ARCHIVE_PREFIX));
+  }
+
   /** Renames all segments to {@code archive-N-NAME}, with a number that no archive has. */
   void archiveSegments() throws IOException {
     List<String> names = disk.listFiles();
     String prefix =
         IntStream.iterate(1, number -> number + 1)
-            .mapToObj(number -> "archive-" + number + "-")
+            .mapToObj(number -> ARCHIVE_PREFIX + number + "-")
             .filter(candidate -> names.stream().noneMatch(name -> name.startsWith(candidate)))
             .findFirst()
             .orElseThrow();

@@ -150,7 +150,12 @@ final class SegmentFormat {
     if (!hasPayload) {
       return new Frame(header, committed, offset, size, Payload.ABSENT);
     }
-    int payloadSize = Math.min(header.summary().payloadSize(), input.remaining() - headerSize);
+    int maxSize = input.remaining() - headerSize;
+    int payloadSize =
+        Math.clamp(
+            Redaction.findSize(header.summary(), bytes, offset + size, maxSize),
+            Math.min(header.summary().payloadSize(), maxSize),
+            maxSize);
     boolean intact = header.summary().matchesPayload(bytes, offset + size, payloadSize);
     Payload state = intact ? Payload.INTACT : Payload.CORRUPT;
     return new Frame(header, committed, offset, size + payloadSize, state);

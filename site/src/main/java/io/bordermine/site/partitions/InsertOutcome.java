@@ -7,12 +7,16 @@ import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.BatchSummary;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.ReceiptSummary;
+import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.Revision;
+import io.bordermine.site.log.wire.Erasure;
 import io.bordermine.site.log.wire.RecordFields;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -79,6 +83,26 @@ final class InsertOutcome {
             ErrorCode.BATCH_CONFLICT,
             "the batch has the id '%s' both with and without items"
                 .formatted(request.readId(firstBaskets.get(id))));
+      }
+    }
+  }
+
+  /** Skips the receipts that {@code erasures} name, and counts them as voided. */
+  void skipErasedReceipts(List<RecordHeader> erasures, boolean ignoresPadding) {
+    BasketHashes hashes = request.hashes();
+    if (hashes == null || erasures.isEmpty()) {
+      return;
+    }
+    LongSet erasedIds = new LongOpenHashSet();
+    for (RecordHeader record : erasures) {
+      Erasure erasure = record.fields().getErasure();
+      erasedIds.addAll(ignoresPadding ? erasure.getKeysList() : erasure.getIdHashesList());
+    }
+    long[] ids = ignoresPadding ? hashes.keys().keys() : hashes.idHashes();
+    for (int basket = 0; basket < ids.length; basket++) {
+      if (!skipped.get(basket) && erasedIds.contains(ids[basket])) {
+        skipped.set(basket);
+        voidedCount++;
       }
     }
   }

@@ -153,6 +153,8 @@ final class InsertPlan {
   private InsertOutcome createOutcome(Commit commit) throws IOException {
     var outcome = new InsertOutcome(request, options.mode() == InsertOptions.Mode.STAGE);
     outcome.skipRepeatedReceipts(ReceiptComparison.ignoresPadding(options));
+    outcome.skipErasedReceipts(
+        log.index.getErasures().listRecords(epochDay), ReceiptComparison.ignoresPadding(options));
     commit.activateParts(outcome);
     return outcome;
   }

@@ -5,6 +5,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.log.BatchSummary;
 import io.bordermine.site.log.EncodedBatch;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogRecord;
@@ -12,6 +13,7 @@ import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.ReceiptSummary;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.Revision;
+import io.bordermine.site.log.wire.Erasure;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.log.wire.Transition;
@@ -159,10 +161,39 @@ final class PartitionLog {
   /** Adds an empty batch that stores {@code fields} for as long as its date is in the window. */
   RecordHeader addMarker(String purpose, int epochDay, RecordFields fields, boolean staged)
       throws IOException {
-    var empty = EncodedBatch.of(new BasketBatch(new String[0], new int[1], new int[0]));
-    String batchId = "%s-%016x.%s".formatted(purpose, stamp.nonce(), DayRange.formatDay(epochDay));
     return addInsert(
-        batchId, epochDay, new InsertOutcome(empty, staged).createBatch(IdFields.UNSTATED), fields);
+        createBatchId(purpose, epochDay),
+        epochDay,
+        new InsertOutcome(createEmptyBatch(), staged).createBatch(IdFields.UNSTATED),
+        fields);
+  }
+
+  /** The group must have no other record, and must be flushed before it reads the date again. */
+  void addErasure(int epochDay, Erasure erasure, List<Revision> removals) {
+    EncodedBatch empty = createEmptyBatch();
+    int removedCount = removals.stream().mapToInt(Revision::basketCount).sum();
+    var corrections =
+        new ReceiptSummary.Corrections(0, removedCount, 0, ReceiptSummary.Corrections.NOT_STAGED);
+    var summary =
+        new BatchSummary(
+            0,
+            0,
+            empty.summary().payloadSize(),
+            empty.summary().payloadCrc(),
+            new ReceiptSummary(0, 0, removals, corrections));
+    addInsert(
+        createBatchId("erasure", epochDay),
+        epochDay,
+        new EncodedBatch(summary, empty.payload(), null),
+        RecordFields.newBuilder().setOrigin(Origin.ORIGIN_ERASURE).setErasure(erasure).build());
+  }
+
+  private static EncodedBatch createEmptyBatch() {
+    return EncodedBatch.of(new BasketBatch(new String[0], new int[1], new int[0]));
+  }
+
+  private String createBatchId(String purpose, int epochDay) {
+    return "%s-%016x.%s".formatted(purpose, stamp.nonce(), DayRange.formatDay(epochDay));
   }
 
   RecordHeader addExpiry(RecordHeader insert) {
@@ -220,6 +251,7 @@ final class PartitionLog {
     ReceiptSummary summary = insert.summary().receipts();
     Origin origin = insert.fields().getOrigin();
     return summary.relocation() != null
+        || origin == Origin.ORIGIN_ERASURE
         || origin == Origin.ORIGIN_ADOPTION
         || origin == Origin.ORIGIN_ADOPTION_BOUNDARY
         || summary.revisions().stream()

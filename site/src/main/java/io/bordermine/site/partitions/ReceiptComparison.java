@@ -54,6 +54,8 @@ final class ReceiptComparison {
   /** Completes the outcome or throws the refusal, and changes nothing. */
   void compareRequest() throws IOException {
     outcome.skipRepeatedReceipts(ignoresPadding);
+    outcome.skipErasedReceipts(
+        log.index.getErasures().listRecords(partition.epochDay), ignoresPadding);
     long[] keys = hashes.keys().keys();
     boolean[] candidates = table.findCandidates(keys);
     for (int basket = 0; basket < keys.length; basket++) {

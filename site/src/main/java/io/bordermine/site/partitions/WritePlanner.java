@@ -3,7 +3,9 @@ package io.bordermine.site.partitions;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
+import io.bordermine.core.Validation;
 import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.Erasures;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordHeader;
 import io.bordermine.site.log.wire.Transition;
@@ -78,6 +80,9 @@ public final class WritePlanner {
   public WriteResult expireBatch(
       RecordHeader insert, boolean force, Predicate<String> ignored, int firstWindowDay)
       throws IOException {
+    Validation.checkArgument(
+        !Erasures.isErasure(insert),
+        "batch " + insert.batchId() + " records an erasure, and never expires");
     RecordHeader retain = log.index.findRetention(insert.getSequence());
     try {
       if (!force) {
@@ -128,6 +133,10 @@ public final class WritePlanner {
 
   public PartitionExpiry.Result expirePartitions(PartitionExpiry expiry) throws IOException {
     return expiry.applyTo(log);
+  }
+
+  public ErasurePlan.Result eraseReceipt(ErasurePlan plan) throws IOException {
+    return plan.applyTo(log);
   }
 
   public RetentionPlan.Result changeRetention(RetentionPlan plan) {

@@ -33,6 +33,11 @@ record Copy(
     return Epochs.getReconciledEpoch(store.getGeneration());
   }
 
+  /** Returns whether a file may still hold the items of an erased receipt. */
+  boolean hasErasedItems() {
+    return store.getErasedSequence() < getIndex().findLastErasure();
+  }
+
   RecordTransfer createTransfer() {
     return new RecordTransfer(
         store, settings.log(), records -> runWrite(() -> store.appendRecords(records)));

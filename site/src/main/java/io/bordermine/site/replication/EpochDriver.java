@@ -132,6 +132,15 @@ final class EpochDriver implements Duties.Listener {
     return primaryHeard;
   }
 
+  /** Returns the listed nodes and the members. Of two with one id, the later is current. */
+  List<NodeEndpoint> listKnownNodes() {
+    return Stream.concat(
+            (directive.getNodesCount() > 0 ? directive.getNodesList() : settings.configuredNodes())
+                .stream(),
+            epoch.getMembersList().stream().map(SiteMember::getNode))
+        .toList();
+  }
+
   boolean isRecovering() {
     return epochs.getState().getPhase() == Phase.RECOVERING;
   }

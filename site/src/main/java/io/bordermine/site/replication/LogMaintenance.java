@@ -2,6 +2,7 @@ package io.bordermine.site.replication;
 
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.RecordId;
 import io.bordermine.site.partitions.WriteResult;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts and scrubs the log of a serving copy or of a spare that has caught up, outside the queue
- * that writes wait in.
+ * Compacts, scrubs and redacts the log of a serving copy or of a spare that has caught up, outside
+ * the queue that writes wait in.
  */
 final class LogMaintenance implements Cancellable {
   static final Duration SCRUB_INTERVAL = Duration.ofMinutes(10);
@@ -48,11 +49,30 @@ final class LogMaintenance implements Cancellable {
   }
 
   private void runDueTask() {
-    RecordId committed = copy.getIndex().getCommitted();
-    long now = copy.runtime().loop().nanoTime();
     if (cancelled || !isLogCurrent()) {
       scheduleCheck();
-    } else if (now - lastScrubNanos >= SCRUB_INTERVAL.toNanos()) {
+    } else if (copy.hasErasedItems()) {
+      copy.queue().submitTask(copy.store()::startSweep, this::runSweep, this::reportFailure);
+    } else {
+      scrubOrCompact();
+    }
+  }
+
+  private void runSweep(LogStore.Sweep sweep) {
+    queue.submitAction(
+        () -> copy.store().runSweep(sweep),
+        this::scheduleCheck,
+        error -> {
+          LOGGER.warn("{}: cannot remove an erased receipt: {}", copy.settings().getSite(), error);
+          // Those may free the space, or find the corruption, that has failed it.
+          scrubOrCompact();
+        });
+  }
+
+  private void scrubOrCompact() {
+    RecordId committed = copy.getIndex().getCommitted();
+    long now = copy.runtime().loop().nanoTime();
+    if (now - lastScrubNanos >= SCRUB_INTERVAL.toNanos()) {
       lastScrubNanos = now;
       queue.submitAction(copy.store()::scrubNextSegment, this::runDueTask, this::reportFailure);
     } else if (committed.sequence() != compactedSequence) {

@@ -14,7 +14,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Asks the nodes of a site what they have committed, for a backup. Confined to {@code loop}. */
+/**
+ * Asks the nodes of a site what they have committed, for a backup or an erasure. Confined to {@code
+ * loop}.
+ */
 final class NodeSurvey {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -24,6 +27,12 @@ final class NodeSurvey {
   NodeSurvey(Network network, EventLoop loop, String site) {
     this.loop = loop;
     peers = new PeerConnections(network, loop, site, PeerConnections.SURVEY);
+  }
+
+  /** Reaches the nodes as {@code copy} does. */
+  NodeSurvey(Copy copy) {
+    loop = copy.runtime().loop();
+    peers = new PeerConnections(copy, PeerConnections.SURVEY);
   }
 
   /** Answers each request with the result of {@code reporter}, or refuses it if that is empty. */

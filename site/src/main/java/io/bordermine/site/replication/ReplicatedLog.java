@@ -22,6 +22,7 @@ import io.bordermine.site.WindowSettings;
 import io.bordermine.site.epoch.EpochState;
 import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.DiskQueue;
+import io.bordermine.site.log.Erasures;
 import io.bordermine.site.log.FeedState;
 import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
@@ -38,7 +39,9 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -90,9 +93,7 @@ public final class ReplicatedLog implements CommittedLog {
 
   /** Starts recovery and then replication. Call it on the event loop. */
   public void start() {
-    surveyListener =
-        new NodeSurvey(copy.runtime().network(), copy.runtime().loop(), copy.settings().getSite())
-            .answerRequests(this::createReport);
+    surveyListener = new NodeSurvey(copy).answerRequests(this::createReport);
     epochs.start(this::recoverLog);
     maintenance.scheduleCheck();
   }
@@ -121,6 +122,8 @@ public final class ReplicatedLog implements CommittedLog {
                 .setCommittedSequence(committed.sequence())
                 .setCommittedHash(committed.chainHash())
                 .setHistoryEpoch(copy.getHistoryEpoch())
+                .setErasedSequence(copy.store().getErasedSequence())
+                .setHasArchive(copy.store().mayHaveArchive())
                 .build())
         .filter(_ -> !epochs.isRecovering());
   }
@@ -244,6 +247,31 @@ public final class ReplicatedLog implements CommittedLog {
     return copy.coordinatorRecord().getFinalizedVersion();
   }
 
+  /** Returns whether a file of this node may still hold the items of an erased receipt. */
+  public boolean hasErasedItems() {
+    return copy.hasErasedItems();
+  }
+
+  @Override
+  public long findLastErasure() {
+    return index.findLastErasure();
+  }
+
+  /** Completes once that holds for no running node, with the ids of the others. */
+  public CompletableFuture<List<String>> confirmErasures() {
+    Map<String, NodeEndpoint> nodes = new TreeMap<>();
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    copy.runtime()
+        .loop()
+        .execute(() -> {
+          epochs.listKnownNodes().forEach(node -> nodes.put(node.getId(), node));
+          new ErasureConfirmation(
+                  copy, List.copyOf(nodes.values()), index.findLastErasure(), result)
+              .pollNodes();
+        });
+    return result;
+  }
+
   public FeedState getFeed() {
     return feed;
   }
@@ -313,6 +341,10 @@ public final class ReplicatedLog implements CommittedLog {
               CommittedLog.createBatchKey(revised, earlierCount),
               CommittedLog.createBatchKey(revised, earlierCount + 1)));
     }
+    if (Erasures.isErasure(header)) {
+      return new Operation(
+          header.position(), Operation.NO_BATCH, 0, header.epochDay(), revisions, false);
+    }
     long endedSequence = header.getEndedSequence();
     // Also below the base: counts from before this record include that batch.
     if (header.isInsert() && endedSequence != 0) {
@@ -365,7 +397,9 @@ public final class ReplicatedLog implements CommittedLog {
       return baskets;
     }
     long committedSequence = index.getCommitted().sequence();
-    if (index.isExpiredAt(insertSequence, committedSequence)
+    // An intact payload lacks only erased baskets, which have left the window.
+    if (index.hasPayload(insertSequence)
+        || index.isExpiredAt(insertSequence, committedSequence)
         || index.findRemovalAt(insertSequence, committedSequence) != null
         || index.isEmptiedAt(insertSequence, committedSequence)) {
       return null;

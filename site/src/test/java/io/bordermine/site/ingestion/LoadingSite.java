@@ -41,7 +41,11 @@ final class LoadingSite {
   private int requestCount;
 
   LoadingSite(int windowDays) {
-    site = SimulatedSite.startPair(windowDays);
+    this(SimulatedSite.startPair(windowDays));
+  }
+
+  LoadingSite(SimulatedSite site) {
+    this.site = site;
   }
 
   /**
@@ -181,7 +185,7 @@ final class LoadingSite {
   }
 
   IngestionService getService() {
-    return site.primary.getService();
+    return site.getPrimary().getService();
   }
 
   private static Map<String, List<String>> parseQuery(String query) {

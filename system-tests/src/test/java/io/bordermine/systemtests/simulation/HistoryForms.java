@@ -77,7 +77,8 @@ final class HistoryForms {
             answer.getBasketCountBounds(query.scope()),
             Map.of(),
             0,
-            CountInterval.ofCount(0));
+            CountInterval.ofCount(0),
+            answer.emptySites());
     return new ReceivedAnswer(receivedNanos, line, () -> table);
   }
 

@@ -1,0 +1,199 @@
+package io.bordermine.site.ingestion;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.site.CommittedLog;
+import io.bordermine.site.SimulatedSite;
+import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.log.LogSettings;
+import io.bordermine.site.log.StoredItems;
+import io.bordermine.site.log.wire.Transition;
+import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.RetentionPlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ErasureTest {
+  private static final String INSERT = "date=2026-03-02&operation=insert";
+  private static final String UPSERT = "date=2026-03-02&operation=upsert";
+  private static final String OVERWRITE =
+      "date=2026-03-02&operation=overwrite&fromDate=2026-03-02&toDate=2026-03-02&idFields=id";
+
+  private LoadingSite loader = new LoadingSite(SimulatedSite.startWithSpare(0));
+  private SimulatedSite site = loader.site;
+
+  @Test
+  void removesEveryVersionOnEveryDateFromAllNodes() throws IOException {
+    loader.writeBatch("expired?date=2026-03-01", "7=secret-expired", "1=expired");
+    site.expireBatch("expired");
+    loader.writeBatch(INSERT, "1=tea", "7=secret-first tea #segment:new", "2=jam #segment:loyal");
+    loader.writeBatch(UPSERT, "7=secret-corrected");
+    loader.writeBatch("date=2026-03-03", "7=secret-next", "3=rye");
+    loader.writeBatch("load.1?" + OVERWRITE + "&stage=true", "7=secret-staged");
+    assertTrue(StoredItems.readItems(site.primary.disk).contains("secret-staged"));
+
+    assertEquals(2, eraseReceipt("7", true).basketCount());
+    assertEquals(5, loader.countBaskets());
+    var reply = eraseReceipt("7", false);
+    assertEquals(
+        new ErasureRequests.Reply(
+            2,
+            List.of(LocalDate.of(2026, 3, 1), LocalDate.of(2026, 3, 2), LocalDate.of(2026, 3, 3)),
+            List.of()),
+        reply);
+    for (Node node : List.of(site.primary, site.replica, site.spare)) {
+      assertEquals(Set.of("tea", "jam", "rye", "-"), StoredItems.readItems(node.disk));
+    }
+    assertEquals(List.of("jam", "rye", "tea"), StoredItems.readWindow(site.primary));
+    loader.assertRefused("not staged", "load?" + OVERWRITE + "&parts=1", "9=oat");
+
+    long sequence = loader.getSequence();
+    assertEquals(0, eraseReceipt("7", false).basketCount());
+    assertEquals(sequence, loader.getSequence());
+    loader.assertFails("has no receipt '8'", submitErasure("8", false));
+  }
+
+  @Test
+  void countsOfEarlierPositionsAreRefusedInsteadOfWrong() throws IOException {
+    long sequence = site.waitFor(loader.submitWrite(INSERT, "1=tea", "7=secret")).sequence();
+    eraseReceipt("7", false);
+    long before = CommittedLog.createBatchKey(sequence, 0);
+    assertNull(site.primary.getLog().readBatch(before));
+    assertNull(
+        site.primary
+            .getLog()
+            .readBatchDifference(before, CommittedLog.createBatchKey(sequence, 1)));
+    assertEquals("inserted 1, replaced 1", loader.writeBatch(UPSERT, "1=jam"));
+    assertEquals(List.of("jam"), StoredItems.readWindow(site.replica));
+  }
+
+  @Test
+  void noLaterWriteRestoresTheReceipt() throws IOException {
+    loader.writeBatch(INSERT, "1=tea", "7=secret");
+    eraseReceipt("007", false);
+    assertEquals("skipped 2, voided 1", loader.writeBatch(INSERT, "1=tea", "7=secret"));
+    assertEquals("skipped 1, voided 1", loader.writeBatch(UPSERT, "07=secret-other"));
+    assertEquals(
+        "skipped 1, voided 1", loader.writeBatch("date=2026-03-02&replace=true", "7=secret"));
+    loader.writeBatch("load.1?" + OVERWRITE + "&stage=true", "7=secret", "2=jam");
+    loader.writeBatch("load?" + OVERWRITE + "&parts=1", "1=tea");
+    assertEquals(List.of("jam", "tea"), StoredItems.readWindow(site.primary));
+
+    site.waitFor(loader.submitExpiry(DayRange.ALL));
+    assertEquals(List.of(), loader.listPartitions());
+    assertEquals(
+        "inserted 1, skipped 1, voided 1", loader.writeBatch(OVERWRITE, "7=secret", "3=rye"));
+    assertEquals("inserted 1", loader.writeBatch("date=2026-03-09", "7=oat"));
+    String erasureId = site.primary.getLog().getIndex().getHeader(2).batchId();
+    loader.assertFails("never expires", site.primary.getService().expireBatch(erasureId));
+    assertFalse(
+        StoredItems.readItems(site.primary.disk).stream()
+            .anyMatch(item -> item.startsWith("secret")));
+  }
+
+  @Test
+  void matchesIdsAsTheirWritersDo() throws IOException {
+    loader.writeBatch(INSERT + "&idFields=till,receipt", "3,17=secret", "17,3=tea");
+    loader.writeBatch("date=2026-03-05", "1=secret", "01=jam");
+    loader.assertFails("NAME=VALUE", submitErasure("17", false));
+    assertEquals(1, eraseReceipt("Receipt=17,till=03", false).basketCount());
+    assertEquals(1, eraseReceipt("1", false).basketCount());
+    assertEquals(
+        "skipped 1, voided 1", loader.writeBatch(INSERT + "&idFields=receipt,till", "17,3=secret"));
+    assertEquals(List.of("jam", "tea"), StoredItems.readWindow(site.primary));
+  }
+
+  @Test
+  void retainedBatchReturnsWithoutTheReceipt() throws IOException {
+    loader.writeBatch(INSERT, "1=tea", "7=secret");
+    changeRetention(Transition.TRANSITION_RETAIN);
+    assertEquals(0, eraseReceipt("7", false).basketCount());
+    assertEquals(0, loader.countBaskets());
+    assertEquals(Set.of("tea"), StoredItems.readItems(site.replica.disk));
+    changeRetention(Transition.TRANSITION_REINSERT);
+    assertEquals(1, loader.countBaskets());
+    assertEquals(List.of("tea"), StoredItems.readWindow(site.primary));
+  }
+
+  @Test
+  void returningNodeRemovesTheItemsAndARepairBringsNoneBack() throws IOException {
+    loader.writeBatch(INSERT, "1=tea", "7=secret");
+    site.runSeconds(2);
+    SimulatedDisk.Snapshot oldDisk = site.spare.disk.takeSnapshot();
+    site.spare.machine.losePower();
+    assertEquals(List.of("spare"), eraseReceipt("7", false).offlineNodes());
+    for (int start = 0; start < 2; start++) {
+      site.spare.restartWith(disk -> disk.restoreSnapshot(oldDisk));
+      site.waitUntil(() -> site.spare.getLog().isSpare() && !site.spare.getLog().hasErasedItems());
+      assertEquals(Set.of("tea"), StoredItems.readItems(site.spare.disk));
+    }
+    site.replica.restartWith(SimulatedDisk::wipe);
+    site.waitUntil(site.replica.getLog()::isSpare);
+    site.primary.restartWith(disk -> disk.corruptFile("000000000001.log", 260));
+    site.runSeconds(30);
+    for (Node node : List.of(site.primary, site.replica, site.spare)) {
+      assertEquals(Set.of("tea"), StoredItems.readItems(node.disk));
+      assertEquals(List.of("tea"), StoredItems.readWindow(node));
+    }
+  }
+
+  @Test
+  void failsWhileARunningNodeMayKeepTheItems() throws IOException {
+    loader.writeBatch(INSERT, "1=tea", "7=secret");
+    site.runSeconds(2);
+    site.spare.disk.mount().open("archive-1-000000000001.log").close();
+    site.spare.disk.mount().open("border-0000000000000001").close();
+    site.spare.disk.setFull(true);
+    loader.assertFails("[spare] have not yet rewritten", submitErasure("7", false));
+    site.spare.disk.setFull(false);
+    loader.assertFails("[spare] have files archive-", submitErasure("7", false));
+    site.spare.disk.mount().delete("archive-1-000000000001.log");
+    eraseReceipt("7", false);
+    assertFalse(site.spare.disk.mount().listFiles().contains("border-0000000000000001"));
+  }
+
+  @Test
+  void erasureOutlivesTheRecordsAroundIt() throws IOException {
+    site =
+        SimulatedSite.startPair(1, 0, new LogSettings(4096, 1024, 2048, Duration.ofSeconds(10), 4));
+    loader = new LoadingSite(site);
+    loader.writeBatch("first?date=2026-03-02", "1=tea", "7=secret");
+    eraseReceipt("7", false);
+    site.expireBatch("first");
+    for (int index = 0; index < 60; index++) {
+      loader.writeBatch("batch-" + index + "?date=2026-03-03", "jam");
+      site.expireBatch("batch-" + index);
+      site.runSeconds(2);
+    }
+    assertTrue(site.primary.getLog().getBaseSequence() > 2);
+    site.primary.restartWith(SimulatedDisk::wipe);
+    site.waitUntilWritable();
+    assertEquals("skipped 1, voided 1", loader.writeBatch("date=2026-03-02", "7=secret"));
+    site.waitUntil(() -> !site.primary.getLog().hasErasedItems());
+  }
+
+  private void changeRetention(Transition transition) {
+    site.waitFor(
+        site.primary
+            .getService()
+            .runCommand(
+                planner -> planner.changeRetention(new RetentionPlan(transition, DayRange.ALL))));
+  }
+
+  private CompletableFuture<ErasureRequests.Reply> submitErasure(String receiptId, boolean dryRun) {
+    return site.getPrimary().getService().getErasures().eraseReceipt(receiptId, dryRun);
+  }
+
+  private ErasureRequests.Reply eraseReceipt(String receiptId, boolean dryRun) {
+    return site.waitFor(submitErasure(receiptId, dryRun));
+  }
+}
