@@ -33,8 +33,8 @@ import javax.net.ssl.SSLSocketFactory;
 /**
  * Times queries of a {@link DeliveryServer} up to the last byte of the compressed result.
  * Arguments: its directory, the analysts, their mean think time and the duration in seconds, the
- * lowest support, and the share of the queries at it. The other queries follow the mix of {@code
- * replay}.
+ * lowest support, the share of the queries at it, and the format. The other queries follow the mix
+ * of {@code replay}. With {@code -Dhttp.keepAlive=false}, each request has a new connection.
  */
 public final class DeliveryLoad {
   private static final double STANDARD_SUPPORT = 0.0005;
@@ -47,11 +47,13 @@ public final class DeliveryLoad {
 
   private final String url;
   private final String token;
+  private final String format;
   private final SSLSocketFactory sockets;
   private final BlockingQueue<Sample> newSamples = new LinkedBlockingQueue<>();
   private final AtomicInteger refusalCount = new AtomicInteger();
 
-  private DeliveryLoad(String url, String token, Path caFile) {
+  private DeliveryLoad(String url, String token, Path caFile, String format) {
+    this.format = format;
     this.url = url;
     this.token = token;
     sockets = ClientTls.createContext(caFile).getSocketFactory();
@@ -61,8 +63,9 @@ public final class DeliveryLoad {
     System.setProperty("http.maxConnections", arguments[1]);
     Path directory = Path.of(arguments[0]);
     List<String> server = Files.readAllLines(directory.resolve("server.txt"));
-    double[] numbers = Arrays.stream(arguments).skip(1).mapToDouble(Double::parseDouble).toArray();
-    var load = new DeliveryLoad(server.get(0), server.get(1), directory.resolve("ca.pem"));
+    double[] numbers = Arrays.stream(arguments, 1, 6).mapToDouble(Double::parseDouble).toArray();
+    var load =
+        new DeliveryLoad(server.get(0), server.get(1), directory.resolve("ca.pem"), arguments[6]);
     ProcessHandle process = ProcessHandle.of(Long.parseLong(server.get(2))).orElseThrow();
     long deadlineNanos = System.nanoTime() + (long) (1e9 * numbers[2]);
     try (var analysts = Executors.newCachedThreadPool()) {
@@ -139,7 +142,8 @@ public final class DeliveryLoad {
     if (!exact.find()) {
       throw new RefusedException();
     }
-    try (InputStream result = sendRequest("/v1/results/" + exact.group(1), "")) {
+    try (InputStream result =
+        sendRequest("/v1/results/" + exact.group(1) + "?format=" + format, "")) {
       long byteCount = result.transferTo(OutputStream.nullOutputStream());
       return new Sample(
           firstNanos, System.nanoTime() - startNanos, Long.parseLong(exact.group(2)), byteCount);

@@ -219,7 +219,7 @@ public final class ResultStore implements AutoCloseable {
     storages.add(createStorage());
     long pendingBytes = 0;
     try {
-      int rowCount = sorted.countRows(snapshot, listing.minEstimate());
+      int rowCount = snapshot.countItemsets(listing.minEstimate());
       if (id != null) {
         pendingBytes =
             admitRows(

@@ -10,9 +10,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
@@ -29,7 +27,6 @@ final class SortedSnapshot {
   private final BlockStorage rowStorage;
   private final BlockStorage countStorage;
   private final IncludedItems includedItems;
-  private final Map<Long, Integer> rowCountsByMinEstimate = new ConcurrentHashMap<>();
   private final ReentrantLock writeLock = new ReentrantLock();
   private volatile StoredRows stored = StoredRows.NONE;
   private volatile @Nullable PackedSnapshot packed;
@@ -91,11 +88,6 @@ final class SortedSnapshot {
 
   List<BlockStorage> getStorages() {
     return List.of(rowStorage, countStorage);
-  }
-
-  int countRows(CountSnapshot snapshot, long minEstimate) {
-    return rowCountsByMinEstimate.computeIfAbsent(
-        minEstimate, _ -> snapshot.countItemsets(minEstimate, Long.MAX_VALUE));
   }
 
   /** Returns how many of the first {@code rowCount} rows would take additional space. */

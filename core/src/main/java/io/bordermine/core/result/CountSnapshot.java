@@ -8,6 +8,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class CountSnapshot {
   private final long[] upperBounds;
   private final boolean hasBounds;
   private final int firstBoundedIndex;
+  private final Map<Long, Integer> countsByMinEstimate = new ConcurrentHashMap<>();
 
   /** Packing and encoding a result then take one pass over the estimates together. */
   private volatile @Nullable RecentSelection recentSelection;
@@ -129,6 +132,12 @@ public final class CountSnapshot {
       highest = Math.max(highest, estimates[index] | ((limit - 1 - estimates[index]) >> 63));
     }
     return highest;
+  }
+
+  /** Returns the number of itemsets with at least {@code minEstimate}, and remembers it. */
+  public int countItemsets(long minEstimate) {
+    return countsByMinEstimate.computeIfAbsent(
+        minEstimate, _ -> countItemsets(minEstimate, Long.MAX_VALUE));
   }
 
   /** Returns the number of itemsets with an estimate in the inclusive range. */

@@ -41,7 +41,7 @@ public record ItemsetListing(
   }
 
   public int countRows() {
-    return snapshot.countItemsets(minEstimate, Long.MAX_VALUE) + extraIndexes.length;
+    return snapshot.countItemsets(minEstimate) + extraIndexes.length;
   }
 
   /** Builds all rows on the heap. */

@@ -23,12 +23,16 @@ final class ResultDescription {
 
   /** Returns the text that is retained with a result. */
   static String encodeFields(boolean exact, JsonNode selection, Map<String, Object> answerFields) {
-    ObjectNode fields = JsonMapper.shared().createObjectNode();
+    Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("status", exact ? "exact" : "approximate");
     fields.put("answeredAt", formatCurrentTime());
-    fields.set("query", selection);
-    fields.setAll(JsonMapper.shared().<ObjectNode>valueToTree(answerFields));
-    return removeFields(fields, List.of("cutAgeMs")).toString();
+    fields.put("query", selection);
+    fields.putAll(answerFields);
+    fields.remove("cutAgeMs");
+    // A tree of the whole cut would double the cost of each answer's description.
+    return fields.containsKey("base")
+        ? removeFields(JsonMapper.shared().valueToTree(fields), List.of("cutAgeMs")).toString()
+        : JsonMapper.shared().writeValueAsString(fields);
   }
 
   /**

@@ -119,7 +119,7 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
       Result result = download.getResult();
       ObjectNode description = download.findDescription();
       if (request.format() == OutputFormat.TREE) {
-        if (!request.selectsWholeTree(result) || download.readDescription().has("item")) {
+        if (!request.selectsWholeTree(result) || download.hasSubstitutes()) {
           throw OutputFormat.createTreeError();
         }
         int rowCount = result.rows().getRowCount();
@@ -243,6 +243,11 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
 
     boolean isComparison() {
       return lease != null && lease.getResult().base() != null;
+    }
+
+    /** Parses the description, with its whole cut, only if it may have the field. */
+    boolean hasSubstitutes() {
+      return getLease().getDescription().contains("\"item\"") && readDescription().has("item");
     }
 
     ItemCatalog getCatalog() {
