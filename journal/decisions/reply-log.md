@@ -212,11 +212,33 @@ was the alternative. It races with the reply, and clones of one real site would 
 `newLeaderAppliesTheForecastsOfItsPredecessor` failed in 3 of 150 seeds. A site had declined because its window was shorter than 20 times its oldest day, and only a new leader asked again.
 A new store would thus have had no forecast for its first expiry. A decline now names the size at which to ask again.
 
+## The level with forecasts of four bits
+
+Uncompressed forecasts are 5.4 MB for a site's two large tiers, or 3.2 GB, beside 7.4 GB of the clones' vectors. A used forecast stays until its vector is merged, and the next one was fetched at once.
+
+**The next forecast now waits for that merge,** unless the cleaner has been idle for 30 s or the log has no parts. That spreads 3.2 GB of downloads over a cycle, instead of adding them to the minute after the expiry.
+A second expiry within that cycle has no forecast at some sites, and is only slower.
+
+| In the simulation, deterministic | Before | After |
+|---|---|---|
+| The leader's forecast bytes after an expiry, over those before: 50 sites | 1.40 | 1.00 |
+| The peak of any coordinator's disk at the first expiry, over the initial bytes: 200 sites | 1.95 | 1.79 |
+
+**The target of 12 GB cannot be met with these sizes at 150 commits a second.** The live bytes are 10.6 GB, a cycle at the ratio 1.5 takes about 290 s, and 24 MB/s of refreshes leave 3.5 GB on average: 14 GB, computed.
+The 1.4 GB that the target leaves would need 66 MB/s of rewritten vectors, which the link between two coordinators does not carry. Compressing the stored forecasts would save about 1.7 GB, and cost the leader about 3 ms for each at the expiry.
+
+| Also considered | Verdict |
+|---|---|
+| Merge only the tail every 24 commits, and the base daily | Computed: 20% fewer rewritten bytes at the same level |
+| Keep the base's excesses, 42% of its bytes, in a record that is rewritten only daily | Computed: 25% fewer. It needs a vector of two kinds of records. |
+| Write the entropy codes backward, in the same pass as the states | Built, with equal bytes. A real deep vector took 397 ms against 423 in one comparison and 336 against 288 in another, so it was dropped. |
+| A merge of sorted excesses without branches | Built. Adding took 546 ms against 490, because each step then waits for the previous one's loads. Dropped. |
+
+A merge of one real deep vector with 79 replies takes 0.63 s of CPU since the byte gaps, and allocates 1.1 GB. An encoder that takes its input in parts would remove most of that allocation.
+
 ## Not done
 
 - A merged vector crosses the network three times. The follower that computed it need not fetch it, which would save a quarter of each link.
-- New forecasts are fetched right after an expiry, when the log is largest. Spreading them over a cycle would lower that peak by 1.4 GB.
 - Checkpoints of sums are encoded by the leader, at 2% of a core at most. A follower could do that too.
-- Followers do not run the code that answers queries, so a new leader compiles it under load.
 
 At 85fe9710 the log had 8.1 GB after count-ahead, 11.3 after 90 s of `day`, 14.4 after another 210 s at 150 commits a second, and 14.1 to 15.0 half a minute later.

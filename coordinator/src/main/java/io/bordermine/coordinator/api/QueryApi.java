@@ -27,6 +27,7 @@ import io.bordermine.coordinator.api.http.DocumentRouter;
 import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.state.SettingsService;
+import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.server.Access;
 import io.bordermine.server.Routes;
 import io.javalin.http.Handler;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** The analysts' endpoints on one coordinator. */
 public final class QueryApi implements AutoCloseable {
   private static final long RECLAIM_INTERVAL_MILLIS = 250;
+  private static final Duration CATALOG_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final QueryEngine engine;
   private final DocumentStore documents;
@@ -153,6 +155,8 @@ public final class QueryApi implements AutoCloseable {
             new CatalogEndpoints(documents),
             new SiteGroupEndpoints(documents, engine),
             disclosure::checkItemView);
+    Tasks.repeatTask(
+        reclaimer, "decode the catalog", CATALOG_CHECK_INTERVAL, scopes.catalogs()::prepareCatalog);
     var services = new ApiServices(engine, results, workspace, disclosure, scopes, audit);
     var query = new QueryEndpoint(services, router.localId(), metrics);
     var watch = new WatchEndpoint(services);

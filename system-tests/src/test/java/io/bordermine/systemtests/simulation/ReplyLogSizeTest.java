@@ -180,6 +180,29 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     assertAbsentVectorsAreIntact();
   }
 
+  @Test
+  void nextForecastIsFetchedOnceTheUsedOneIsMerged() {
+    startDay(Shape.createFlat(50), 8 << 10);
+    runCommits(2);
+    long initialForecastBytes = countForecastBytes();
+    expireOldestDay();
+    long maxBytes = 0;
+    for (int round = 0; round < 8; round++) {
+      runCommits(1);
+      maxBytes = Math.max(maxBytes, countForecastBytes());
+    }
+    assertTrue(maxBytes < 1.15 * initialForecastBytes, maxBytes + " of " + initialForecastBytes);
+    assertTrue(countForecastBytes() > 0.9 * initialForecastBytes);
+  }
+
+  /** The parts 33 to 64 of a segment hold the forecasts. */
+  private long countForecastBytes() {
+    return getLeaderDisk().takeSnapshot().files().entrySet().stream()
+        .filter(file -> file.getKey().matches("replies-.*-(3[3-9]|[45][0-9]|6[0-4])"))
+        .mapToLong(file -> file.getValue().length)
+        .sum();
+  }
+
   /** Adding up the vectors instead takes minutes at full scale. */
   @Test
   void restartDuringCleaningReadsOnlyTheCheckpointAndRecentReplies() {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Serves {@code /v1/catalog} and the searches in it. */
@@ -48,6 +49,14 @@ public final class CatalogEndpoints {
   /** A group that has lost changes uses their versions again, but not their ids. */
   private long decodedId;
 
+  private @Nullable PreparedCatalog prepared;
+
+  private record PreparedCatalog(long id, long version, ItemCatalog items) {
+    boolean isOf(DocumentStore.Document document) {
+      return id == document.id() && version == document.version();
+    }
+  }
+
   public CatalogEndpoints(DocumentStore store) {
     this.store = store;
   }
@@ -60,13 +69,29 @@ public final class CatalogEndpoints {
     }
     current
         .filter(document -> document.version() != decoded.version() || document.id() != decodedId)
-        .ifPresent(document -> cacheCatalog(document, decodeCatalog(document)));
+        .ifPresent(document -> cacheCatalog(document, decodeOnce(document)));
     return decoded;
+  }
+
+  /**
+   * Decodes the stored catalog, so that no query waits for that after an election. A follower's
+   * store may be outdated, so the result is used only for the same document.
+   */
+  public void prepareCatalog() {
+    store.findDocument(DocumentStore.CATALOG_NAME).ifPresent(this::decodeOnce);
+  }
+
+  private synchronized ItemCatalog decodeOnce(DocumentStore.Document document) {
+    if (prepared == null || !prepared.isOf(document)) {
+      prepared = new PreparedCatalog(document.id(), document.version(), decodeCatalog(document));
+    }
+    return prepared.items();
   }
 
   private synchronized void cacheCatalog(DocumentStore.Document document, ItemCatalog catalog) {
     decoded = new VersionedCatalog(document.version(), catalog);
     decodedId = document.id();
+    prepared = new PreparedCatalog(document.id(), document.version(), catalog);
   }
 
   public static ItemCatalog decodeCatalog(DocumentStore.Document document) {

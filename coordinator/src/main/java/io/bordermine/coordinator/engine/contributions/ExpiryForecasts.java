@@ -80,7 +80,9 @@ public final class ExpiryForecasts implements Call.Handler {
           && !requests.containsKey(site)
           && state.version().equals(counts.getSettled())
           && !site.isUnreachable()
-          && !isBusy.test(site)) {
+          && !isBusy.test(site)
+          // Two forecasts of every site would be over half as large as all vectors.
+          && !vectors.awaitsForecastMerge(tierId, site, contribution.vector())) {
         Call call =
             dispatcher.createCall(
                 Priority.BACKGROUND

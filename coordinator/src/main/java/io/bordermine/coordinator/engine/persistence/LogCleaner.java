@@ -188,6 +188,7 @@ final class LogCleaner {
       writers.forEach(CheckpointWriter::saveAgain);
     }
     round.deletes = true;
+    vectors.recordCleaning();
     forcedGroupCount += isForced ? round.groups.size() : 0;
     rateLimiter.recordCleaning(Math.max(1, byteCount));
   }

@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 public final class VectorStore {
   private static final Duration SAVE_FAILURE_PERIOD = Duration.ofMinutes(10);
 
+  /** Longer than the pause between two rounds of a busy cleaner. */
+  private static final Duration MAX_CLEANING_PAUSE = Duration.ofSeconds(30);
+
   /** About a second of the disk. Until they are written, replies stay on the heap. */
   private static final long MAX_UNSAVED_BYTES = 256 << 20;
 
@@ -42,6 +45,7 @@ public final class VectorStore {
   private final long[] replyCountsByGroup = new long[LogParts.GROUP_COUNT];
   private long refreshBytes;
   private Overload cleanerOverload = Overload.NONE;
+  private long cleaningEndNanos;
   private boolean closed;
 
   /** How far the disk or the cleaner lags behind the refreshes. */
@@ -71,6 +75,7 @@ public final class VectorStore {
     this.context = context;
     this.replicator = replicator;
     this.log = replicator.getLog();
+    cleaningEndNanos = context.nanoTime();
   }
 
   /** Saves a site's reply, which leaves out the changes in {@code forecast}. */
@@ -173,6 +178,23 @@ public final class VectorStore {
         .filter(forecast ->
             forecast.header.getJoinedVersion() == site.getMember().joinedVersion()
                 && isReadable(forecast.changes));
+  }
+
+  /** Records that the cleaner has begun to merge a group. */
+  public void recordCleaning() {
+    cleaningEndNanos = context.nanoTime() + MAX_CLEANING_PAUSE.toNanos();
+  }
+
+  /**
+   * Returns whether {@code vector} keeps the used forecast of {@code site} in a large log, from
+   * which the cleaner's current cycle will remove it.
+   */
+  public boolean awaitsForecastMerge(long tierId, Site site, SiteVector vector) {
+    return usesParts()
+        && context.nanoTime() < cleaningEndNanos
+        && findForecast(tierId, site)
+            .filter(forecast -> vector.chunks().containsAll(forecast.changes.chunks()))
+            .isPresent();
   }
 
   /** Copies {@code forecast} to the end of the log, unless it is replaced first. */
