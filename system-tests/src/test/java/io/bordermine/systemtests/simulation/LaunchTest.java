@@ -51,6 +51,39 @@ class LaunchTest extends SimulatedClusterTest {
     startCluster(3);
     insertAtEverySite("2000x tea jam / 2000x rye");
     client.queryCounts("2%");
+    List<AdvanceTask> steps = recordSteps();
+
+    for (int second = 0; second < 20; second++) {
+      insertAtEverySite(second < 3 ? "20x rye" : "10x oil tea jam / 10x oil rye");
+      runSeconds(1);
+    }
+
+    Map<String, Long> counts = client.queryCounts("2%");
+    assertEquals(510, counts.get("jam oil tea"));
+    assertEquals(510, counts.get("oil rye"));
+    assertEquals(
+        List.of(false, false, false), steps.stream().map(AdvanceTask::getPrepareOnly).toList());
+  }
+
+  /** The sites read their whole windows for these, so their refreshes must go on meanwhile. */
+  @Test
+  void stepForOldItemsOnSaleIsPrepared() {
+    startCluster(3);
+    insertAtEverySite("3800x rye / 100x tea / 100x jam");
+    client.queryCounts("2%");
+    runSeconds(3);
+    List<AdvanceTask> steps = recordSteps();
+
+    for (int second = 0; second < 10; second++) {
+      insertAtEverySite("20x tea jam");
+      runSeconds(1);
+    }
+
+    assertEquals(600, client.queryCounts("2%").get("jam tea"));
+    assertEquals(3, steps.stream().filter(AdvanceTask::getPrepareOnly).count());
+  }
+
+  private List<AdvanceTask> recordSteps() {
     List<AdvanceTask> steps = new ArrayList<>();
     cluster
         .simulation
@@ -67,16 +100,7 @@ class LaunchTest extends SimulatedClusterTest {
           }
         });
 
-    for (int second = 0; second < 20; second++) {
-      insertAtEverySite(second < 3 ? "20x rye" : "10x oil tea jam / 10x oil rye");
-      runSeconds(1);
-    }
-
-    Map<String, Long> counts = client.queryCounts("2%");
-    assertEquals(510, counts.get("jam oil tea"));
-    assertEquals(510, counts.get("oil rye"));
-    assertEquals(
-        List.of(false, false, false), steps.stream().map(AdvanceTask::getPrepareOnly).toList());
+    return steps;
   }
 
   @Test

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How fast the supports of a tier's single items rise, from samples of its counts. Immutable. */
 public final class ItemTrend {
-  public static final ItemTrend UNKNOWN = new ItemTrend(null, null, null, null);
+  public static final ItemTrend UNKNOWN = new ItemTrend(null, null, null, null, 0);
 
   /** A rate is measured over one to two such periods, which smooths the arrival of batches. */
   private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(5);
@@ -30,6 +30,9 @@ public final class ItemTrend {
   private final @Nullable Sample nextBaseline;
   private final @Nullable Sample current;
   private final @Nullable Arrivals arrivals;
+
+  /** The tracked items in the first sample. */
+  private final int firstItemCount;
 
   /**
    * The supports at one time.
@@ -65,7 +68,9 @@ public final class ItemTrend {
       @Nullable Sample baseline,
       @Nullable Sample nextBaseline,
       @Nullable Sample current,
-      @Nullable Arrivals arrivals) {
+      @Nullable Arrivals arrivals,
+      int firstItemCount) {
+    this.firstItemCount = firstItemCount;
     this.arrivals = arrivals;
     this.baseline = baseline;
     this.nextBaseline = nextBaseline;
@@ -97,11 +102,13 @@ public final class ItemTrend {
             tracked,
             named,
             layout.getPresentQuotaSum() / basketCount);
+    int firstCount = current == null ? itemCount : firstItemCount;
     Arrivals latest = measureArrivals(sample, plan.getItemNames());
     if (nextBaseline == null || timeNanos - nextBaseline.timeNanos() > SAMPLE_PERIOD.toNanos()) {
-      return new ItemTrend(nextBaseline, sample, sample, latest);
+      return new ItemTrend(nextBaseline, sample, sample, latest, firstCount);
     }
-    return new ItemTrend(baseline == null ? nextBaseline : baseline, nextBaseline, sample, latest);
+    return new ItemTrend(
+        baseline == null ? nextBaseline : baseline, nextBaseline, sample, latest, firstCount);
   }
 
   private Arrivals measureArrivals(Sample to, List<String> itemNames) {
@@ -155,11 +162,12 @@ public final class ItemTrend {
   }
 
   /**
-   * Returns whether the item with id {@code item}, in the plan or in its next step, is polled
-   * early.
+   * Returns whether the item with id {@code item}, in the plan or in its next step, rises and was
+   * not tracked in the first sample. Few of the window's older baskets have such an item, unlike
+   * one on sale.
    */
-  public boolean isRising(int item, String name) {
-    return computeRate(item, name) >= EarlyPolls.MIN_RATE;
+  public boolean isNewItem(int item, String name) {
+    return item >= firstItemCount && computeRate(item, name) >= EarlyPolls.MIN_RATE;
   }
 
   /** Returns the number of items whose counts the last sample has. */

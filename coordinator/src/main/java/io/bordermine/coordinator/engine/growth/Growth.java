@@ -263,7 +263,7 @@ public final class Growth {
                   ? isUsualSize(step.delta()) || strategy.expectsFit()
                   : isUsualSize(delta)
                       && plan.getPlan().size() <= goal.siteCapacity()
-                      && NewItemPrediction.hasOnlyRisingItemsets(plan.getPlan(), delta, trend);
+                      && NewItemPrediction.hasOnlyNewItemsets(plan.getPlan(), delta, trend);
           if (skipsPreparation) {
             startVersion(plan, NO_ESTIMATES, Optional.empty());
           } else {

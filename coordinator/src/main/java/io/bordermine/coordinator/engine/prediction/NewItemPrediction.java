@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 public final class NewItemPrediction {
   private static final double HORIZON_SECONDS = 120;
 
-  /** An item is new if its count doubles within the horizon. */
+  /** A new item gets supersets if its count doubles within the horizon. */
   private static final double MIN_RATE = 1 / HORIZON_SECONDS;
 
   /**
@@ -98,16 +98,14 @@ public final class NewItemPrediction {
     return step;
   }
 
-  /**
-   * Returns whether the rarest item of each itemset that {@code step} adds or expands is rising.
-   */
-  public static boolean hasOnlyRisingItemsets(Plan successor, PlanDelta step, ItemTrend trend) {
+  /** Returns whether the rarest item of each itemset that {@code step} adds or expands is new. */
+  public static boolean hasOnlyNewItemsets(Plan successor, PlanDelta step, ItemTrend trend) {
     int addedCount = step.itemNames().size() + step.candidateKeys().length;
     return IntStream.concat(
             IntStream.range(successor.size() - addedCount, successor.size()),
             Arrays.stream(step.expandedIndexes()))
         .map(index -> findRarestItem(successor, index))
-        .allMatch(item -> trend.isRising(item, successor.getItemNames().get(item)));
+        .allMatch(item -> trend.isNewItem(item, successor.getItemNames().get(item)));
   }
 
   private static int findRarestItem(Plan plan, int index) {
@@ -131,7 +129,7 @@ public final class NewItemPrediction {
         double count =
             (double) (isTracked ? snapshot.getLowerBound(node) : layout.getPresentQuotaSum());
         double share = trend.getArrivalShare(name);
-        boolean isNew = trend.computeRate(id, name) >= MIN_RATE;
+        boolean isNew = trend.isNewItem(id, name) && trend.computeRate(id, name) >= MIN_RATE;
         items.add(
             new Item(
                 id,
