@@ -6,6 +6,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 
 ## Decisions
 
+- [Absent bounds from the sums](decisions/absent-bounds-from-sums.md)
 - [Acknowledgements during a cold query](decisions/acknowledgement-latency.md)
 - [Alpha and the cap headroom](decisions/alpha-and-headroom.md)
 - [Arrow streams without Arrow's vector library](decisions/arrow-streams.md)
@@ -17,7 +18,10 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Checkpoints and attachments outside the Raft log](decisions/coordinator-values.md)
 - [Replacing a site copy](decisions/copy-replacement.md)
 - [The count codec](decisions/count-codec.md)
+- [An early snapshot for a lagging answer](decisions/early-snapshot.md)
 - [The join codec](decisions/join-codec.md)
+- [Predicting a launch](decisions/launch-prediction.md)
+- [Between the last reply and the answer](decisions/query-path.md)
 - [Commits of ten baskets](decisions/small-commits.md)
 - [Deferred excess changes](decisions/deferred-excesses.md)
 - [The counting kernel](decisions/counting-kernel.md)
