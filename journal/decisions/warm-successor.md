@@ -48,6 +48,7 @@ It does not run the takeover itself, Ratis as a leader, or the checks of an anal
 | `HEAD /v1/status` builds no status | Those questions would each have visited all sites on the new leader's loop |
 | The backoff is a tenth of the outage so far, from 20 to 400 ms. It used to double. | It had reached 320 ms by the end of an election |
 | Every coordinator decodes the catalog within 5 s of a change | With the warm-up in place, that was the successor's largest cost: 0.3 s of CPU, before any query had its first heartbeat |
+| A peer counts as silent for redirects when it could lose a leadership, not when its poll fails | A download at the dead leader gets `RESULT_EXPIRED` about 0.7 s sooner, computed. Such a query was the slowest, at 4.3 s. |
 | Followers keep a connection to each other's reply log | The takeover's one call needs no handshake |
 
 The Python client and the console still wait 1.5 s.

@@ -334,7 +334,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     return log.getLeaderId();
   }
 
-  /** Returns whether the last poll of {@code peerId} has failed. */
+  /** Returns whether the last poll of {@code peerId} has failed, or is overdue. */
   public boolean isPeerSilent(String peerId) {
     return log.isPeerSilent(peerId);
   }

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  *
  * @param urlsById the base URL of each coordinator, without a trailing slash
  * @param leaderId returns the leading coordinator, if one is known, without blocking
- * @param isSilent tests whether a peer has failed its last poll, without blocking
+ * @param isSilent tests whether the last poll of a peer has failed or is overdue, without blocking
  * @param problem returns why this coordinator has not caught up, without blocking
  */
 public record LeaderRouter(

@@ -133,7 +133,8 @@ public final class LeadershipPolicy {
     return leaderIsDead && (order > 0 || (order == 0 && id.compareTo(peerId) < 0));
   }
 
-  private boolean isSilent(String peerId, long nowNanos) {
+  /** Returns whether {@code peerId} has been silent for long enough to lose a leadership. */
+  synchronized boolean isSilent(String peerId, long nowNanos) {
     PeerState peer = peers.get(peerId);
     return peer != null
         && peer.silentPollCount >= MIN_SILENT_POLL_COUNT

@@ -469,6 +469,7 @@ public final class RaftNode implements Closeable {
   }
 
   boolean isPeerSilent(String peerId) {
-    return gate.hasFailedPoll(peerId);
+    // A poll fails only 2 s after a leader's loss, which is long after the election.
+    return gate.hasFailedPoll(peerId) || policy.isSilent(peerId, System.nanoTime());
   }
 }

@@ -30,7 +30,9 @@ class LeadershipPolicyTest {
   void electionStartsWhenBothFollowersFindTheLeaderSilent() {
     policy.recordStatus("c", PeerStatus.getDefaultInstance(), 0);
     IntStream.rangeClosed(1, 11).forEach(poll -> assertFalse(pollFollower(SUSPECTING, poll)));
+    assertFalse(policy.isSilent("c", 11 * POLL_NANOS));
     assertTrue(pollFollower(SUSPECTING, 12));
+    assertTrue(policy.isSilent("c", 12 * POLL_NANOS));
     assertFalse(pollFollower(SUSPECTING.toBuilder().setLeaderSilent(false).build(), 13));
     assertFalse(
         pollFollower(
