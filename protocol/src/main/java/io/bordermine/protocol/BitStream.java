@@ -31,7 +31,7 @@ final class BitStream {
         bytes = Arrays.copyOf(bytes, 2 * bytes.length);
       }
       pendingBits |= (value & ((1L << width) - 1)) << (bitCount & 7);
-      WORDS.set(bytes, byteOffset, pendingBits);
+      writeWord(bytes, bitCount, pendingBits);
       pendingBits >>>= ((bitCount & 7) + width) & ~7;
       bitCount += width;
     }
@@ -46,6 +46,11 @@ final class BitStream {
     byte[] toByteArray() {
       return Arrays.copyOf(bytes, (int) ((bitCount + 7) >>> 3));
     }
+  }
+
+  /** Stores {@code word} at the byte that contains {@code bitOffset}. */
+  static void writeWord(byte[] paddedBytes, long bitOffset, long word) {
+    WORDS.set(paddedBytes, (int) (bitOffset >>> 3), word);
   }
 
   /** Returns at least 57 bits from {@code bitOffset} on. */

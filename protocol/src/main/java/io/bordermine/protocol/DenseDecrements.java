@@ -42,7 +42,7 @@ public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
     return VectorCodec.writeBytes(output -> {
       VectorFormat.NIBBLES.writePrefix(output);
       ByteFrames.writeBytes(nibbles, nibbles.length, MAX_COMPRESSED_RATIO, output);
-      output.writeBytesNoTag(VectorCodec.encode(outliers));
+      output.writeBytesNoTag(VectorCodec.encode(outliers, VectorCodec.Goal.SPEED));
     });
   }
 

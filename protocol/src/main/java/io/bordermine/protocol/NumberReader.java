@@ -2,6 +2,7 @@ package io.bordermine.protocol;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.util.stream.IntStream;
 
 /** Reads a sequence of {@link NumberWriter} in order, without storing it. */
 final class NumberReader {
@@ -9,6 +10,15 @@ final class NumberReader {
   private static final int RAW_WIDTH_SHIFT = 4;
   private static final int LEADING_BITS_SHIFT = 10;
   private static final int NEXT_STATE_SHIFT = 13;
+
+  private static final int[] RAW_WIDTHS =
+      IntStream.range(0, SymbolModel.ALPHABET_SIZE).map(NumberWriter::getRawWidth).toArray();
+  private static final long[] RAW_MASKS =
+      IntStream.of(RAW_WIDTHS).mapToLong(width -> (1L << width) - 1).toArray();
+  private static final long[] LEADING_VALUES =
+      IntStream.range(0, SymbolModel.ALPHABET_SIZE)
+          .mapToLong(symbol -> (symbol - 4L * RAW_WIDTHS[symbol]) << RAW_WIDTHS[symbol])
+          .toArray();
 
   final int length;
   private final byte[] bytes;
@@ -19,14 +29,25 @@ final class NumberReader {
    */
   private final int[] transitions;
 
+  /** Empty unless Zstandard has coded them. {@link #state} is then the index of the next. */
+  private final byte[] symbols;
+
   private int state;
   private long bitOffset;
 
   NumberReader(CodedInputStream input) throws IOException {
-    length = input.readUInt32();
+    int flaggedLength = input.readUInt32();
+    length = flaggedLength & ~NumberWriter.FRAME_FLAG;
     if (length < 0 || length > MAX_LENGTH) {
       throw new IOException("length " + length + " is outside [0, " + MAX_LENGTH + "]");
     }
+    if (length != flaggedLength) {
+      symbols = ByteFrames.decompressBytes(input.readUInt32(), input);
+      bytes = input.readByteArray();
+      transitions = new int[0];
+      return;
+    }
+    symbols = new byte[0];
     var header = new BitStream.Reader(input.readBytes());
     SymbolModel model = SymbolModel.readModel(length, header);
     transitions = createTransitions(model);
@@ -66,6 +87,21 @@ final class NumberReader {
 
   /** Beyond {@link #length}, it returns arbitrary numbers or throws. */
   long readNumber() {
+    return symbols.length == 0 ? readCodedNumber() : readFramedNumber();
+  }
+
+  private long readFramedNumber() {
+    int symbol = symbols[state++] & 0xff;
+    long number = restoreNumber(symbol, bitOffset);
+    bitOffset += RAW_WIDTHS[symbol];
+    return number;
+  }
+
+  private long restoreNumber(int symbol, long rawOffset) {
+    return LEADING_VALUES[symbol] | (BitStream.readWord(bytes, rawOffset) & RAW_MASKS[symbol]);
+  }
+
+  private long readCodedNumber() {
     int transition = transitions[state];
     int width = transition & 0xf;
     int rawWidth = (transition >>> RAW_WIDTH_SHIFT) & 0x3f;
@@ -81,8 +117,19 @@ final class NumberReader {
   }
 
   void readNumbers(long[] numbers, int count) {
-    for (int index = 0; index < count; index++) {
-      numbers[index] = readNumber();
+    if (symbols.length == 0) {
+      for (int index = 0; index < count; index++) {
+        numbers[index] = readCodedNumber();
+      }
+      return;
     }
+    long offset = bitOffset;
+    for (int index = 0, start = state; index < count; index++) {
+      int symbol = symbols[start + index] & 0xff;
+      numbers[index] = restoreNumber(symbol, offset);
+      offset += RAW_WIDTHS[symbol];
+    }
+    state += count;
+    bitOffset = offset;
   }
 }

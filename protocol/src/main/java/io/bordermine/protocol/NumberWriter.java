@@ -6,9 +6,16 @@ import java.io.IOException;
 /**
  * Entropy-codes a sequence of non-negative numbers below 2^58. A number becomes a one-byte symbol
  * for its magnitude and three leading bits, which a {@link SymbolModel} codes, and its remaining
- * bits, which are close to uniform and follow the symbol's code as they are.
+ * bits, which are close to uniform and follow the symbol's code as they are. For speed, Zstandard
+ * codes the symbols instead, and the remaining bits are a stream of their own.
  */
 final class NumberWriter {
+  /** Marks the length of a sequence whose symbols are a Zstandard frame. */
+  static final int FRAME_FLAG = 1 << 28;
+
+  /** A shorter sequence is decoded within 0.2 ms anyway. */
+  private static final int MIN_LENGTH_FOR_FRAME = 1 << 15;
+
   private final byte[] symbols;
   private final SymbolModel model;
 
@@ -21,7 +28,9 @@ final class NumberWriter {
     codes = new char[symbols.length];
   }
 
-  static void writeNumbers(long[] numbers, CodedOutputStream output) throws IOException {
+  static void writeNumbers(long[] numbers, VectorCodec.Goal goal, CodedOutputStream output)
+      throws IOException {
+    long rawBitCount = 0;
     byte[] symbols = new byte[numbers.length];
     for (int index = 0; index < numbers.length; index++) {
       long number = numbers[index];
@@ -30,11 +39,34 @@ final class NumberWriter {
         throw new IllegalArgumentException("number " + number + " is outside [0, 2^58)");
       }
       symbols[index] = (byte) (4L * rawWidth + (number >>> rawWidth));
+      rawBitCount += rawWidth;
+    }
+    if (goal == VectorCodec.Goal.SPEED && numbers.length >= MIN_LENGTH_FOR_FRAME) {
+      output.writeUInt32NoTag(FRAME_FLAG | numbers.length);
+      ByteFrames.writeBytes(
+          symbols, symbols.length, /* maxRatio= */ Double.POSITIVE_INFINITY, output);
+      output.writeByteArrayNoTag(packRawBits(numbers, symbols, rawBitCount));
+      return;
     }
     var bits = new BitStream.Writer();
     new NumberWriter(symbols, SymbolModel.writeModel(symbols, bits)).writeCodes(numbers, bits);
     output.writeUInt32NoTag(numbers.length);
     output.writeByteArrayNoTag(bits.toByteArray());
+  }
+
+  /** The result has the padding that {@link BitStream#readWord} needs. */
+  private static byte[] packRawBits(long[] numbers, byte[] symbols, long bitCount) {
+    byte[] bytes = new byte[Math.toIntExact(bitCount / Byte.SIZE + Long.BYTES)];
+    long pendingBits = 0;
+    long bitOffset = 0;
+    for (int index = 0; index < numbers.length; index++) {
+      int width = getRawWidth(symbols[index] & 0xff);
+      pendingBits |= (numbers[index] & ((1L << width) - 1)) << (bitOffset & 7);
+      BitStream.writeWord(bytes, bitOffset, pendingBits);
+      pendingBits >>>= ((bitOffset & 7) + width) & ~7;
+      bitOffset += width;
+    }
+    return bytes;
   }
 
   /** Returns the number of bits that follow the code of {@code symbol}. */

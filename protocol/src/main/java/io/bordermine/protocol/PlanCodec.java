@@ -35,8 +35,9 @@ public final class PlanCodec {
           SiblingRanks.encodeKeys(base, delta.candidateKeys(), delta.itemNames().size());
       output.writeUInt32NoTag(
           rankedKeys.isEmpty() ? ITEM_KEYS : base.size() == 1 ? RANKED_KEYS : BASE_RANKED_KEYS);
-      VectorCodec.writeKeys(rankedKeys.orElse(delta.candidateKeys()), output);
-      VectorCodec.writeKeys(encodeRuns(delta.expandedIndexes()), output);
+      VectorCodec.writeKeys(
+          rankedKeys.orElse(delta.candidateKeys()), VectorCodec.Goal.SIZE, output);
+      VectorCodec.writeKeys(encodeRuns(delta.expandedIndexes()), VectorCodec.Goal.SIZE, output);
       if (delta.hasTierParameters()) {
         output.writeFixed64NoTag(delta.tierId());
         output.writeUInt32NoTag(delta.minQuota());

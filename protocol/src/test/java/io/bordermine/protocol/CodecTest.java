@@ -78,6 +78,45 @@ class CodecTest {
   }
 
   @Test
+  void longVectorsSurviveTheEncodingForSpeed() {
+    Random random = new Random(9);
+    for (int iteration = 0; iteration < 16; iteration++) {
+      int rowCount = iteration % 2 == 0 ? 1 : 100_000;
+      long[] keys =
+          LongStream.generate(
+                  () -> Plan.createKey(random.nextInt(rowCount), random.nextInt(1 << 20)))
+              .limit(250_000)
+              .sorted()
+              .distinct()
+              .toArray();
+      int onesPercent = iteration % 4 < 2 ? 0 : 80;
+      int sign = iteration % 8 < 4 ? 1 : -1;
+      long[] values = new long[keys.length];
+      Arrays.setAll(
+          values,
+          _ ->
+              random.nextInt(100) < onesPercent
+                  ? 1
+                  : sign * (1 + random.nextLong(1L << random.nextInt(57))));
+      ByteString bytes = VectorCodec.encode(new SparseVector(keys, values), VectorCodec.Goal.SPEED);
+      assertEquals(keys.length, VectorCodec.readSize(bytes));
+      var actualKeys = new LongArrayList();
+      var actualValues = new LongArrayList();
+      VectorCodec.decodeInParts(
+          bytes,
+          part -> {
+            actualKeys.addElements(actualKeys.size(), part.keys());
+            actualValues.addElements(actualValues.size(), part.values());
+          });
+      assertArrayEquals(keys, actualKeys.toLongArray());
+      assertArrayEquals(values, actualValues.toLongArray());
+      assertThrows(
+          IllegalArgumentException.class,
+          () -> VectorCodec.decode(bytes.substring(0, bytes.size() - 1)));
+    }
+  }
+
+  @Test
   void vectorWithAllContextsAndMagnitudesSurvivesEncoding() {
     Random random = new Random(8);
     long[] values = new long[600_000];

@@ -86,6 +86,9 @@ final class SiteDriver implements Connection.Handler {
   void restartSite() {
     Objects.requireNonNull(service).close();
     node.crash();
+    // The end of the old connection must not fail a later request.
+    connection.join().close();
+    simulation.runFor(IDLE_TIME);
     connection = new CompletableFuture<>();
     startSite();
   }

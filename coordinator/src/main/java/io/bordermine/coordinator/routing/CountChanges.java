@@ -18,8 +18,8 @@ public record CountChanges(
 
   public Reply.Builder encode() {
     return Reply.newBuilder()
-        .setCounts(VectorCodec.encode(counts))
-        .setExcesses(VectorCodec.encode(excesses))
+        .setCounts(VectorCodec.encode(counts, VectorCodec.Goal.SPEED))
+        .setExcesses(VectorCodec.encode(excesses, VectorCodec.Goal.SPEED))
         .addAllItemExcesses(ItemExcessCodec.encode(itemExcesses));
   }
 

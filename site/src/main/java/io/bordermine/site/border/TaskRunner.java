@@ -8,6 +8,7 @@ import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.JoinCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.VectorCodec.Goal;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DateCountTask;
 import io.bordermine.protocol.wire.RefusalReason;
@@ -68,7 +69,8 @@ final class TaskRunner {
               .reportDrift(request.getDrift(), range, job)
               .thenCompose(report ->
                   job.submitPass(
-                      report.size(), () -> encodeReport(report, range.toBuilder().clearTo())));
+                      report.size(),
+                      () -> encodeReport(report, Goal.SIZE, range.toBuilder().clearTo())));
       case FORECAST ->
           registry.useSlot(
               request.getForecast().getPlanVersion(),
@@ -123,8 +125,9 @@ final class TaskRunner {
         task.getPrepareOnly() || task.getBaseVersion() == Plan.EMPTY.getVersion()
             ? null
             : forecasts.findExpiredForecast(range);
+    Goal goal = VectorCodec.selectGoal(request);
     if (forecast != null) {
-      return encodeReport(advance.report().subtract(forecast), replyRange);
+      return encodeReport(advance.report().subtract(forecast), goal, replyRange);
     }
     Report report = advance.report();
     replyRange.clearForecastId();
@@ -138,17 +141,18 @@ final class TaskRunner {
         .map(counts ->
             encodeReport(
                     new Report(SparseVector.EMPTY, report.excesses(), report.itemExcesses()),
+                    goal,
                     replyRange)
                 .setJoinCodedCounts(counts))
-        .orElseGet(() -> encodeReport(report, replyRange));
+        .orElseGet(() -> encodeReport(report, goal, replyRange));
   }
 
-  private static Reply.Builder encodeReport(Report report, SiteRange.Builder range) {
+  private static Reply.Builder encodeReport(Report report, Goal goal, SiteRange.Builder range) {
     return Reply.newBuilder()
         .setMaxExcessIncrease(Arrays.stream(report.excesses().values()).reduce(0, Math::max))
         .addRanges(range)
-        .setCounts(VectorCodec.encode(report.counts()))
-        .setExcesses(VectorCodec.encode(report.excesses()))
+        .setCounts(VectorCodec.encode(report.counts(), goal))
+        .setExcesses(VectorCodec.encode(report.excesses(), goal))
         .addAllItemExcesses(ItemExcessCodec.encode(report.itemExcesses()));
   }
 

@@ -486,7 +486,8 @@ public final class SiteAdvancer {
           CompletableFuture.supplyAsync(
               () ->
                   VectorCodec.encode(
-                      JoinCodec.decode(tree, advance.version().size(), reply.getJoinCodedCounts())),
+                      JoinCodec.decode(tree, advance.version().size(), reply.getJoinCodedCounts()),
+                      VectorCodec.Goal.SPEED),
               counts.getExecutor()),
           transcoded -> {
             if (advance.equals(advances.get(site))) {
