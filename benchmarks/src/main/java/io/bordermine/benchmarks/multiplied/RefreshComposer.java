@@ -2,6 +2,7 @@ package io.bordermine.benchmarks.multiplied;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
@@ -36,8 +37,7 @@ record RefreshComposer(Executor executor, JoinCoding joinCoding) {
     Reply.Builder sum = replies.getLast().toBuilder();
     Map<String, Long> itemExcesses = new TreeMap<>();
     for (Reply reply : replies) {
-      reply
-          .getItemExcessesMap()
+      ItemExcessCodec.decode(reply)
           .forEach((name, value) -> itemExcesses.merge(name, value, Long::sum));
       // Only the range with most of the forecast's baskets has it.
       if (reply.getRanges(0).getForecastId() != 0) {
@@ -45,7 +45,7 @@ record RefreshComposer(Executor executor, JoinCoding joinCoding) {
       }
     }
     itemExcesses.values().removeIf(value -> value == 0);
-    sum.clearItemExcesses().putAllItemExcesses(itemExcesses);
+    sum.clearItemExcesses().addAllItemExcesses(ItemExcessCodec.encode(itemExcesses));
     if (replies.size() > 1) {
       SparseVector excesses = addVectors(replies, Reply::getExcesses);
       sum.setExcesses(VectorCodec.encode(excesses));

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.core.plan.SparseVector;
+import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -104,7 +105,8 @@ class ReplyCacheTest {
                       .setRequestId(request.getId())
                       .addRanges(request.getRanges(0).toBuilder().setForecastId(index == 0 ? 7 : 0))
                       .setCounts(VectorCodec.encode(counts))
-                      .putItemExcesses("tea", index == 0 ? 4 : -4))
+                      .addAllItemExcesses(
+                          ItemExcessCodec.encode(Map.of("tea", index == 0 ? 4L : -4L))))
               .build());
     }
     addRequest(createWaiter("first"), 1, false);
@@ -114,7 +116,7 @@ class ReplyCacheTest {
     assertEquals(Map.of("both", 2L, "first", 3L), outcomeSeconds);
     Reply sum = outcomes.getFirst().getReply();
     assertArrayEquals(new long[] {20, 3, 3}, VectorCodec.decode(sum.getCounts()).values());
-    assertEquals(Map.of(), sum.getItemExcessesMap());
+    assertEquals(Map.of(), ItemExcessCodec.decode(sum));
     assertEquals(2, sum.getRanges(0).getTo().getSequence());
     assertEquals(7, sum.getRanges(0).getForecastId());
   }
