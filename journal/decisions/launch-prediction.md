@@ -31,8 +31,8 @@ simulated. The four changes were measured only together.
 | 3 | 19; 6 | 6.3; 1.8 | 268; 1,067 |
 
 The first version had 6, 13 and 2 on these seeds, and 14 on seed 4, so the schedule matters as much as the seed. What remains is in the first three
-seconds. The most popular item is frequent before any step can end, and the first step knows too little of the others. The number of steps hardly fell,
-from 9 to 8: the 1,500 items are named one after another.
+seconds. The most popular item is frequent before any step can end, and the first step knows too little of the others. The number of steps stayed at 8 or 9, because
+the 1,500 items are named one after another.
 
 ## Wrong guesses
 

@@ -59,3 +59,6 @@ The measurement is a simulation of 600 sites with six off and 150 commits a seco
 
 So there is **no measurable gain at the day's rate.** There the loop mostly sends and parses messages, one for each probe and refresh. Rounds three times as far apart
 would save probes at 10 queries a second too, but add up to 60 ms to undisturbed queries.
+
+The next step for probes would send those of the fast links up to 60 ms later, where a query waits for the slowest link anyway, and let the rounds in between
+share them. By arithmetic that saves a third of the probes at 10 queries a second, or about 0.13 cores. It needs each site's round trip, and was not built.
