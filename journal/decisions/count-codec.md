@@ -131,3 +131,44 @@ takes 1.2 instead of 0.7 ns for each itemset, once a day.
 | One symbol for gap and value together | The same bytes for refreshes, and 13% more for expansions, so it would be a second format. The runs gain the same. |
 | A byte instead of a short | 0.20 lines an entry, but expansions would overflow at an unpredictable branch |
 | Applying 32 replies stripe by stripe | 4 times fewer misses on paper, but their tables exceed the second-level cache, and a snapshot would wait for them |
+
+## Bytes and Zstandard, after all
+
+The leader still spent 0.9 of its 4 cores on decoding and adding, a third of that on key gaps. The data are one commit of each of 150 sites, for plans of 39,000, 1.5M and 9.1M
+itemsets: 31M entries, which is one second of the real day. Times are thread CPU time on a machine with a load above its cores.
+
+| Keys of the deep plan's 20.6M entries | Bytes | Decoding the stream, ns an entry |
+|---|---|---|
+| Order-1 tANS | 10,540,489 | About 7 |
+| **A byte for each gap, where 255 continues; Zstandard level 1** | **10,058,825** | **1.2** |
+| The same at level 6 | 9,697,676 | 1.5, and 2.6 times the encoding |
+| Gaps from 192 on continue in a second stream | 9,691,392 | 1.0, and a branch for each long gap |
+
+I had expected to pay a tenth more bytes for the speed. The subsets of one basket repeat patterns of gaps, which Zstandard finds and an order-1 model does not. The first codec
+had hidden them, because it split each gap into a symbol and raw bits. The small plan's keys take 15% more this way, so plans below 131,072 itemsets keep tANS.
+
+| Three alternating runs, ms | Before | After |
+|---|---|---|
+| Decoding those 450 replies | 245, 273, 316 | 171, 178, 133 |
+| Decoding and adding them | 562, 461, 530 | 384, 380, 375 |
+| A deep forecast at its expiry, 1M baskets | 19.9, 16.7, 23.1 | 2.9, 2.8, 3.1 |
+| 7.5M baskets | 21.0, 23.2, 25.4 | 5.7, 6.0, 5.8 |
+| 23.6M baskets | 17.6, 16.5, 20.1 | 16.0, 16.7, 18.7 |
+| Encoding a day's 6.0M counts | 226, 200, 237 | 142, 146, 134 |
+
+**Adding is now bound by memory,** at about 17 ns for each of a deep reply's 38,000 cache lines. Without the prefetch, or with a byte instead of a short for each change, the median moved by 10% or less.
+
+**Forecasts** have four bits for each itemset, and are compressed only if that leaves a fifth. The three above take 4.5, 4.7 and 5.3 MB instead of 1.2, 2.8 and 4.2. The largest site gained nothing, because
+750,000 of its counts exceed 15. The compiler did not vectorize a loop from bytes to shorts, nor would it one with two offsets, so blocks of shorts pass through a scratch array.
+The limit of 0.5 ms omitted the outliers and the read of 4.5 MB from memory.
+
+**Values and excesses** of long vectors can have their symbols coded by Zstandard (`Goal.SPEED`). Coordinators and refreshes on fast links use that. One run, with the medians of 7 and 11 repeats:
+
+| Vector | Bytes | Encoding, ms | Decoding, ms |
+|---|---|---|---|
+| A site's 8.0M counts | 7,352,636 to 7,704,245 | 153 to 83 | 83 to 78; the best of 50 were 47 and 29 |
+| Its 2.7M excesses | 2,114,709 to 2,416,734 | 104 to 84 | 69 to 41 |
+| The 350,000 excess changes of its expiry | 381,891 to 437,758 | 16 to 11 | 8.6 to 6.8 |
+| The largest site's forecast outliers | 808,328 to 848,530 | 13 to 9 | 8.2 to 6.0 |
+
+The encodings of release 0.4.0 are still read, so its reply log opens.

@@ -2,9 +2,9 @@
 
 ## Problem
 
-An expiry lowers a site's counts and its quota by 1%, which moves 570,000 of an average site's 2.7M deep excesses by one rounding step. For 600 sites the leader
-needs 24 core-seconds, mostly cache misses in the excess table, and a snapshot waits behind all of them. In a multiplied expiry that was 68% of the workers' time.
-A quota that rises by 1 during the day moves about as many.
+An expiry lowers a site's counts and its quota by 1%, which moves 350,000 of an average site's 2.7M deep excesses, none of them up by more than one rounding step.
+An earlier estimate of 570,000 gave 24 core-seconds for 600 sites, mostly cache misses in the excess table, and a snapshot waits behind all of them. In a multiplied expiry that was 68% of the workers' time.
+A quota that rises by 1 during the day moves an eighth of all excesses at once.
 
 ## Options
 
@@ -31,6 +31,15 @@ The statistics omit the margin, so that it starts no growth by itself. A checkpo
 ## Cost
 
 The work is the same. It starts after 3 s, and takes one worker at a time, behind the tier's other operations.
+
+## Not built
+
+The changes still cross the link: 380 KB, or 1.5 s at 2 Mbit/s, so a deep query within about 3 s of such a site's expiry has it lag.
+
+| Design | Why not yet |
+|---|---|
+| A doubled quota on slow links, which leaves a thirteenth of the excesses | The quota would depend on the site, in plans, stored states and absent bounds. By my estimate it saves one or two of a day's 5,000 queries from waiting over 2 s. |
+| A quota that rises block by block of the plan | It would spread the daily rise over all commits, but not the expiry |
 
 ## Tests
 

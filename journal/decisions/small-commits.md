@@ -14,6 +14,16 @@ Tills commit a few baskets every second, but all measurements had commits of ten
 | After each commit, the site visited all batches of its window | A group of 256 sequences without small batches counted as half expired, so it was evicted and loaded again | Such a group stays while it has a live batch |
 | The leader's cleaner merged a whole vector after every 256 replies, which at 600 commits a second is 2.3 deep vectors a second | The limit on chunks ignored their size | A tail of less than a quarter of the first chunk is merged by itself |
 
+| Thread CPU time in ms, medians of each run | Before | After the first two |
+|---|---|---|
+| Refresh, 35,000 itemsets | 1.01, 0.90, 1.01 | 1.08, 0.79, 0.90 |
+| 1.5M itemsets | 2.16, 1.83, 2.03 | 1.87, 1.47, 1.59 |
+| 7M itemsets | 5.18, 3.73, 4.40 | 2.74, 2.24, 2.29 |
+| Background work for each commit, the mean | 6.88, 5.72, 7.09 | 0.70, 0.64 |
+
+Some of these runs were concurrent, on a busy machine. A commit of 580 baskets takes 10, 30 and 53 ms, so ten baskets' share is 0.2, 0.5 and 0.9 ms, and about 1 ms of each refresh is still fixed.
+The three replies together have about 3 KB.
+
 The third change is not measured in a cluster. In `SiteVectorTest`'s model of 5,000 replies of 1.5 KB on a vector of 9 MB, merges read a third as much or less.
 
 ## What remains
