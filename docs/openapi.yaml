@@ -234,7 +234,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       tags: [coordinator]
-      summary: Replace the item catalog (administrator)
+      summary: Replace the item catalog (catalog or administrator token)
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}

@@ -25,6 +25,10 @@ the current `revoked.pem` from any node.
 - Key and certificate are one file, so that a reload never sees half a replacement.
 - The `monitoring` role exists because Prometheus sends its token to every site. With an analyst token
   there, one store's machine could query the whole chain.
+- Expiry is optional, because a till's token must not end during an outage. A token with expiry has a sixth
+  field, so an earlier release refuses it instead of ignoring the expiry.
+- A token lists its sites instead of naming a site group, which a site that is cut off cannot resolve.
+  The list is limited to 16 KiB, half of a request's headers.
 
 ## What TLS costs
 

@@ -6,6 +6,8 @@ public enum Access {
   /** A monitoring or analyst token. */
   MONITORING,
   ANALYST,
+  ANALYST_OR_CATALOG,
+  CATALOG,
   /** An ingestion token for the site in the path parameter {@code {site}}. */
   INGESTION,
   ADMINISTRATOR

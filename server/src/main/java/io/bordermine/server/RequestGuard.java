@@ -10,6 +10,8 @@ import io.bordermine.runtime.transport.ConnectionLimit;
 import io.javalin.http.Header;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,12 +71,16 @@ final class RequestGuard {
     }
   }
 
-  /** Periodically aborts the requests whose token was revoked: a watch never ends by itself. */
+  /**
+   * Periodically aborts the requests whose token is revoked or expired: a watch never ends by
+   * itself.
+   */
   void abortRevokedRequests(Scheduler scheduler) {
     if (credentials != null) {
       RevocationList revocations = credentials.getRevocations();
+      Instant now = Instant.now();
       activeTokens.forEach((socket, token) -> {
-        if (revocations.contains(token.serial())) {
+        if (revocations.contains(token.serial()) || token.isExpired(now)) {
           socket.close();
         }
       });
@@ -126,12 +132,21 @@ final class RequestGuard {
       throw new BordermineException(
           ErrorCode.UNAUTHENTICATED, "expected the header 'Authorization: Bearer TOKEN'");
     }
-    return credentials
-        .verifyToken(header.substring(BEARER_PREFIX.length()).strip())
-        .orElseThrow(() ->
-            new BordermineException(
-                ErrorCode.UNAUTHENTICATED,
-                "the token is malformed, revoked or from another cluster"));
+    Token token =
+        credentials
+            .verifyToken(header.substring(BEARER_PREFIX.length()).strip())
+            .orElseThrow(() ->
+                new BordermineException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "the token is malformed, revoked or from another cluster"));
+    Instant now = Instant.now();
+    if (token.isExpired(now)) {
+      throw new BordermineException(
+          ErrorCode.UNAUTHENTICATED,
+          "the token expired at %s; the clock of this node shows %s"
+              .formatted(token.expiryTime(), now.truncatedTo(ChronoUnit.SECONDS)));
+    }
+    return token;
   }
 
   private static void checkPermission(
@@ -142,8 +157,11 @@ final class RequestGuard {
           case PUBLIC -> true;
           case MONITORING -> role == Token.Role.MONITORING || role == Token.Role.ANALYST;
           case ANALYST -> role == Token.Role.ANALYST;
+          case ANALYST_OR_CATALOG -> role == Token.Role.ANALYST || role == Token.Role.CATALOG;
+          case CATALOG -> role == Token.Role.CATALOG;
           case INGESTION ->
-              role == Token.Role.INGESTION && token.site().equals(pathParameters.get("site"));
+              role == Token.Role.INGESTION
+                  && token.sites().contains(pathParameters.getOrDefault("site", ""));
           case ADMINISTRATOR -> false;
         };
     if (!permitted && role != Token.Role.ADMINISTRATOR) {
@@ -151,9 +169,18 @@ final class RequestGuard {
           "%s requires %s access, but the token is for %s"
               .formatted(
                   request.getHttpURI().getPath(),
-                  access.name().toLowerCase(Locale.ROOT),
-                  token.site().isEmpty() ? role : role + " at " + token.site()));
+                  access.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                  describeToken(token)));
     }
+  }
+
+  private static String describeToken(Token token) {
+    return token.role()
+        + switch (token.sites().size()) {
+          case 0 -> "";
+          case 1 -> " at " + token.sites().iterator().next();
+          default -> " at a list of " + token.sites().size() + " sites";
+        };
   }
 
   private static BordermineException createDenial(String message) {

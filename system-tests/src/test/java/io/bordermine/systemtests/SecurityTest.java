@@ -24,12 +24,15 @@ import io.bordermine.runtime.system.ThreadEventLoop;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,7 +59,7 @@ final class SecurityTest {
       site site-001 127.0.0.1 127.0.0.1
       """;
   private static final List<String> RESTRICTED_TOKENS =
-      List.of("monitoring", "analyst", "ingestion-site-000", "ingestion-site-001");
+      List.of("monitoring", "analyst", "catalog", "ingestion-site-000", "ingestion-site-001");
 
   private final Path directory;
   @AutoClose private final ClusterFixture cluster;
@@ -67,6 +70,7 @@ final class SecurityTest {
     cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
     var context = ClientTls.createContext(directory.resolve("credentials/ca.pem"));
     http = HttpClient.newBuilder().sslContext(context).build();
+    runCredentialCommand("issue-token", List.of("catalog", "--role=catalog"));
   }
 
   @Test
@@ -77,7 +81,7 @@ final class SecurityTest {
             "bm1....",
             readToken("analyst").replace("analyst", "administrator"),
             CertificateAuthority.create(directory.resolve("other"), "other")
-                .issueToken("other", Token.Role.ADMINISTRATOR, ""));
+                .issueToken("other", Token.Role.ADMINISTRATOR));
     for (String process : List.of(COORDINATOR, SITE_PROCESS)) {
       String index = sendRequest(process, "GET", "/v1/endpoints", readToken("monitoring")).body();
       JsonNode endpoints = JsonMapper.shared().readTree(index);
@@ -119,13 +123,7 @@ final class SecurityTest {
         waitUntil(id + " has loaded " + serial, () -> cluster.readLog(id).contains(serial));
         assertEquals(200, sendRequest(id, "GET", "/metrics", oldToken).statusCode());
       }
-      var watchRequest =
-          HttpRequest.newBuilder(cluster.getUrl(findLeader(client)).resolve("/v1/watch"))
-              .header("Authorization", "Bearer " + oldToken)
-              .header("Content-Type", "application/json")
-              .POST(HttpRequest.BodyPublishers.ofString("{\"minCount\": 5}"));
-      var watch = http.send(watchRequest.build(), HttpResponse.BodyHandlers.ofInputStream());
-      assertEquals(200, watch.statusCode());
+      HttpResponse<InputStream> watch = openWatch(findLeader(client), oldToken);
       runCredentialCommand(
           "revoke",
           Stream.concat(Stream.of("--keep-newest", "analyst"), processIds.stream()).toList());
@@ -163,6 +161,65 @@ final class SecurityTest {
         .assertFailure(1, "PERMISSION_DENIED: site site-001");
     try (BordermineClient client = createAdministratorClient(directory)) {
       assertEquals(List.of(), client.listBatches("site-000", Map.of("fromDate", "2099-03-01")));
+    }
+  }
+
+  @Test
+  void loaderOfTwoSitesAndOfTheCatalogNeedsNoAdministratorToken() throws Exception {
+    runCredentialCommand(
+        "issue-token",
+        List.of(
+            "loader",
+            "--role=ingestion",
+            "--site=site-000",
+            "--site=site-001",
+            "--expires-in=90d"));
+    Path sales =
+        Files.writeString(
+            directory.resolve("sales.csv"),
+            "store,date,receipt,item\nsite-000,2020-03-01,1,tea\nsite-001,2020-03-01,1,jam\n");
+    String clusterOption = "--cluster=" + directory.resolve("cluster.json");
+    Commands.runBordermine(
+            "ingest",
+            sales,
+            "--dry-run",
+            clusterOption,
+            "--token-file=" + directory.resolve("tokens/loader.token"))
+        .assertSuccess();
+    String token = readToken("loader");
+    for (String site : List.of("site-000", "site-001", "site-002")) {
+      String process = site.equals("site-001") ? "site-001-primary" : SITE_PROCESS;
+      int status = sendRequest(process, "GET", "/v1/sites/" + site + "/log", token).statusCode();
+      assertEquals(site.equals("site-002"), status == 403, site + " returned " + status);
+    }
+
+    Path catalog = Files.writeString(directory.resolve("catalog.csv"), "code,name\ntea,Tea\n");
+    String tokenOption = "--token-file=" + directory.resolve("tokens/catalog.token");
+    Commands.runBordermine("catalog", catalog, clusterOption, tokenOption).assertSuccess();
+    String stored = Commands.runBordermine("catalog", clusterOption, tokenOption).assertSuccess();
+    assertTrue(stored.contains("Tea"), stored);
+  }
+
+  @Test
+  void expiredTokenIsRefusedAndItsWatchEnds() throws Exception {
+    String leader;
+    try (BordermineClient client = createAdministratorClient(directory)) {
+      leader = findLeader(client);
+    }
+    // The command's start-up time would vary the remaining lifetime.
+    Instant expiryTime = Instant.now().plusSeconds(10).truncatedTo(ChronoUnit.SECONDS);
+    String token =
+        new CertificateAuthority(directory.resolve("authority"))
+            .issueToken("visitor", Token.Role.ADMINISTRATOR, Set.of(), expiryTime);
+    assertEquals(200, sendRequest(SITE_PROCESS, "GET", "/metrics", token).statusCode());
+    HttpResponse<InputStream> watch = openWatch(leader, token);
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(60), () -> assertThrows(IOException.class, watch.body()::readAllBytes));
+    assertFalse(Instant.now().isBefore(expiryTime));
+    for (String process : List.of(leader, SITE_PROCESS)) {
+      HttpResponse<String> response = sendRequest(process, "GET", "/metrics", token);
+      assertEquals(401, response.statusCode());
+      assertTrue(response.body().contains("expired at " + expiryTime), response.body());
     }
   }
 
@@ -213,6 +270,17 @@ final class SecurityTest {
     }
   }
 
+  private HttpResponse<InputStream> openWatch(String processId, String token) throws Exception {
+    var request =
+        HttpRequest.newBuilder(cluster.getUrl(processId).resolve("/v1/watch"))
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"minCount\": 5}"));
+    var watch = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    assertEquals(200, watch.statusCode());
+    return watch;
+  }
+
   private static String findLeader(BordermineClient client) {
     return client
         .callCoordinator(ApiRequest.createGet("/v1/status", Map.of()))
@@ -225,6 +293,9 @@ final class SecurityTest {
     if (Set.of("/metrics", "/v1/endpoints").contains(path)) {
       return Set.of("monitoring", "analyst");
     }
+    if (path.equals("/v1/catalog")) {
+      return method.equals("GET") ? Set.of("analyst", "catalog") : Set.of("catalog");
+    }
     if (process.equals(SITE_PROCESS)) {
       return path.matches(
                   "/v1/sites/site-000/(batches(/.*)?|log|loads/check|day-rule|partitions|adoptions|erasures)")
@@ -234,7 +305,7 @@ final class SecurityTest {
     }
     return (method.equals("GET") && !path.startsWith("/v1/backup"))
             || path.matches(
-                "/v1/(queries|watch|counts|comparisons|substitutes|(saved-)?results/.*)")
+                "/v1/(queries|watch|counts|trends|comparisons|substitutes|(saved-)?results/.*)")
         ? Set.of("analyst")
         : Set.of();
   }

@@ -62,7 +62,7 @@ public final class DeliveryServer {
         directory.resolve("server.txt"),
         List.of(
             server.getUrl().toString(),
-            authority.issueToken("load", Token.Role.ADMINISTRATOR, ""),
+            authority.issueToken("load", Token.Role.ADMINISTRATOR),
             Long.toString(ProcessHandle.current().pid())));
   }
 }

@@ -3,16 +3,25 @@ package io.bordermine.cli.cluster;
 import static io.bordermine.core.Validation.checkArgument;
 
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Token;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -41,6 +50,11 @@ abstract class CredentialCommands implements Callable<Integer> {
 
   @Command(name = "issue-token", description = "Issues a token, which is valid at once.")
   static final class IssueToken extends CredentialCommands {
+    /** Half of the limit of a request's URL and headers. */
+    private static final int MAX_SITE_LIST_LENGTH = 16_384;
+
+    private static final Pattern LIFETIME_PATTERN = Pattern.compile("([1-9][0-9]{0,7})([smhd])");
+
     @Parameters(paramLabel = "NAME", description = "The holder, by which it can be revoked.")
     private String name;
 
@@ -54,9 +68,15 @@ abstract class CredentialCommands implements Callable<Integer> {
     @Option(
         names = "--site",
         paramLabel = "SITE",
-        defaultValue = "",
-        description = "The site of an ingestion token.")
-    private String site;
+        split = ",",
+        description = "The sites of an ingestion token. Repeatable.")
+    private Set<String> sites = new LinkedHashSet<>();
+
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        description = "Such as 90d, 12h, 30m or 45s. Default: valid until it is revoked.")
+    private @Nullable String lifetime;
 
     @Override
     void updateDeployment(Deployment deployment) throws IOException, GeneralSecurityException {
@@ -64,12 +84,44 @@ abstract class CredentialCommands implements Callable<Integer> {
       checkArgument(
           deployment.getCluster().processes().stream().noneMatch(other -> other.id().equals(name)),
           "NAME is " + name + ", which is the id of a process");
+      checkSites(deployment.getCluster());
+      Instant expiryTime = lifetime == null ? null : computeExpiryTime(lifetime);
+      System.out.println(deployment.issueToken(name, role, sites, expiryTime));
+      if (expiryTime != null) {
+        System.err.println("The token expires at " + expiryTime + ".");
+      }
+    }
+
+    private void checkSites(ClusterConfiguration cluster) {
       checkArgument(
-          role == Token.Role.INGESTION
-              ? deployment.getCluster().sites().stream().anyMatch(other -> other.id().equals(site))
-              : site.isEmpty(),
-          "--site is '" + site + "', expected a site id with --role ingestion and none otherwise");
-      System.out.println(deployment.issueToken(name, role, site));
+          (role == Token.Role.INGESTION) != sites.isEmpty(),
+          "--role ingestion needs --site, and the other roles take none");
+      List<String> siteIds = cluster.sites().stream().map(SiteConfiguration::id).toList();
+      for (String site : sites) {
+        checkArgument(siteIds.contains(site), "--site is '" + site + "', which is no site id");
+      }
+      int length = String.join(",", sites).length();
+      checkArgument(
+          length <= MAX_SITE_LIST_LENGTH,
+          "the ids of --site have %d characters, expected at most %d; issue several tokens"
+              .formatted(length, MAX_SITE_LIST_LENGTH));
+    }
+
+    /** Rounds up to a whole second, so that the token is valid for at least {@code lifetime}. */
+    private static Instant computeExpiryTime(String lifetime) {
+      Matcher matcher = LIFETIME_PATTERN.matcher(lifetime);
+      checkArgument(
+          matcher.matches(),
+          "--expires-in is '" + lifetime + "', expected a positive integer with s, m, h or d");
+      ChronoUnit unit =
+          switch (matcher.group(2)) {
+            case "s" -> ChronoUnit.SECONDS;
+            case "m" -> ChronoUnit.MINUTES;
+            case "h" -> ChronoUnit.HOURS;
+            default -> ChronoUnit.DAYS;
+          };
+      Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+      return start.plus(Long.parseLong(matcher.group(1)), unit);
     }
   }
 

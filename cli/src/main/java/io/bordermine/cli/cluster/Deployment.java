@@ -18,11 +18,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The directory that {@code cluster init} writes: the authority, the tokens and the bundles. */
 final class Deployment {
@@ -99,10 +101,10 @@ final class Deployment {
   }
 
   /** Writes a new token to {@code tokens/NAME.token} and returns that file. */
-  Path issueToken(String name, Token.Role role, String site)
+  Path issueToken(String name, Token.Role role, Set<String> sites, @Nullable Instant expiryTime)
       throws IOException, GeneralSecurityException {
     Path file = getTokenFile(name);
-    FileDisk.replaceFile(file, authority.issueToken(name, role, site) + "\n");
+    FileDisk.replaceFile(file, authority.issueToken(name, role, sites, expiryTime) + "\n");
     return file;
   }
 
@@ -130,10 +132,10 @@ final class Deployment {
     }
     for (Token.Role role :
         List.of(Token.Role.ADMINISTRATOR, Token.Role.ANALYST, Token.Role.MONITORING)) {
-      issueTokenIfAbsent(role.toString(), role, "");
+      issueTokenIfAbsent(role.toString(), role, Set.of());
     }
     for (SiteConfiguration site : cluster.sites()) {
-      issueTokenIfAbsent("ingestion-" + site.id(), Token.Role.INGESTION, site.id());
+      issueTokenIfAbsent("ingestion-" + site.id(), Token.Role.INGESTION, Set.of(site.id()));
     }
     StrictJson.writeFile(
         directory.resolve("prometheus-targets.json"),
@@ -194,10 +196,10 @@ final class Deployment {
         process.role().toString(), Set.copyOf(cluster.listHostedSiteIds(process.id())));
   }
 
-  private void issueTokenIfAbsent(String name, Token.Role role, String site)
+  private void issueTokenIfAbsent(String name, Token.Role role, Set<String> sites)
       throws IOException, GeneralSecurityException {
     if (!Files.exists(getTokenFile(name))) {
-      issueToken(name, role, site);
+      issueToken(name, role, sites, null);
     }
   }
 

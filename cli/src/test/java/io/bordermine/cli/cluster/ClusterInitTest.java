@@ -17,6 +17,7 @@ import io.bordermine.node.process.NodeBackup;
 import io.bordermine.node.process.SiblingDirectories;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
+import io.bordermine.runtime.security.Token;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -31,9 +32,11 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -117,7 +120,7 @@ final class ClusterInitTest {
     assertEquals(first, second.withTopology(first.processes(), first.sites()));
     assertEquals(token, Files.readString(directory.resolve("tokens/ingestion-a.token")));
     String newToken = Files.readString(directory.resolve("tokens/ingestion-b.token")).strip();
-    assertEquals("b", running.verifyToken(newToken).orElseThrow().site());
+    assertEquals(Set.of("b"), running.verifyToken(newToken).orElseThrow().sites());
     running.reloadFiles();
     assertEquals(Set.of("a", "b"), NodeIdentity.fromCertificate(running.getCertificate()).sites());
   }
@@ -558,6 +561,69 @@ final class ClusterInitTest {
     runCredentialCommand(new CredentialCommands.Revoke(), "--unlisted", serial);
     node.reloadFiles();
     assertTrue(node.verifyToken(token).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45s, PT45S", "30m, PT30M", "12h, PT12H", "90d, P90D"})
+  void tokenHasTheGivenSitesAndLifetime(String lifetime, Duration expectedLifetime)
+      throws Exception {
+    runInit(HOST_LIST + "site b b1 b2\nsite c c1 c2\nsite d d1 d2");
+    Instant start = Instant.now();
+    runCredentialCommand(
+        new CredentialCommands.IssueToken(),
+        "loader",
+        "--role=INGESTION",
+        "--site=d,a",
+        "--site=c",
+        "--site=a",
+        "--expires-in=" + lifetime);
+    String text = Files.readString(directory.resolve("tokens/loader.token")).strip();
+    var node = new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "a-primary");
+    Token token = node.verifyToken(text).orElseThrow();
+    assertEquals(Set.of("a", "c", "d"), token.sites());
+    assertFalse(token.isExpired(start.plus(expectedLifetime)));
+    assertTrue(token.isExpired(Instant.now().plus(expectedLifetime).plusSeconds(1)));
+
+    String expiryField = "." + Objects.requireNonNull(token.expiryTime()).getEpochSecond() + ".";
+    for (String edited :
+        List.of(
+            text.replace(expiryField, "."),
+            text.replace(expiryField, ".9999999999."),
+            text.replace(".a+c+d.", ".a+b+c+d."))) {
+      assertEquals(Optional.empty(), node.verifyToken(edited));
+    }
+  }
+
+  /** Earlier releases issue and accept only this form. */
+  @Test
+  void tokenOfOneSiteWithoutExpiryKeepsItsFormat() throws Exception {
+    runInit(HOST_LIST);
+    String text = Files.readString(directory.resolve("tokens/ingestion-a.token")).strip();
+    assertTrue(text.matches("bm1\\.ingestion\\.a\\.[0-9a-f]+\\.[\\w-]+"));
+    var node = new Credentials(directory.resolve("hosts/a1.invalid/credentials"), "a-primary");
+    assertFalse(node.verifyToken(text).orElseThrow().isExpired(Instant.MAX));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --role=INGESTION | --expires-in=1d  | needs --site
+          --role=CATALOG   | --site=a         | the other roles take none
+          --role=INGESTION | --site=a,typo    | --site is 'typo'
+          --role=ANALYST   | --expires-in=90  | --expires-in is '90'
+          --role=ANALYST   | --expires-in=0d  | --expires-in is '0d'
+          --role=ANALYST   | --expires-in=-1d | --expires-in is '-1d'
+          --role=ANALYST   | --expires-in=3M  | --expires-in is '3M'
+          """)
+  void invalidTokenOptionIssuesNothing(String role, String option, String expectedMessagePart)
+      throws Exception {
+    runInit(HOST_LIST);
+    assertRefused(
+        expectedMessagePart,
+        () -> runCredentialCommand(new CredentialCommands.IssueToken(), "loader", role, option));
+    assertFalse(Files.readString(directory.resolve("authority/issued.tsv")).contains("loader"));
   }
 
   /** Within one JVM, a second lock of a file fails instead of waiting. */

@@ -285,12 +285,12 @@ public final class QueryApi implements AutoCloseable {
             limitConcurrency("catalog searches", catalog::handleSearch)));
     routes.get(
         "/v1/catalog",
-        Access.ANALYST,
+        Access.ANALYST_OR_CATALOG,
         documentRouter.requireCurrentLeader(
             limitConcurrency("catalog downloads", catalog::handleGet)));
     routes.put(
         "/v1/catalog",
-        Access.ADMINISTRATOR,
+        Access.CATALOG,
         documentRouter.requireCurrentLeader(
             new ResourceLimit(1, "concurrent catalog upload").limitHandler(catalog::handlePut)));
   }

@@ -172,7 +172,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
     var fixture =
         new ApiFixture(directory, limits, SOLE_LEADER, new Credentials(directory, "leader"));
     for (Token.Role role : List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR)) {
-      fixture.tokens.put(role, authority.issueToken(role.toString(), role, ""));
+      fixture.tokens.put(role, authority.issueToken(role.toString(), role));
     }
     return fixture;
   }

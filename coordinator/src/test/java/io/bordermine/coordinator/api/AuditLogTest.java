@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Timeout(300)
 final class AuditLogTest {
-  private static final Token TOKEN = new Token(Token.Role.ANALYST, "", BigInteger.TEN);
+  private static final Token TOKEN = new Token(Token.Role.ANALYST, BigInteger.TEN);
 
   private final Path file;
 

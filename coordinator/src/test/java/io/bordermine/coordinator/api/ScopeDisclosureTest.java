@@ -304,7 +304,7 @@ class ScopeDisclosureTest {
 
   @Test
   void auditLogIsBoundedAndRefusesRequestsThatItCannotRecord() throws Exception {
-    var token = new Token(Token.Role.ANALYST, "", BigInteger.TEN);
+    var token = new Token(Token.Role.ANALYST, BigInteger.TEN);
     JsonNode body = JsonMapper.shared().createObjectNode().put("search", "x".repeat(1 << 20));
     Path logDirectory = Files.createDirectory(directory.resolve("rotated"));
     var log = new AuditLog(logDirectory.resolve("audit.log"), 1);

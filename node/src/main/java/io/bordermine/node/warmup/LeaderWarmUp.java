@@ -206,7 +206,7 @@ public final class LeaderWarmUp {
     String body = "{%s, \"heartbeats\": true, \"stopWhenConverged\": true}".formatted(fields);
     // The server has no tokens, so it would audit nothing.
     audit.recordRequest(
-        new Token(Token.Role.ANALYST, "", BigInteger.ONE),
+        new Token(Token.Role.ANALYST, BigInteger.ONE),
         "",
         "/v1/queries",
         JsonMapper.shared().readTree(body));

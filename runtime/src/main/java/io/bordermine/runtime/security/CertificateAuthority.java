@@ -44,6 +44,7 @@ import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Issues and revokes credentials. Its directory stays with the operator; no node needs it. */
 public final class CertificateAuthority {
@@ -152,10 +153,17 @@ public final class CertificateAuthority {
     }
   }
 
-  /** Returns the text of a new token. {@code site} is empty except for ingestion. */
-  public String issueToken(String name, Token.Role role, String site)
+  /** Returns the text of a new token without sites and without expiry. */
+  public String issueToken(String name, Token.Role role)
       throws IOException, GeneralSecurityException {
-    var token = new Token(role, site, generateSerial());
+    return issueToken(name, role, Set.of(), null);
+  }
+
+  /** Returns the text of a new token. The parameters are those of {@link Token}. */
+  public String issueToken(
+      String name, Token.Role role, Set<String> sites, @Nullable Instant expiryTime)
+      throws IOException, GeneralSecurityException {
+    var token = new Token(role, sites, generateSerial(), expiryTime);
     recordIssued(token.serial(), name, role.toString());
     return token.sign(key);
   }

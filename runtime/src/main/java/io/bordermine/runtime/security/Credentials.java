@@ -134,7 +134,10 @@ public final class Credentials {
     return revocations;
   }
 
-  /** Returns the claims of {@code text} unless it is malformed, foreign or revoked. */
+  /**
+   * Returns the claims of {@code text} unless it is malformed, foreign or revoked. The caller
+   * checks the expiry.
+   */
   public Optional<Token> verifyToken(String text) {
     Optional<Token> token = Optional.ofNullable(verifiedTokens.get(text));
     if (token.isEmpty()) {

@@ -7,24 +7,48 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The claims of a bearer token, whose text is {@code bm1.ROLE.SITE.SERIAL.SIGNATURE}. Only the
- * signature is secret.
+ * The claims of a bearer token, whose text is {@code bm1.ROLE.SITES.SERIAL[.EXPIRY].SIGNATURE}.
+ * Only the signature is secret.
  *
- * @param site the site of an ingestion token; otherwise empty
+ * @param sites the sites of an ingestion token; otherwise empty
+ * @param expiryTime the first instant at which the token is invalid, in whole seconds; null if it
+ *     does not expire
  */
-public record Token(Role role, String site, BigInteger serial) {
+public record Token(Role role, Set<String> sites, BigInteger serial, @Nullable Instant expiryTime) {
   private static final String FORMAT_VERSION = "bm1";
+
+  /** Valid in a bearer token (RFC 6750), and invalid in a site id. */
+  private static final String SITE_SEPARATOR = "+";
+
+  public Token {
+    sites = Set.copyOf(sites);
+  }
+
+  /** Creates the claims of a token without sites and without expiry. */
+  public Token(Role role, BigInteger serial) {
+    this(role, Set.of(), serial, null);
+  }
+
+  public boolean isExpired(Instant now) {
+    return expiryTime != null && !now.isBefore(expiryTime);
+  }
 
   /** What the bearer may do. */
   public enum Role {
     MONITORING,
     ANALYST,
     INGESTION,
+    CATALOG,
     ADMINISTRATOR;
 
     @Override
@@ -34,7 +58,10 @@ public record Token(Role role, String site, BigInteger serial) {
   }
 
   String sign(PrivateKey authorityKey) throws GeneralSecurityException {
-    String claims = String.join(".", FORMAT_VERSION, role.toString(), site, serial.toString(16));
+    String siteField = String.join(SITE_SEPARATOR, new TreeSet<>(sites));
+    String claims =
+        String.join(".", FORMAT_VERSION, role.toString(), siteField, serial.toString(16))
+            + (expiryTime == null ? "" : "." + expiryTime.getEpochSecond());
     Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
     signature.initSign(authorityKey);
     signature.update(claims.getBytes(UTF_8));
@@ -44,18 +71,24 @@ public record Token(Role role, String site, BigInteger serial) {
   /** Returns the claims of {@code text} if the authority signed it. */
   static Optional<Token> verify(String text, PublicKey authorityKey) {
     String[] fields = text.split("\\.", -1);
-    if (fields.length != 5 || !fields[0].equals(FORMAT_VERSION)) {
+    boolean hasExpiry = fields.length == 6;
+    if ((fields.length != 5 && !hasExpiry) || !fields[0].equals(FORMAT_VERSION)) {
       return Optional.empty();
     }
     try {
       Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
       signature.initVerify(authorityKey);
       signature.update(text.substring(0, text.lastIndexOf('.')).getBytes(UTF_8));
-      if (!signature.verify(Base64.getUrlDecoder().decode(fields[4]))) {
+      if (!signature.verify(Base64.getUrlDecoder().decode(fields[fields.length - 1]))) {
         return Optional.empty();
       }
       Role role = Role.valueOf(fields[1].toUpperCase(Locale.ROOT));
-      return Optional.of(new Token(role, fields[2], new BigInteger(fields[3], 16)));
+      Set<String> sites =
+          fields[2].isEmpty()
+              ? Set.of()
+              : Set.of(fields[2].split(Pattern.quote(SITE_SEPARATOR), -1));
+      Instant expiryTime = hasExpiry ? Instant.ofEpochSecond(Long.parseLong(fields[4])) : null;
+      return Optional.of(new Token(role, sites, new BigInteger(fields[3], 16), expiryTime));
     } catch (GeneralSecurityException | IllegalArgumentException malformed) {
       return Optional.empty();
     }
