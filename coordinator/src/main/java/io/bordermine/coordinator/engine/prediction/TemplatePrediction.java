@@ -74,7 +74,7 @@ public final class TemplatePrediction {
     }
     return Objects.equals(template.scope().mapping(), space.scope().mapping())
         || (template.scope().mapping() == null
-            && (space.maxLength() <= 2 || !space.scope().mapsToLevel())
+            && space.maxLength() <= 2 && space.scope().mapsToLevel()
             && !space.scope().filtersBaskets());
   }
 
@@ -86,9 +86,7 @@ public final class TemplatePrediction {
     long maxSize = maxPlanSize - goal.base().size();
     var prediction = new TemplatePrediction(template, goal, maxSize);
     ItemMapping mapping = goal.space().scope().mapping();
-    if (mapping != null
-        && !mapping.keepsOthers()
-        && template.getLayout().space().scope().mapping() == null) {
+    if (mapping != null && template.getLayout().space().scope().mapping() == null) {
       prediction.addCategories(mapping);
     } else {
       prediction.addItemsets();

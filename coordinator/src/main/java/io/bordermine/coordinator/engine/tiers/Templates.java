@@ -36,7 +36,7 @@ public final class Templates {
   /** Returns the snapshot from which the plan of {@code space} at {@code support} is predicted. */
   Optional<CompletableFuture<TierSnapshot>> findTemplate(SearchSpace space, double support) {
     // Rare required items, and the rare items of a category, are only in the deepest tier.
-    boolean needsDepth = space.scope().filtersBaskets() || space.scope().mapsToLevel();
+    boolean needsDepth = space.scope().filtersBaskets() || space.scope().mapping() != null;
     return streamTemplates(space)
         .filter(
             tier -> space.scope().filtersBaskets() || tier.getSupport() * SUPPORT_MARGIN <= support)
