@@ -8,7 +8,9 @@
 
 An item group is an `ItemMapping`, so tiers, lookups and absent sites need nothing new. With `level`, the group overrides some values. Without it, the mapping
 *keeps the others*: listing every item as its own value would have sent 100,000 names with each request, and dropped the items that the catalog lacks.
-Such a plan is predicted from the chain's tier as if no item were replaced, and growth adds the group's itemsets.
+At first such a plan was predicted from the chain's tier, as if no item were replaced. Growth then had to find the group's itemsets with further scans. A first query at 0.05% took 4.6,
+5.2 and 5.2 s at a site with 7.5M baskets on one core; with a plan from a sample it takes 3.6, 3.7, 3.9 and 4.5 s. These were two runs with other groups, not alternated. That misses R12's
+3 s: one scan of the whole window for a new plan takes about 2.6 s. With `include` of the group it takes 0.9 to 1.3 s.
 
 A group with the name of a catalog item or value is refused. The coordinator cannot know an item that only the baskets have, so one with the group's name counts as a member.
 

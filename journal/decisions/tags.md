@@ -74,3 +74,25 @@ tag, two tags and a tag on two days. A site group is checked both for its sites 
 
 What remains, like the differences between itemsets: two *different* tags that agree on all but a few baskets, and two site groups that differ by a site.
 The first would need every pair of tags from each site and date, and administrators define the groups.
+
+## Measurements
+
+One site with 7.5M baskets from `replay --workload tags --seed 77`, each process pinned to one core after its start, on a machine with a load of 15 to 55 on 32 cores. Wall times at the client, at 0.05%.
+
+| Scope | Baskets | First query, s | Repeat, s | Repeat after an insert, s |
+|---|---|---|---|---|
+| A weekday, six scopes | 1.1M | 0.44 to 1.28 | 0.02 to 0.04 | 0.02 to 0.06 |
+| Three hours, six scopes | 0.9M | 0.47 to 0.66 | 0.02 to 0.03 | 0.07 to 0.09 |
+| Segments, six scopes | 0.9M to 6.7M | 0.57 to 2.62 | 0.02 to 0.04 | 0.06 to 0.07 |
+| Hours and a segment | | 0.54 | | 0.19 to 0.20 |
+
+In the replay itself, where all processes shared three cores and the site's first tag scan ran uncompiled, a segment took 3.35 s, which misses R12's 3 s. Its oracle found no violation in 58 results.
+
+Parsing and encoding 5,000 NDJSON receipts took 444, 460 and 464 ns of thread CPU time for each before tags, alternated with 498, 440 and 507 ns after them, for an equal payload. Two tags make it 599 to 637 ns and 1.1 bytes more.
+
+Complete Journey (155,518 baskets at three sites, with `hour` and a tag from the store) was compared with pandas and a separate Eclat: after half the year, after all of it, after expiring two months, and with a site killed.
+Five scopes with weekdays, tags and item groups gave 13,521 equal itemsets, and 4,435 within their bounds.
+
+## A merge error
+
+The commit that added tags dropped the line that keeps a partition's day rule, through a careless edit of a conflict. For six minutes a site forgot its time zone. `SiteRoutesTest` had failed before the commit was merged, and the failure was taken for another change's.

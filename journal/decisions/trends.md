@@ -28,3 +28,16 @@ shows only the interval from 0 to their sum. `ScopeIsolationTest` includes the s
 
 Small counts of an itemset are masked across the groups as they are across the sites. Each of the two masks may widen its own total, which the other would
 give away, so in that case every group shows only the interval up to the total.
+
+## Measurements
+
+The site of [the tags' measurements](tags.md#measurements): 7.5M baskets on one core. Six trends of each kind, in two runs; R18 asks for 2 s.
+
+| Groups | Wall time, s |
+|---|---|
+| 91 days | 0.29 to 0.57 |
+| 14 weeks | 0.22 to 0.41 |
+| 4 segments | 0.52 to 1.35 |
+| 24 hours | 0.75 to 1.31 |
+
+On Complete Journey, 1,092 rows of all six groupings equal pandas, with SciPy's p-values to six digits. With a site killed, 389 rows contain the true values.

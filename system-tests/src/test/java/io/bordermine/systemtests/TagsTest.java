@@ -1,5 +1,6 @@
 package io.bordermine.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,6 +15,8 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.systemtests.TaggedReceipts.Sale;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -378,6 +381,29 @@ final class TagsTest {
   private static Map<Set<String>, Long> collectCounts(QueryAnswer answer) {
     return answer.itemsets().stream()
         .collect(Collectors.toMap(row -> Set.copyOf(row.items()), QueryAnswer.Itemset::count));
+  }
+
+  @Test
+  void watchAndSubstitutesTakeTags() {
+    String fields = "{'minCount': 20, 'allowLag': 'none', 'scope': {" + LOYAL_SCOPE + "}";
+    JsonNode snapshot =
+        analyst.callCoordinator(
+            ApiRequest.createPost("/v1/watch", parseFields(fields + "}")),
+            body ->
+                new BufferedReader(new InputStreamReader(body, UTF_8))
+                    .lines()
+                    .map(JsonMapper.shared()::readTree)
+                    .filter(line -> line.has("added"))
+                    .findFirst()
+                    .orElseThrow());
+    assertEquals(receipts.mineSales(LOYAL, 20).size(), snapshot.path("added").size());
+    for (JsonNode line :
+        List.of(snapshot, analyst.findSubstitutes(parseFields(fields + ", 'item': 'item2'}")))) {
+      assertEquals(receipts.countSales(LOYAL), line.path("basketCount").asLong());
+      assertEquals(
+          receipts.countSales(sale -> sale.segment().isEmpty()),
+          line.path("untaggedBasketCount").asLong());
+    }
   }
 
   @Test
