@@ -81,6 +81,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Plan versions, scopes and scheduling at a site](decisions/site-versions.md)
 - [A leader with a slow disk hands over](decisions/slow-leader-disk.md)
 - [Masking small counts](decisions/small-counts.md)
+- [Cold builds at small sites](decisions/small-sites.md)
 - [The cost of a small step](decisions/small-steps.md)
 - [Paging a sorted result](decisions/sorted-pages.md)
 - [Speculation: one scan instead of eleven](decisions/speculation.md)

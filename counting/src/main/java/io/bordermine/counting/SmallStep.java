@@ -19,6 +19,9 @@ final class SmallStep {
   /** Above this, matching the itemsets costs more than projecting all baskets. */
   private static final int MAX_ITEMSET_COUNT = 32_000;
 
+  /** The same for their items together. Long itemsets have few distinct items to project. */
+  private static final int MAX_TOTAL_LENGTH = 100_000;
+
   /** Bounds the memory of the counters. */
   private static final int MAX_JOIN_COUNT = 1 << 24;
 
@@ -57,7 +60,8 @@ final class SmallStep {
     Arrays.stream(trackedIndexes).forEach(reported::set);
     BitSet indexes = BitSet.valueOf(expansions.toLongArray());
     indexes.or(reported);
-    if (indexes.cardinality() + candidateKeys.length > MAX_ITEMSET_COUNT) {
+    if (indexes.cardinality() + candidateKeys.length > MAX_ITEMSET_COUNT
+        || sumLengths(plan, indexes) > MAX_TOTAL_LENGTH) {
       return null;
     }
     SmallStep step = new SmallStep(expansions, plan, codes);
@@ -70,6 +74,16 @@ final class SmallStep {
     // Itemsets with the same rarest item share most of their bitmaps.
     step.itemsets.sort(Comparator.comparingInt(itemset -> itemset.codes[0]));
     return step.joinCount <= MAX_JOIN_COUNT ? step : null;
+  }
+
+  private static int sumLengths(Plan plan, BitSet indexes) {
+    int length = 0;
+    for (int index = indexes.nextSetBit(1); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      for (int node = index; node != Plan.ROOT; node = plan.getParent(node)) {
+        length++;
+      }
+    }
+    return length;
   }
 
   private void addTracked(BitSet indexes, BitSet reported) {

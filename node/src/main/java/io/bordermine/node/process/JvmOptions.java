@@ -93,6 +93,13 @@ public final class JvmOptions {
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=CompileThresholdScaling,io.bordermine.counting.VectorPrimitives::*,0.02");
 
+  /**
+   * Smaller compilations end sooner and are discarded less often. The processes of a local cluster
+   * all compile on the cores that count its first queries; see journal/decisions/small-sites.md.
+   */
+  private static final List<String> SHORT_COMPILATION_OPTIONS =
+      List.of("-XX:FreqInlineSize=120", "-XX:InlineSmallCode=600");
+
   /** Leaves half of the host to results outside the heap and to the page cache of the vectors. */
   private static final int DEDICATED_COORDINATOR_PERCENT = 50;
 
@@ -121,6 +128,9 @@ public final class JvmOptions {
     for (ProcessConfiguration process : cluster.processes()) {
       List<String> options =
           createOptions(cluster, process, requireNonNull(percents.get(process.id())), false);
+      SHORT_COMPILATION_OPTIONS.stream()
+          .filter(option -> !options.contains(option))
+          .forEach(options::add);
       if (process.role() != Role.COORDINATOR && coreShare < coreCount) {
         options.add("-XX:ActiveProcessorCount=" + coreShare);
       }

@@ -1,0 +1,59 @@
+# Cold builds at small sites
+
+## Problem
+
+With 16 sites and 1M baskets, the first query at 0.005% took 6 s on 32 cores, and `mine` 4 s on one. With 600 sites and 20M baskets it took 47 s. Their quotas are 1 to 6 baskets, and no site
+is large enough for a sample, so a build is a step for the new quota and four steps that poll 600,000, 400,000 to 550,000, 60,000 and 27,000 itemsets.
+
+A profile of the 16 sites on three cores had 41 CPU seconds, of which the search itself took 7:
+
+| Part | CPU, s | Why |
+|---|---|---|
+| C2 | 10.6 | The query is the first large work of each process |
+| Sorting and storing candidates | 3.9 | A site keeps every candidate that occurs, about 110 for each basket |
+| Comparing two versions for a report | 2.9 | Every row of the plan, at every site, in every step |
+| Encoding; tracking the polled candidates | 1.5; 1.1 | |
+| Adding at the leader | 2.6 | |
+| Deciding and planning, on one thread | 1.7 | Each page of the excess sums was read once for each of its 16 rows |
+
+At 600 sites the leader was idle while the sites prepared a step, and then 9 s behind their replies. Its event loop also parsed 12M names of untracked items.
+
+## The limit
+
+A site of 33,000 baskets must count a plan of 1.3M itemsets and name what exceeds its quota, 1.3 MB in all. One full scan takes it 0.12 to 0.2 s ([small-steps.md](small-steps.md)), and encoding
+and adding its replies 0.18 s. So 600 sites need about 200 CPU seconds even with a perfect prediction: 6 s on 32 cores. For the 16 sites that sum is 9 CPU seconds, so their limit is not CPU time but
+the chain of five steps, each with a decision, a plan, its decoding, the largest site's scan and its reply.
+
+## Changes
+
+| Change | Own gain |
+|---|---|
+| A scan lists each row in order, so a chunk is sorted by rows and stored in runs. Counts are compared eight at a time. | Sorting and storing: 3.9 to 1.4 s |
+| The leader reads a page of the sums once, and selects joins without a hash map | Selecting: 0.52 to 0.14 s |
+| A step at a fixed cut reports only the keys that its base lacks, and skips equal runs of rows | Reports at 45 sites: 6.6 to 2.2 s |
+| A build whose parent's size curve says that it fits skips the preparation | Deciding, which waits for the additions, in the third step at 45 sites: 1.0 to 0.24 s |
+| The event loop leaves item excesses encoded, and workers add them without a common lock | The loop at 45 sites: 1.8 to 0.9 s |
+| `-XX:FreqInlineSize=120 -XX:InlineSmallCode=600` in a local cluster | The query at 16 sites on three cores: 8.1 to 8.6 s in three runs, against 13.5 and 15.7 s |
+| A step with over 100,000 items in all searches instead of matching | `ScanBenchmark`: 23,000 long itemsets took 0.66 to 0.82 s by matching, and 46,000 took 0.24 to 0.28 s by searching. The change itself was not timed. |
+
+Except where noted, these are samples of one profile before and one after, on three cores of a loaded machine, whose speed varied by 20%.
+
+The compiler options change no figure of `ScanBenchmark` beyond its noise. In one pair of replays, the warm median was 19 ms without them and 22 ms with them, for the same CPU time. Dedicated hosts
+keep their options, because the leader's peak throughput under them is unmeasured.
+
+## Rejected
+
+| Option | Result |
+|---|---|
+| Watermark 1 during a build, with one shared scan for all polled counts | 46 instead of 54 CPU seconds at 45 sites, while the unchanged leader also ran 12% faster. Each later refresh would need a scan for suspects. |
+| No uncommon traps (`PerMethodTrapLimit=0`); huge pages and a heap of 1 GiB | 13.0 and 12.0 s, within the noise |
+| Even less inlining: 70 bytes and four levels | 9.2 s |
+| A quota for each row, in proportion to the parent's local count | By reasoning: a parent near the threshold occurs two or three times at a site, so rounding down leaves less than the quota of 1 |
+| Sums of candidates by hash bucket, which need no quota | By estimate: 3M buckets to prune at 20M baskets, of which a site fills half. That is more than it names now. |
+| Count-ahead below 12 baskets a site | It hides the build instead of shortening it, and costs every trial 450 bytes a basket |
+
+## Wrong guesses
+
+- That the candidates with a count of 1 made the comparison slow. Without them it took 3.6 instead of 4.5 s: the cost was per row of the plan.
+- That the build had too many steps. The first log showed nine, but four belonged to a rung of count-ahead for which the query waited.
+- That the warm queries of the medium scale were the slow ones. Their p99 was 3.5 s; only the first query at a low threshold took about a minute.
