@@ -26,6 +26,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Deferred excess changes](decisions/deferred-excesses.md)
 - [The counting kernel](decisions/counting-kernel.md)
 - [Credentials](decisions/credentials.md)
+- [Results as trees](decisions/tree-results.md)
 - [Rows that are stored when they are read](decisions/deferred-rows.md)
 - [Drift summaries](decisions/drift-summaries.md)
 - [The generator](decisions/generator.md)

@@ -7,7 +7,6 @@ import io.bordermine.core.result.PlanSelection;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +20,6 @@ final class PackedSnapshot {
   static final long[] NO_BASE = {};
 
   private static final int SAMPLE_COUNT = 256;
-
-  /** With larger differences, a snapshot becomes the base of later ones. */
-  private static final int MAX_MEAN_BITS = 7;
 
   final Plan plan;
   final long[] base;
@@ -50,22 +46,8 @@ final class PackedSnapshot {
     decoded = new WeakReference<>(snapshot);
   }
 
-  /** Returns the closest of {@code bases}, or null if the snapshot differs much from all. */
-  static long @Nullable [] findCloseBase(CountSnapshot snapshot, Collection<long[]> bases) {
-    long[] best = null;
-    double bestBits = MAX_MEAN_BITS;
-    for (long[] base : bases) {
-      double bits = estimateMeanBits(snapshot, base);
-      if (bits < bestBits) {
-        best = base;
-        bestBits = bits;
-      }
-    }
-    return best;
-  }
-
   /** Returns the mean length of the differences from {@code base}, in a sample. */
-  private static double estimateMeanBits(CountSnapshot snapshot, long[] base) {
+  static double estimateMeanBits(CountSnapshot snapshot, long[] base) {
     double bits = 0;
     for (long sample = 0; sample < SAMPLE_COUNT; sample++) {
       int index = (int) (sample * snapshot.getPlan().size() / SAMPLE_COUNT);

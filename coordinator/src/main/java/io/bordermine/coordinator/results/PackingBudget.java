@@ -4,6 +4,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,12 @@ record PackingBudget(long maxHeapBytes) {
   private static final int MIN_ROW_COUNT = 2 * RowBlock.MAX_ROW_COUNT;
 
   private static final int PLAN_BYTES_PER_ITEMSET = 22;
+
+  /** With larger differences, a snapshot becomes the base of later ones. */
+  private static final int MAX_MEAN_BITS = 7;
+
+  /** A base only saves bytes, while a plan that does not fit costs the storing of all rows. */
+  private static final int BASE_BUDGET_DIVISOR = 4;
 
   /** Returns the base for {@code snapshot}, or null if its {@code rowCount} rows must be stored. */
   long @Nullable [] findBase(CountSnapshot snapshot, int rowCount, List<PackedSnapshot> retained) {
@@ -30,24 +37,31 @@ record PackingBudget(long maxHeapBytes) {
       freeBytes -= packed.getUnpackedBytes();
     }
     boolean addsVersion = versions.add(snapshot.getPlan());
-    long retainedBytes = estimateBytes(bases, versions);
+    long retainedBytes = countBaseBytes(bases) + estimatePlanBytes(versions);
     // A snapshot of a retained version keeps nothing more reachable once it is packed.
     if ((addsVersion ? retainedBytes : 0) > freeBytes) {
       return null;
     }
-    long[] closeBase = PackedSnapshot.findCloseBase(snapshot, bases);
-    if (closeBase != null) {
-      return closeBase;
-    }
-    // A base only saves bytes, so it leaves a third of the budget to later plans.
+    bases.add(PackedSnapshot.NO_BASE);
+    long[] closest =
+        Collections.min(
+            bases,
+            Comparator.comparingDouble(base -> PackedSnapshot.estimateMeanBits(snapshot, base)));
     long[] estimates = snapshot.getColumns().getFirst();
-    return retainedBytes + (long) Long.BYTES * estimates.length <= freeBytes / 3 * 2
-        ? estimates
-        : PackedSnapshot.NO_BASE;
+    long addedBytes = (long) Long.BYTES * estimates.length;
+    boolean becomesBase =
+        PackedSnapshot.estimateMeanBits(snapshot, closest) >= MAX_MEAN_BITS
+            && retainedBytes + addedBytes <= freeBytes
+            && countBaseBytes(bases) + addedBytes <= maxHeapBytes / BASE_BUDGET_DIVISOR;
+    return becomesBase ? estimates : closest;
   }
 
-  private static long estimateBytes(Set<long[]> bases, Set<Plan> versions) {
-    long byteCount = bases.stream().mapToLong(column -> (long) Long.BYTES * column.length).sum();
+  private static long countBaseBytes(Set<long[]> bases) {
+    return bases.stream().mapToLong(column -> (long) Long.BYTES * column.length).sum();
+  }
+
+  private static long estimatePlanBytes(Set<Plan> versions) {
+    long byteCount = 0;
     List<Plan> trees = new ArrayList<>();
     for (Plan version : versions) {
       boolean isShared = trees.stream().anyMatch(version::sharesNodesWith);

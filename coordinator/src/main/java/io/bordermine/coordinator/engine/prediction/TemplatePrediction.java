@@ -74,7 +74,8 @@ public final class TemplatePrediction {
     }
     return Objects.equals(template.scope().mapping(), space.scope().mapping())
         || (template.scope().mapping() == null
-            && space.maxLength() <= 2 && space.scope().mapsToLevel()
+            && space.maxLength() <= 2
+            && space.scope().mapsToLevel()
             && !space.scope().filtersBaskets());
   }
 
