@@ -33,7 +33,7 @@ after the first commit, the result and HTTP threads took 0.26 cores, against 0.7
 |---|---|---|
 | An approximate row whose ancestor is not listed | Listing the ancestor changes the result, and its own bounds may be masked ones. Null counts would break readers that check each interval. | The column `listed`, and the interval from 0 to `unlistedUpperBound`, which the answer has disclosed |
 | The dictionary | The plan's names include rare items, which an analyst must not learn of. | Only the rows' items |
-| Three columns of bounds | Each takes 3 bytes a row. Differences would take one, but are not the documented columns. | Equal columns of a batch refer to one buffer. **A widened result misses the target of 5 bytes**, with an estimated 9. |
+| Three columns of bounds | Each takes 3 bytes a row. Differences would take one, but are not the documented columns. | Equal columns of a batch refer to one buffer. **A widened result misses the target of 5 bytes**: with two distinct columns, the three sizes took 7.8, 6.4 and 5.9, and a third column adds about 3. pyarrow and polars read those streams in a manual check; only the Java client reads one in a test. |
 | A saved or small result, which has no plan | A trie of the sorted items would reorder ties. | `TableTree` keeps the stored order, and takes the earliest subset as the parent |
 | Sharing between thresholds | Bands by count would let a lower threshold reuse a higher one's batches, but scatter the plan order that makes `parent` cost 0.5 bytes. Not built. | Equal listings share for 10 s |
 | A slow client | A window of batches would keep a snapshot of 72 MB reachable. | All batches are encoded at once, and charged to the request |
