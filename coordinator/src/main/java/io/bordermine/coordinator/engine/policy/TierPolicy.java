@@ -127,7 +127,10 @@ public final class TierPolicy {
     return new RefusalPolicy(tiers, cluster, settings).predictSizeFailure(demand).isPresent();
   }
 
-  /** Returns whether even a high estimate of the result at {@code support} is within the limit. */
+  /**
+   * Returns whether even a high estimate of the result at {@code support} is within the limits of a
+   * result and of a step's reply.
+   */
   public static boolean expectsFit(
       List<TierView> tiers, SearchSpace space, double support, EngineSettings settings) {
     return findDeepestTier(tiers, space)
@@ -138,7 +141,7 @@ public final class TierPolicy {
                 >= settings.tuning().largePlanSize() / MIN_CURVE_DIVISOR)
         .filter(curve ->
             curve.estimateMaxSize(Floor.toCount(support, curve.getBasketCount()))
-                <= settings.maxResultItemsets())
+                <= Math.min(settings.maxResultItemsets(), settings.maxReportedCandidates()))
         .isPresent();
   }
 
