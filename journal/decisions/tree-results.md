@@ -27,7 +27,8 @@ and are encoded in parallel. The client's stable sort by count restores the orde
 | | Tree | 12-20 | 129-140 | 3.4 | 268-295 |
 
 A reader that was limited to 60 MB/s had the last byte of the 3.3M rows after 245-265 ms, against 1,123-1,403. In one profile of the multiplied day
-after the first commit, the result and HTTP threads took 0.26 cores, against 0.78 in an earlier run with other phases.
+after the first commit, the result and HTTP threads took 0.26 cores, against 0.78 in an earlier run with other phases. A later profile, with
+all changes below but the last rule for bases, had 0.33. Two fifths of its result threads' time compressed the bounds of converged answers.
 
 | Question | Options | Choice |
 |---|---|---|
