@@ -52,3 +52,18 @@ It does not run the takeover itself, Ratis as a leader, or the checks of an anal
 | Followers keep a connection to each other's reply log | The takeover's one call needs no handshake |
 
 The Python client and the console still wait 1.5 s.
+
+## Measurement
+
+`frozen-leader:seconds=14:commits=30:analysts=20:+outage:-day` with 100 multiplied sites and one tier for 0.05%. All processes shared three cores of a machine whose load was 20 to 130. One build ran with and without
+the warm-up and the early decoding of the catalog, alternately. Both had the other changes. Each run has about 60 queries.
+
+| Waits, s | Without | With |
+|---|---|---|
+| The slowest query | 4.31, 2.89, 5.70 | 2.21, 2.28, 1.99 |
+| The p90 | 3.36, 1.80, 3.96 | 1.58, 1.87, 1.53 |
+
+Of the slowest warm query, 1.7 to 1.9 s pass before its last attempt, and the successor answers that in 0.3 s. What remains is thus the election: 1.1 s of silence, up to two polls, and the votes and syncs.
+The warm-up took 35 to 46 s there, because its thread yields. The other changes were not measured one by one.
+
+With 600 sites on the same three cores, the successor got half a core and the slowest query took 5.9 s, before the catalog was decoded ahead. **No run here had the deep tiers**, whose first refresh and snapshot come on top.
