@@ -47,7 +47,7 @@ class LaunchTest extends SimulatedClusterTest {
   private final Set<Integer> blockedQueries = new TreeSet<>();
 
   @Test
-  void oneRequestToEachSiteTracksANewItemWithItsFutureSupersets() {
+  void oneBackgroundStepTracksANewItemWithItsFutureSupersets() {
     startCluster(3);
     insertAtEverySite("2000x tea jam / 2000x rye");
     client.queryCounts("2%");
@@ -62,6 +62,22 @@ class LaunchTest extends SimulatedClusterTest {
     assertEquals(510, counts.get("jam oil tea"));
     assertEquals(510, counts.get("oil rye"));
     assertEquals(
+        List.of(true, true, true, false, false, false),
+        steps.stream().map(AdvanceTask::getPrepareOnly).toList());
+  }
+
+  @Test
+  void stepForWhichAQueryWaitsTakesOneRoundTrip() {
+    startCluster(3);
+    insertAtEverySite("2000x tea jam / 2000x rye");
+    client.queryCounts("2%");
+    runSeconds(3);
+    List<AdvanceTask> steps = recordSteps();
+
+    client.insertBatch(0, "150x oil tea jam / 150x oil rye");
+
+    assertEquals(300, client.queryCounts("2%").get("oil"));
+    assertEquals(
         List.of(false, false, false), steps.stream().map(AdvanceTask::getPrepareOnly).toList());
   }
 
@@ -74,10 +90,7 @@ class LaunchTest extends SimulatedClusterTest {
     runSeconds(3);
     List<AdvanceTask> steps = recordSteps();
 
-    for (int second = 0; second < 10; second++) {
-      insertAtEverySite("20x tea jam");
-      runSeconds(1);
-    }
+    client.insertBatch(0, "600x tea jam");
 
     assertEquals(600, client.queryCounts("2%").get("jam tea"));
     assertEquals(3, steps.stream().filter(AdvanceTask::getPrepareOnly).count());

@@ -257,11 +257,14 @@ public final class Growth {
                 Floor.toCount(goal.support(), snapshot.getLayout().basketCount()),
                 Math.min(maxPlanSize, goal.siteCapacity())),
         (plan, delta) -> {
-          // The sites count a new item's itemsets in their newest batches, which delays no refresh.
+          // The sites count a new item's itemsets in their newest batches. Their refreshes wait for
+          // even
+          // that scan, so it is prepared unless a query waits for it too.
           boolean skipsPreparation =
               strategy.skipsPreparation()
                   ? isUsualSize(step.delta()) || strategy.expectsFit()
-                  : isUsualSize(delta)
+                  : priority == Priority.WARM
+                      && isUsualSize(delta)
                       && plan.getPlan().size() <= goal.siteCapacity()
                       && NewItemPrediction.hasOnlyNewItemsets(plan.getPlan(), delta, trend);
           if (skipsPreparation) {
