@@ -30,7 +30,10 @@ The statistics omit the margin, so that it starts no growth by itself. A checkpo
 
 ## Cost
 
-The work is the same. It starts after 3 s, and takes one worker at a time, behind the tier's other operations.
+The work is the same. It starts after 3 s, in rounds behind the tier's other operations, at 20 replies a second or as fast as one worker adds them.
+
+At first a round had one reply. On a saturated leader each round waited seconds in the queue, so most of the expiry was still deferred when a launch needed a step a minute later. By the profile,
+that flush took about 45 core-seconds, and deep queries waited 22 s or timed out. A round now has a reply for each 50 ms of the previous one, up to 32. A step within 30 s of an expiry still waits for the rest.
 
 ## Not built
 

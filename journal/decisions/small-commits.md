@@ -26,6 +26,11 @@ The three replies together have about 3 KB.
 
 The third change is not measured in a cluster. In `SiteVectorTest`'s model of 5,000 replies of 1.5 KB on a vector of 9 MB, merges read a third as much or less.
 
+## At 600 sites
+
+One run of the multiplied phase `tills` at 3b0bda34 lasted 40 s, with one coordinator on four cores of a shared machine. The median query took 0.35 s and the p99 1.47 s, against a target of 1 s.
+Both deep queries timed out; the run followed an overloaded day, and I did not separate its backlog from the tills' own load. Decoding and adding took 0.15 cores, snapshots 0.26, the event loop 0.52 and the network 0.55.
+
 ## What remains
 
 - A change of the quota visits all explicit candidates. At the real rate that happens about once a day for the deep tier.

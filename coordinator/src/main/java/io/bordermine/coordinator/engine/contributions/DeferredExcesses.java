@@ -6,13 +6,14 @@ import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
  * The excess changes that a tier's sums still lack. An expiry or a change of the quota moves many
- * excesses by one rounding step. They are added one reply at a time, and meanwhile each reply's
+ * excesses by one rounding step. They are added a few replies at a time, and meanwhile each reply's
  * highest increase is added to the bound of every candidate. See
  * journal/decisions/deferred-excesses.md.
  */
@@ -27,6 +28,12 @@ final class DeferredExcesses {
   private static final int MAX_MEMORY_DIVISOR = 16;
 
   private static final Duration START_DELAY = Duration.ofSeconds(3);
+
+  /** The rate adds an expiry of 600 sites in 30 s, also while each round waits in a long queue. */
+  private static final Duration REPLY_INTERVAL = Duration.ofMillis(50);
+
+  /** Bounds the time for which one round delays a snapshot. */
+  private static final int MAX_ROUND_REPLY_COUNT = 32;
 
   private final EngineContext context;
   private final Function<Reply, CompletableFuture<Void>> adder;
@@ -80,15 +87,27 @@ final class DeferredExcesses {
   private void scheduleAddition() {
     if (!isAdding) {
       isAdding = true;
-      context.loop().schedule(START_DELAY, this::addRemainingReplies);
+      context.loop().schedule(START_DELAY, () -> addRemainingReplies(1));
     }
   }
 
-  private void addRemainingReplies() {
+  private void addRemainingReplies(int roundReplyCount) {
     isAdding = !pending.isEmpty();
-    if (isAdding) {
-      context.continueWith(addOldestReply(), _ -> addRemainingReplies(), _ -> pending.clear());
+    if (!isAdding) {
+      return;
     }
+    long startNanos = context.nanoTime();
+    var additions = new CompletableFuture<?>[Math.min(roundReplyCount, pending.size())];
+    Arrays.setAll(additions, _ -> addOldestReply());
+    context.continueWith(
+        CompletableFuture.allOf(additions),
+        _ ->
+            addRemainingReplies(
+                Math.clamp(
+                    (context.nanoTime() - startNanos) / REPLY_INTERVAL.toNanos(),
+                    1,
+                    MAX_ROUND_REPLY_COUNT)),
+        _ -> pending.clear());
   }
 
   private CompletableFuture<Void> addOldestReply() {
