@@ -6,6 +6,13 @@
   <version>0.5.0</version>
   <packaging>pom</packaging>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
+
   <modules>
     <module>core</module>
     <module>runtime</module>
@@ -260,6 +267,17 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+        </plugin>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>license-maven-plugin</artifactId>
+          <version>2.5.0</version>
+          <configuration>
+            <includedScopes>compile,runtime</includedScopes>
+            <excludedGroups>io.bordermine</excludedGroups>
+            <failOnMissing>true</failOnMissing>
+            <force>true</force>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>

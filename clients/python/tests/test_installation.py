@@ -35,3 +35,5 @@ def test_installed_package_runs_query(method: str, tmp_path: Path, cluster_direc
     output = run_command(sys.executable, "-c", SCRIPT, cluster_directory, cwd=target)
     assert output.splitlines() == [str(target / "bordermine/__init__.py"), "True"]
     assert (target / "bordermine/py.typed").exists()
+    license_file = next(target.glob("bordermine-*.dist-info/licenses/LICENSE"))
+    assert license_file.read_text() == (ROOT / "LICENSE").read_text()
