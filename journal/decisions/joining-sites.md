@@ -39,6 +39,8 @@ The site's first reply was also added by the background threads, although querie
 | The nodes have kept running | 5.3 s | 0.16 s |
 | They have restarted | 5.7 s | 0.13 s |
 
+Seeds 5000 to 5149 of the two simulations with a random administrator applied 713 staged vectors under faults, without a violation.
+
 At full scale the leader still adds the deep vector when the site joins, which holds that tier's snapshots for as long as one vector takes to decode.
 
 ## Not done

@@ -36,7 +36,7 @@ a state log entry that takes over 0.5 s is now logged. Whether that was the 4.7 
 | A shorter silence before an election than 1.1 s | No. It is the slack for collection pauses and stolen time, and a false election makes the former leader load its tiers again. |
 
 `LeaderWarmUp` starts 30 s after a follower, if its heap has 1 GiB. Four synthetic sites and a coordinator share one thread of low priority, as in the simulation. It sends 120 queries with their
-downloads, half of them with a site off, and takes about 8 s of CPU. Its server has no port and its network no socket. Its directory is deleted, and its log messages are dropped.
+downloads, half of them with a site off, takes about 8 s by itself on three cores, and fits in a heap of 96 MiB. Its server has no port and its network no socket. Its directory is deleted, and its log messages are dropped.
 
 It does not run the takeover itself, Ratis as a leader, or the checks of an analyst's token. The successor now loads about 120 classes after it leads.
 
