@@ -16,6 +16,7 @@ import io.bordermine.core.Threshold;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
@@ -96,23 +97,57 @@ class LaunchTest extends SimulatedClusterTest {
     assertEquals(3, steps.stream().filter(AdvanceTask::getPrepareOnly).count());
   }
 
+  /**
+   * Each pair of the late site's new item could be frequent, for all that the coordinator knows.
+   */
+  @Test
+  void lateSiteStartsNoMarginStep() {
+    startCluster(3);
+    client.insertBatch(0, "3000x rye");
+    client.insertBatch(1, "3000x rye");
+    client.insertBatch(2, "10x rye");
+    client.queryCounts("10%");
+    // The idle time keeps jam from counting as a rising item. Its cap is 95% of the threshold.
+    runSeconds(300);
+    client.insertBatch(0, "425x jam");
+    client.queryCounts("10%");
+    runSeconds(20);
+    client.insertBatch(0, "rye");
+    runSeconds(20);
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.target().startsWith("site-002")
+                && parseAdvance(message).getBaseVersion()
+                    != parseAdvance(message).getPlanVersion());
+    long stepCount = cluster.sumCounter(STEPS);
+
+    client.insertBatch(2, "400x oil");
+    runSeconds(30);
+
+    assertEquals(stepCount + 1, cluster.sumCounter(STEPS));
+  }
+
+  private static AdvanceTask parseAdvance(SimulatedNetwork.Message message) {
+    return message.service().equals(Uplink.SERVICE) && message.target().startsWith("site-")
+        ? assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
+            .getRequest()
+            .getAdvance()
+        : AdvanceTask.getDefaultInstance();
+  }
+
   private List<AdvanceTask> recordSteps() {
     List<AdvanceTask> steps = new ArrayList<>();
     cluster
         .simulation
         .getNetwork()
         .addTap(message -> {
-          if (message.service().equals(Uplink.SERVICE) && message.target().startsWith("site-")) {
-            AdvanceTask task =
-                assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
-                    .getRequest()
-                    .getAdvance();
-            if (task.getBaseVersion() != task.getPlanVersion()) {
-              steps.add(task);
-            }
+          AdvanceTask task = parseAdvance(message);
+          if (task.getBaseVersion() != task.getPlanVersion()) {
+            steps.add(task);
           }
         });
-
     return steps;
   }
 

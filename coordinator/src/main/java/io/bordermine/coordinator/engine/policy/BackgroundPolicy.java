@@ -23,16 +23,22 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
     boolean needsMargin =
         !tier.isServing()
             ? tier.countedAhead() || tier.getRole() == TierRole.LOWERED
-            : tier.activity() == TierView.Activity.GROWING
-                || (tier.activity() == TierView.Activity.IDLE
-                    && statistics
-                        .filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support())
-                        .isPresent());
+            : needsMarginInService(tier, statistics);
     // A margin would make the sites read their whole windows, so the rising items go first.
     boolean hasEarlyPolls = statistics.filter(TierStatistics::hasEarlyPolls).isPresent();
     return tier.failure() == null && (needsMargin || hasEarlyPolls)
         ? Optional.of(new TierAction.GrowInBackground(tier.id(), !hasEarlyPolls))
         : Optional.empty();
+  }
+
+  /** The widths of a late site end when it arrives, and steps for them would only make it later. */
+  private static boolean needsMarginInService(TierView tier, Optional<TierStatistics> statistics) {
+    return tier.complete()
+        && (tier.activity() == TierView.Activity.GROWING
+            || (tier.activity() == TierView.Activity.IDLE
+                && statistics
+                    .filter(known -> known.pollableSupport() >= GROWTH_TRIGGER * tier.support())
+                    .isPresent()));
   }
 
   /** Selects one tier to build, unless one is being built. */
