@@ -14,6 +14,7 @@ A quota that rises by 1 during the day moves an eighth of all excesses at once.
 | Add the increases at once, and defer the decreases | Sound without any margin, but nearly half of the changes are increases |
 | Round excesses to a quarter of the quota | Half the changes, for [6% larger plans](alpha-and-headroom.md) at all times, and stored vectors would be invalid |
 | Add the changes of 64 sites page by page | An estimated 7 core-seconds, most of them decoding. Still 2 s for the deep tier. |
+| Prefetch the pages' lengths in a pass before their slots | No gain within the noise: 31, 34 and 28 ms for an expiry in a table of 43M entries before, and 35, 36 and 25 ms after. Decoding is 5 of those. |
 | Defer a whole reply, and add its highest increase to every candidate's bound meanwhile | Chosen |
 
 ## Why it is sound
