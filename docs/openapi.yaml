@@ -98,6 +98,7 @@ paths:
         - {name: antecedent, in: query, schema: {type: array, items: {type: string}}}
         - {name: consequent, in: query, schema: {type: array, items: {type: string}}}
         - {name: maxAntecedentLength, in: query, schema: {type: integer, minimum: 1}}
+        - {name: basket, in: query, schema: {type: array, items: {type: string}}}
         - {name: maxConsequentLength, in: query, schema: {type: integer, minimum: 1}}
         - {name: sort, in: query, schema: {enum: [support, confidence, lift, leverage, conviction], default: lift}}
         - {name: exactOnly, in: query, description: Fail with SITE_UNREACHABLE instead of returning intervals, schema: {type: boolean, default: false}}

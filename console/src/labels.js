@@ -17,6 +17,7 @@ export const LABELS = {
   excludeCategory: "Exclude categories",
   antecedent: "If a basket has",
   consequent: "Then it also has",
+  basket: "Recommend for",
   minConfidence: "Min confidence",
   minLift: "Min lift",
   maxLift: "Max lift",

@@ -24,6 +24,7 @@ export const RULES_VIEW = {
     maxPValue: readFraction("maxPValue"),
     antecedent: readList("antecedent"),
     consequent: readList("consequent"),
+    basket: readList("basket"),
     maxConsequentLength: readInteger("maxConsequentLength"),
   }),
   createColumns: () => [

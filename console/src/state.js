@@ -4,7 +4,7 @@ import { formatItems, parseItems } from "./format.js";
 
 export const TREND_FIELDS = ["trend.antecedent", "trend.consequent", "trend.by"];
 export const ITEM_FIELDS = [
-  ...["include", "exclude", "antecedent", "consequent", "itemset", "item"],
+  ...["include", "exclude", "antecedent", "consequent", "basket", "itemset", "item"],
   ...["trend.antecedent", "trend.consequent"],
 ];
 const LIST_FIELDS = [...ITEM_FIELDS, "sites", "base.sites"];

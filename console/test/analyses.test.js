@@ -122,3 +122,11 @@ test("shows the stage and the progress of a running query", async () => {
   await waitForText("#answer-status", "Exact");
   assert.ok(await page.locator("#answer-progress").isHidden());
 });
+
+test("recommends each item outside a basket once", async () => {
+  await openConsole("threshold=5%&view=rules&basket=a,b,c,d,e,f,tea");
+  await waitForText("#answer-status", "Exact");
+  await waitForText("#page-summary", "of 3 rules");
+  const consequents = await page.locator("#result-table tbody td:nth-child(2)").allInnerTexts();
+  assert.deepEqual(consequents.sort(), ["g", "h", "jam"]);
+});

@@ -111,3 +111,13 @@ def test_categories_of_real_receipts_equal_mlxtend(client: Client) -> None:
             assert rules[f"{measure}_x"].tolist() == pytest.approx(
                 rules[f"{measure}_y"].tolist(), rel=1e-9
             )
+
+
+def test_basket_keeps_the_best_rule_of_each_consequent(client: Client) -> None:
+    baskets = [["tea", "jam", "rye"], ["tea", "rye"], ["tea", "oil"], ["jam"], ["oil", "ale"]]
+    client.insert_baskets(baskets, site="site-000", date="2026-03-02")
+    rules = client.run_query(min_count=1).fetch_rules(basket=["tea", "jam"], sort="confidence")
+    assert rules[["antecedents", "consequents"]].to_numpy().tolist() == [
+        [frozenset(["tea", "jam"]), frozenset(["rye"])],
+        [frozenset(["tea"]), frozenset(["oil"])],
+    ]

@@ -121,6 +121,8 @@ class RuleOptions(PageOptions, total=False):
     min_conviction: Number
     antecedent: Iterable[Item]
     consequent: Iterable[Item]
+    #: Keeps the best rule for each item that could join these items.
+    basket: Iterable[Item]
     max_antecedent_length: int
     max_consequent_length: int
     sort: Literal["support", "confidence", "lift", "leverage", "conviction"]
@@ -134,6 +136,7 @@ _LIST_OPTIONS = frozenset(
         "exclude_category",
         "antecedent",
         "consequent",
+        "basket",
         "sites",
         "weekdays",
         "values",

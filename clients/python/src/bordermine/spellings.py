@@ -8,7 +8,7 @@ from bordermine.cells import normalize_item
 from bordermine.errors import InvalidInputError, convert_reply_errors, create_input_error
 from bordermine.transport import NodeGroup
 
-_ITEM_FIELDS = ("include", "exclude", "antecedent", "consequent")
+_ITEM_FIELDS = ("include", "exclude", "antecedent", "consequent", "basket")
 _TIMEOUT_MARGIN_SECONDS = 15.0
 
 _logger = logging.getLogger("bordermine")

@@ -6,6 +6,7 @@ import io.bordermine.cli.client.CatalogCommand;
 import io.bordermine.cli.client.CompareCommand;
 import io.bordermine.cli.client.CountCommand;
 import io.bordermine.cli.client.QueryCommand;
+import io.bordermine.cli.client.RecommendCommand;
 import io.bordermine.cli.client.RulesCommand;
 import io.bordermine.cli.client.SavedCommand;
 import io.bordermine.cli.client.SiteGroupCommand;
@@ -51,6 +52,7 @@ final class RootCommand {
           RetainedCommand.class,
           QueryCommand.class,
           RulesCommand.class,
+          RecommendCommand.class,
           CompareCommand.class,
           SubstitutesCommand.class,
           TrendCommand.class,

@@ -1,6 +1,7 @@
 package io.bordermine.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -404,6 +406,47 @@ final class TagsTest {
           receipts.countSales(sale -> sale.segment().isEmpty()),
           line.path("untaggedBasketCount").asLong());
     }
+  }
+
+  @Test
+  void recommendationIsTheBestRuleOfEachConsequent() throws Exception {
+    Set<String> basket = Set.of("item1", "item2", "item5");
+    Map<Set<String>, Long> counts = receipts.mineSales(LOYAL, 20);
+    Map<String, Double> expected = new TreeMap<>();
+    counts.forEach((items, count) -> {
+      Set<String> antecedent = items.stream().filter(basket::contains).collect(Collectors.toSet());
+      List<String> others = items.stream().filter(item -> !basket.contains(item)).toList();
+      if (others.size() == 1 && !antecedent.isEmpty()) {
+        expected.merge(
+            others.getFirst(), (double) count / requireNonNull(counts.get(antecedent)), Math::max);
+      }
+    });
+    String options = "|--min-count=20|--tag=segment=loyal|--sort=confidence|--format=ndjson";
+    String lines = runCommand("recommend|item1|item2|item5" + options).assertSuccess();
+    assertEquals(
+        expected,
+        lines
+            .lines()
+            .map(JsonMapper.shared()::readTree)
+            .collect(
+                Collectors.toMap(
+                    rule -> rule.at("/consequent/0").asString(),
+                    rule -> rule.path("confidence").asDouble())));
+    assertEquals(
+        lines,
+        runCommand(
+                "mine|"
+                    + file
+                    + "|"
+                    + INPUT_OPTIONS
+                    + "|--basket=item1|--basket=item2|--basket=item5"
+                    + options)
+            .assertSuccess());
+    runCommand("query|--min-count=20|--tag=segment=loyal|--save=loyal").assertSuccess();
+    assertEquals(
+        lines,
+        runCommand("recommend|item1|item2|item5|--saved=loyal|--sort=confidence|--format=ndjson")
+            .assertSuccess());
   }
 
   @Test

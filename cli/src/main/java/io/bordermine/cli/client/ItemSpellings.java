@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 /** Gives the items of a request the spelling in which the cluster has them. */
 final class ItemSpellings {
   private static final List<String> ITEM_FIELDS =
-      List.of("itemsets", "item", "include", "exclude", "antecedent", "consequent");
+      List.of("itemsets", "item", "include", "exclude", "antecedent", "consequent", "basket");
 
   private static final int MAX_COUNTED_ITEMS = 1000;
 

@@ -9,10 +9,10 @@ import picocli.CommandLine.Mixin;
     name = "rules",
     sortOptions = false,
     description = "Prints the association rules of the cluster.")
-public final class RulesCommand implements Runnable {
+public sealed class RulesCommand implements Runnable permits RecommendCommand {
   @Mixin private SelectionOptions selection;
 
-  @Mixin private RuleOptions rules;
+  @Mixin RuleOptions rules;
   @Mixin private ResultExport export;
 
   @Override

@@ -187,6 +187,7 @@ public final class MineCommand implements Runnable {
       if (ruleQuery != null) {
         namedItems.addAll(ruleQuery.antecedent());
         namedItems.addAll(ruleQuery.consequent());
+        namedItems.addAll(ruleQuery.basket());
       }
       for (String item : namedItems) {
         ItemArguments.checkItem(item, miner::hasItem);

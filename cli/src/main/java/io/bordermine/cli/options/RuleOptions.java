@@ -54,6 +54,12 @@ public final class RuleOptions {
   private List<String> consequent = new ArrayList<>();
 
   @Option(
+      names = "--basket",
+      paramLabel = "ITEM",
+      description = "Only the best rule for each item that could join these items; repeatable.")
+  private List<String> basket = new ArrayList<>();
+
+  @Option(
       names = "--max-antecedent-length",
       paramLabel = "N",
       description = "Maximum items in the antecedent.")
@@ -85,12 +91,17 @@ public final class RuleOptions {
     parameters.put("minConviction", minConviction);
     parameters.put("antecedent", antecedent);
     parameters.put("consequent", consequent);
+    parameters.put("basket", basket);
     parameters.put("maxAntecedentLength", maxAntecedentLength);
     parameters.put("maxConsequentLength", maxConsequentLength);
     parameters.put("sort", sort.name().toLowerCase(Locale.ROOT));
     parameters.put("order", order.name().toLowerCase(Locale.ROOT));
     parameters.values().removeIf(Objects::isNull);
     return parameters;
+  }
+
+  public void addToBasket(List<String> items) {
+    basket = Stream.concat(basket.stream(), items.stream()).toList();
   }
 
   /** Returns the items that the itemset of every selected rule has. */
@@ -126,7 +137,8 @@ public final class RuleOptions {
         sort,
         order,
         0,
-        limit);
+        limit,
+        CellValues.normalizeItems(basket));
   }
 
   private static void addMinimum(

@@ -3,7 +3,9 @@ package io.bordermine.core.analysis;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /** Keeps the rules with the highest sort keys. Among equal keys, the earlier rule wins. */
@@ -16,11 +18,14 @@ final class RuleCollector {
   private final List<Rule> rules = new ArrayList<>();
   private final int offset;
   private final long capacity;
+  private final boolean distinctConsequents;
 
   /** Keys up to this one cannot reach the page; NaN while any key can. */
   private double cutoff = Double.NaN;
 
-  RuleCollector(int offset, int limit) {
+  /** With {@code distinctConsequents}, only the first rule of each consequent is kept. */
+  RuleCollector(int offset, int limit, boolean distinctConsequents) {
+    this.distinctConsequents = distinctConsequents;
     this.offset = offset;
     this.capacity = (long) offset + limit;
     if (limit == 0) {
@@ -46,7 +51,7 @@ final class RuleCollector {
     }
     if (rules.size() >= capacity + Math.max(MIN_BUFFER_SIZE, capacity / 4)) {
       sortAndTruncate();
-      cutoff = rules.getLast().key();
+      cutoff = rules.size() == capacity ? rules.getLast().key() : cutoff;
     }
   }
 
@@ -62,6 +67,10 @@ final class RuleCollector {
 
   private void sortAndTruncate() {
     rules.sort((first, second) -> Double.compare(second.key(), first.key()));
+    if (distinctConsequents) {
+      Set<Integer> consequentRows = new HashSet<>();
+      rules.removeIf(rule -> !consequentRows.add(rule.consequentRow()));
+    }
     rules.subList((int) Math.min(capacity, rules.size()), rules.size()).clear();
   }
 

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * Generates association rules by branch and bound.
@@ -37,6 +38,7 @@ public final class RuleGenerator {
   private final double maxPValue;
   private final BitSet antecedentItems;
   private final BitSet consequentItems;
+  private final BitSet basketItems;
   private final RuleCollector collector;
 
   /** The current itemset's positions, by ascending count of the itemset without that position. */
@@ -62,7 +64,8 @@ public final class RuleGenerator {
     maxPValue = FisherTest.checkMaxPValue(query.maxPValue());
     antecedentItems = findItemIds(query.antecedent());
     consequentItems = findItemIds(query.consequent());
-    collector = new RuleCollector(query.offset(), query.limit());
+    basketItems = findItemIds(query.basket());
+    collector = new RuleCollector(query.offset(), query.limit(), !query.basket().isEmpty());
   }
 
   /**
@@ -85,10 +88,12 @@ public final class RuleGenerator {
   private void splitItemsets(ItemsetSelection itemsets, int stride) {
     int requiredItemCount =
         new HashSet<>(query.antecedent()).size() + new HashSet<>(query.consequent()).size();
+    IntPredicate isRequired = item -> antecedentItems.get(item) || consequentItems.get(item);
     for (int index = 0; index < itemsets.getRowCount(); index += stride) {
       int row = itemsets.getRow(index);
       if (getLength(row) > 1
-          && (requiredItemCount == 0 || countRequiredItems(row) == requiredItemCount)) {
+          && (query.basket().isEmpty() || countItems(row, basketItems::get) == getLength(row) - 1)
+          && (requiredItemCount == 0 || countItems(row, isRequired) == requiredItemCount)) {
         int positions = (1 << getLength(row)) - 1;
         splitItemset(row, getLength(row), row, positions, row, positions);
       }
@@ -104,11 +109,10 @@ public final class RuleGenerator {
     return ids;
   }
 
-  private int countRequiredItems(int row) {
+  private int countItems(int row, IntPredicate matches) {
     int count = 0;
     for (int index = table.offsets()[row]; index < table.offsets()[row + 1]; index++) {
-      int item = table.items()[index];
-      count += antecedentItems.get(item) || consequentItems.get(item) ? 1 : 0;
+      count += matches.test(table.items()[index]) ? 1 : 0;
     }
     return count;
   }
@@ -159,11 +163,13 @@ public final class RuleGenerator {
     int bit = 1 << position;
     int item = table.items()[table.offsets()[row] + position];
     if (!consequentItems.get(item)
+        && (query.basket().isEmpty() || basketItems.get(item))
         && Integer.bitCount(antecedentMask) - remaining <= query.maxAntecedentLength()) {
       int subsetRow = getSubsetRow(consequentRow, Integer.bitCount(consequentMask & (bit - 1)));
       splitItemset(row, remaining, antecedentRow, antecedentMask, subsetRow, consequentMask ^ bit);
     }
     if (!antecedentItems.get(item)
+        && !basketItems.get(item)
         && Integer.bitCount(consequentMask) - remaining <= query.maxConsequentLength()) {
       int subsetRow = getSubsetRow(antecedentRow, Integer.bitCount(antecedentMask & (bit - 1)));
       splitItemset(row, remaining, subsetRow, antecedentMask ^ bit, consequentRow, consequentMask);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param antecedent items that the antecedent must contain
  * @param consequent items that the consequent must contain
  * @param sort rules are ordered by this measure, then by descending count
+ * @param basket unless it is empty, the antecedent is within it, the consequent is one item outside
+ *     it, and only the first rule of each consequent remains
  */
 public record RuleQuery(
     Map<RuleMeasure, BigDecimal> minimums,
@@ -27,7 +29,8 @@ public record RuleQuery(
     RuleMeasure sort,
     SortOrder order,
     int offset,
-    int limit) {
+    int limit,
+    List<String> basket) {
   public RuleQuery {
     Validation.checkRange("maxAntecedentLength", maxAntecedentLength, 1, Integer.MAX_VALUE);
     Validation.checkRange("maxConsequentLength", maxConsequentLength, 1, Integer.MAX_VALUE);
@@ -45,6 +48,7 @@ public record RuleQuery(
   public RuleQuery checkNames(ItemCatalog catalog) {
     catalog.checkItems("antecedent", antecedent);
     catalog.checkItems("consequent", consequent);
+    catalog.checkItems("basket", basket);
     return this;
   }
 

@@ -111,7 +111,8 @@ class RuleGeneratorTest {
                     sort,
                     order,
                     offset,
-                    limit),
+                    limit,
+                    List.of()),
                 _ -> {});
 
     RuleTable table = generatePage.apply(0, UNLIMITED);
@@ -154,7 +155,8 @@ class RuleGeneratorTest {
             measure,
             SortOrder.DESC,
             0,
-            UNLIMITED),
+            UNLIMITED,
+            List.of()),
         _ -> {});
   }
 
@@ -231,7 +233,8 @@ class RuleGeneratorTest {
                     sort,
                     SortOrder.DESC,
                     0,
-                    limit),
+                    limit,
+                    List.of()),
                 _ -> {});
 
     RuleTable table = generateRules.apply(listed, UNLIMITED);
@@ -294,7 +297,8 @@ class RuleGeneratorTest {
             RuleMeasure.LIFT,
             SortOrder.DESC,
             0,
-            1);
+            1,
+            List.of());
     assertEquals(
         ErrorCode.RESULT_TOO_LARGE,
         assertThrows(

@@ -90,7 +90,8 @@ public final class QueryParameters {
             parameters.getEnum("sort", RuleMeasure.LIFT),
             parameters.getEnum("order", SortOrder.DESC),
             offset,
-            limit)
+            limit,
+            parameters.getStrings("basket"))
         .checkNames(catalog);
   }
 }
