@@ -12,27 +12,32 @@ them. One round trip alone would save a third to a half of that. The larger gain
 |---|---|
 | `ItemTrend` measures each item's *share* of the baskets between two samples | The rate over 5 to 10 s understates a launch that began a second ago by as much |
 | `NewItemPrediction` adds to each step what will reach the support within 120 s, if a new item is independent of the rest of its basket | The item's subtree repeats the itemsets with a high share, so it keeps the correlations between old items. Whatever it misses is still polled by its excesses. |
-| A step with only new items' itemsets has no preparation | The sites read only their newest batches for it. A refusal discards the tier, as that of a refresh does, so the step must fit the sites' capacity. |
+| A step with only new items' itemsets has no preparation, if a query waits for it | The sites read only their newest batches for it. A refusal discards the tier, as that of a refresh does, so the step must fit the sites' capacity. |
 | Early polls precede a margin | A margin adds ordinary itemsets, and thus a pass over every window |
+| No margin step starts while a reachable site lacks the settled version | Its widths raise the bound by up to a tenth. With multiplied sites, five steps of 25,000 itemsets in all followed a step with late sites, probably for that reason. |
 
 An item is *new* if it rises and the tier did not track it in its first sample. A new leader thus prepares the steps of items that it found tracked.
 
 ## Gain
 
-`LaunchTest.oneRequestToEachSiteTracksANewItemWithItsFutureSupersets` needs one request to each site, and needed six.
+In `LaunchTest`, a new item with four supersets takes one step, and took three. The step takes one round trip instead of two when a query waits.
 
 `LaunchTest.stepsStayAheadOfTheQueries` has the deep tier's ratios on 12 simulated sites, one off and one slow, with 144 queries in 48 s. Times are
-simulated. The four changes were measured only together.
+simulated. The changes were measured only together.
 
 | Seed | Queries that waited for a step: before; after | Slowest of them, s | Polled itemsets |
 |---|---|---|---|
-| 1 | 11; 5 | 2.5; 2.1 | 280; 1,095 |
-| 2 | 9; 3 | 2.6; 0.7 | 199; 882 |
-| 3 | 19; 6 | 6.3; 1.8 | 268; 1,067 |
+| 1 | 11; 7 | 2.5; 2.1 | 280; 956 |
+| 2 | 9; 8 | 2.6; 1.0 | 199; 787 |
+| 3 | 19; 6 | 6.3; 1.8 | 268; 973 |
 
-The first version had 6, 13 and 2 on these seeds, and 14 on seed 4, so the schedule matters as much as the seed. What remains is in the first three
-seconds. The most popular item is frequent before any step can end, and the first step knows too little of the others. The number of steps stayed at 8 or 9, because
+Earlier versions had 6, 13 and 2, and 5, 3 and 6, on these seeds, and 14 on seed 4, so the schedule matters as much as the change. The long waits are in the first
+three seconds. The most popular item is frequent before any step can end, and the first step knows too little of the others. The number of steps stayed at 8 to 10, because
 the 1,500 items are named one after another.
+
+With 600 multiplied sites and one coordinator at 3b0bda34 (one run of a day of 170 s), the 0.005% tier's steps were mostly ahead of its queries. **The deep tier's were not:**
+its steps took 12 to 39 s, nearly all at the eight real sites, whose own service times reached 30 s, and its queries timed out. That run does not tell
+the instrument's overload from a real site's cost, and R4 was not measured.
 
 ## Wrong guesses
 
@@ -40,6 +45,8 @@ the 1,500 items are named one after another.
   `ReplyLogSizeTest` failed. Shares are now measured for all items, and a prediction adds at most a quarter of the plan.
 - **That every rising item needs no preparation.** A flash sale's 100 old items rise too. Their 7,725 itemsets took a pass over every window, for which
   the tier's refreshes waited in a run with multiplied sites.
+- **That a new item's scan delays no refresh.** It is short, but runs among the site's other scans. Half of the sites took 0.2 to 3 s for a step of a few itemsets
+  in the 0.005% tier, against 0.4 to 0.8 s for the advance after a preparation, and all of the tier's queries waited for that. Background steps are prepared again.
 
 ## Not built
 

@@ -19,6 +19,9 @@ because the rows' bounds already skip nearly everything. The expensive case was 
 every row, although a join adds only items with lower ids, so no older row can have that item. A list would have been too short for that cutoff.
 `AbsentBounds.getSurplusRows` now names the affected rows.
 
+With streaming tills on multiplied sites, the search still took 0.2 cores afterwards, half of that for the joins of the visited rows. A list that also kept each
+candidate's sibling would be the next step there.
+
 The limit of 2 ms would copy only the 16-bit changes, and share the totals. It was not built: results read an array of totals, so the 12 ms would move
 and not vanish, and deep snapshots are about one a second.
 
