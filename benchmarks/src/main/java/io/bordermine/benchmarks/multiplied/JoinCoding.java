@@ -83,8 +83,9 @@ final class JoinCoding {
         return;
       }
     }
-    Plan plan =
-        chain.getBaseVersionsCount() == 0 ? Plan.EMPTY : plans.get(chain.getBaseVersions(0));
+    long baseVersion =
+        chain.getBaseVersionsCount() == 0 ? Plan.EMPTY.getVersion() : chain.getBaseVersions(0);
+    Plan plan = baseVersion == Plan.EMPTY.getVersion() ? Plan.EMPTY : plans.get(baseVersion);
     if (plan != null) {
       for (ByteString delta : chain.getDeltasList()) {
         plan = plan.extend(PlanCodec.decode(plan, delta));
