@@ -40,4 +40,6 @@ reply once, before it stores it. That adds the usual encoding and decoding, and 
 
 - I expected a breadth-first traversal with prefetches and without branches on the coded bit to decode in 7 ms, against 28 for a depth-first prototype. The profile is flat:
   a quarter for the plan's cache misses, a fifth for the coder, and the rest for the bookkeeping of 500,000 joins.
+- A full multiplied day at 3b0bda34 still had 63% of the deep queries lag, which looked like the codec's failure. The leader's profile of that commit had no sample in `JoinCodec`: since the
+  multiplier composed its own refreshes, it had dropped the plans that it needs for them. Runs from b4d447e0 until cf320f84 therefore lack the codec's gain, and its cost.
 - The encoder first found its values in a hash table, and took 356 instead of 71 ms for the largest vector.
