@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 /** Decides which demands cannot be met, from past failures and from the sizes seen so far. */
 record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings settings) {
 
+  /** With fewer expired baskets than half of a count, they alone make no itemset reach it. */
+  private static final double MIN_KEPT_FRACTION = 0.5;
+
   Optional<BordermineException> findSizeFailure(Demand demand) {
     return cluster
         .history()
@@ -30,7 +33,33 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
   }
 
   Optional<BordermineException> predictSizeFailure(Demand demand) {
-    return predictSizeFailure(demand, curve -> cluster.history().countExpiredSince(demand, curve));
+    return predictSizeFailure(demand, curve -> cluster.history().countExpiredSince(demand, curve))
+        .or(() -> predictSizeFailure(demand, _ -> 0).filter(_ -> isConfirmedDespiteExpiry(demand)));
+  }
+
+  /**
+   * A deep tier is the last to count an expiry, and one site's uncounted day could hold all of its
+   * itemsets. It hardly changes those of a smaller tier, whose extrapolation therefore holds.
+   */
+  private boolean isConfirmedDespiteExpiry(Demand demand) {
+    return streamCurves(demand.space())
+        .anyMatch(curve -> {
+          long lowestCount = curve.getLowestCompleteCount();
+          // Each of the curve's complete counts keeps at least this fraction.
+          double keptFraction =
+              1 - (double) cluster.history().countExpiredSince(demand, curve) / lowestCount;
+          long requiredCount = (long) Math.ceil(getMinCount(demand, curve) / keptFraction);
+          return keptFraction >= MIN_KEPT_FRACTION
+              && requiredCount < lowestCount
+              && curve.supportsExtrapolation()
+              && curve.estimateMinSize(requiredCount) > settings.maxResultItemsets();
+        });
+  }
+
+  private static long getMinCount(Demand demand, SizeCurve curve) {
+    return demand
+        .threshold()
+        .getMinCount(Math.max(curve.getBasketCount(), demand.basketCount().orElse(0)));
   }
 
   /** Returns whether {@code demand} is too large unless expiries have changed the sizes. */
@@ -42,10 +71,7 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
       Demand demand, ToLongFunction<SizeCurve> expiredCounter) {
     return findDeepestCurve(demand.space())
         .flatMap(curve -> {
-          long minCount =
-              demand
-                  .threshold()
-                  .getMinCount(Math.max(curve.getBasketCount(), demand.basketCount().orElse(0)));
+          long minCount = getMinCount(demand, curve);
           // An itemset with this count in the curve reaches minCount, whichever baskets have
           // expired.
           long requiredCount = minCount + expiredCounter.applyAsLong(curve);

@@ -321,6 +321,18 @@ class TierPolicyTest {
     assertEquals(0.00003, getForkSupport(decideActions("0.003%")), 1e-9);
   }
 
+  /** O171. Six sites have not counted their expiry, which exceeds the deep tier's counts. */
+  @Test
+  void smallTierRefusesAMistypedThresholdBesideAnUncountedExpiry() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.000018);
+    expiredCount = 6 * BASKET_COUNT / 90 / 600;
+    assertTrue(decideActions("0.00005%").getFirst() instanceof TierAction.Refuse);
+    assertTrue(decideActions("0.0015%").getFirst() instanceof TierAction.Fork);
+    expiredCount = BASKET_COUNT / 90;
+    assertEquals(new TierAction.Refresh(1), decideActions("0.00005%").getFirst());
+  }
+
   /** O175. An absent site may never count its expiry. */
   @Test
   void waitForAnExpiryEndsWithABuild() {
