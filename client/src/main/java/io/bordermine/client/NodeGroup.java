@@ -89,6 +89,8 @@ final class NodeGroup {
               reader);
         } catch (ApiException e) {
           if (!e.isTransient()) {
+            // The request that follows RESULT_EXPIRED must not wait for the lost node again.
+            preferNode(url);
             throw e;
           }
           failure = e;

@@ -13,6 +13,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -212,6 +213,26 @@ final class BordermineClientTest {
       assertEquals(7, client.expireBatch("s", "b").sequence());
     }
     assertEquals(3, requests.size());
+  }
+
+  @Test
+  void queryAfterAnExpiredResultStartsAtTheNodeThatReplied() throws IOException {
+    URI lost = startServer(createReply(200, EXACT), createReply(503, ""), createReply(503, ""));
+    URI successor =
+        startServer(
+            createReply(410, "{\"error\":{\"code\":\"RESULT_EXPIRED\",\"message\":\"lost\"}}"),
+            createReply(200, EXACT),
+            createReply(200, "rows"));
+    try (BordermineClient client = createClient(lost, successor)) {
+      byte[] rows =
+          client.runQueryAndDownload(
+              Map.of("minCount", 2),
+              _ -> {},
+              answer ->
+                  client.downloadResult(answer.resultId(), Map.of(), InputStream::readAllBytes));
+      assertEquals("rows".length(), rows.length);
+    }
+    assertEquals(5, requests.size(), requests.toString());
   }
 
   @Test

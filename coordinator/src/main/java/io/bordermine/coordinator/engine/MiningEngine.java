@@ -170,7 +170,10 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
         query.timeout(),
         listener::onError,
         listener::onProgress,
-        (sources, request) -> new QueryExecution(sources, request, query, listener::onAnswer));
+        (sources, request) -> {
+          request.setLikelyListingListener(listener::onLikelyListing);
+          return new QueryExecution(sources, request, query, listener::onAnswer);
+        });
   }
 
   @Override

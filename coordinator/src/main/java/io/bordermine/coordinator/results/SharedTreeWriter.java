@@ -3,7 +3,9 @@ package io.bordermine.coordinator.results;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.core.result.SnapshotTree;
 import io.bordermine.export.TreeEncoder;
 import io.bordermine.export.arrow.ArrowMessages;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +31,41 @@ public final class SharedTreeWriter {
   /** A tree is useful only while its cut is current. */
   private static final Duration LIFETIME = Duration.ofSeconds(10);
 
-  private record Key(ResultRows rows, long unlistedUpperBound) {}
+  /** A smaller tree is encoded in a few milliseconds. */
+  private static final int MIN_PREPARED_ROW_COUNT = 100_000;
+
+  /** {@code rows} is equal for equal trees. */
+  private record Key(Object rows, boolean exact, int rowCount, long unlistedUpperBound) {
+    static Key ofSnapshot(long snapshotId, long minCount, int rowCount) {
+      return new Key(List.of(snapshotId, minCount), true, rowCount, 0);
+    }
+
+    static Key ofResult(Result result) {
+      ResultRows rows = result.rows();
+      SortedSnapshot.Prefix prefix = rows.prefix();
+      return rows.exact() && prefix != null && prefix.extraIndexes().isEmpty()
+          ? ofSnapshot(prefix.snapshot().snapshotId, prefix.minEstimate(), prefix.rowCount())
+          : new Key(
+              rows,
+              rows.exact(),
+              rows.getRowCount(),
+              rows.exact() ? 0 : result.unlistedUpperBound());
+    }
+  }
 
   /** The parts are the messages after the schema. */
   private record EncodedTree(TreeEncoder encoder, List<CompletableFuture<byte[]>> parts) {}
 
+  private final long cacheBytes;
   private final AsyncCache<Key, EncodedTree> trees;
 
   public SharedTreeWriter(long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     trees =
         Caffeine.newBuilder()
             .maximumWeight(cacheBytes)
             .weigher((Key key, EncodedTree _) ->
-                Math.clamp(estimateBytes(key.rows()), 0, Integer.MAX_VALUE))
+                Math.clamp(estimateBytes(key.rowCount(), key.exact()), 0, Integer.MAX_VALUE))
             .expireAfterWrite(LIFETIME)
             .scheduler(Scheduler.systemScheduler())
             .buildAsync();
@@ -48,8 +73,27 @@ public final class SharedTreeWriter {
 
   /** Estimates the heap that a download holds while its client does not read. */
   public static long estimateBytes(ResultRows rows) {
-    return OVERHEAD_BYTES
-        + rows.getRowCount() * (rows.exact() ? BYTES_PER_EXACT_ROW : BYTES_PER_APPROXIMATE_ROW);
+    return estimateBytes(rows.getRowCount(), rows.exact());
+  }
+
+  private static long estimateBytes(int rowCount, boolean exact) {
+    return OVERHEAD_BYTES + rowCount * (exact ? BYTES_PER_EXACT_ROW : BYTES_PER_APPROXIMATE_ROW);
+  }
+
+  /** Starts to encode an exact {@code listing}, for the downloads of a result with its rows. */
+  public void prepareTree(ItemsetListing listing, Executor executor) {
+    int rowCount = listing.countRows();
+    if (rowCount < MIN_PREPARED_ROW_COUNT || estimateBytes(rowCount, true) > cacheBytes / 2) {
+      return;
+    }
+    Key key = Key.ofSnapshot(listing.snapshot().getId(), listing.minEstimate(), rowCount);
+    var created = new CompletableFuture<EncodedTree>();
+    // This runs in a turn, so it must not wait for a download that needs one.
+    if (trees.asMap().putIfAbsent(key, created) == null) {
+      var _ =
+          completeTree(
+              created, () -> new SnapshotTree(listing, UnaryOperator.identity()), key, executor);
+    }
   }
 
   /** Calls {@code builder}, on this thread, unless another download has encoded the same rows. */
@@ -60,19 +104,13 @@ public final class SharedTreeWriter {
       Executor executor,
       OutputStream output)
       throws IOException {
-    ResultRows rows = result.rows();
-    var key = new Key(rows, rows.exact() ? 0 : result.unlistedUpperBound());
+    Key key = Key.ofResult(result);
     var created = new CompletableFuture<EncodedTree>();
     var existing = trees.asMap().putIfAbsent(key, created);
     // The failure of another download may concern only its client.
     EncodedTree tree = existing == null ? null : existing.join();
     if (tree == null) {
-      try {
-        tree = startEncoding(builder.get(), key, executor);
-      } finally {
-        // The cache removes a future that completes with null.
-        created.complete(tree);
-      }
+      tree = completeTree(created, builder, key, executor);
     }
     output.write(tree.encoder().encodeSchema(metadata));
     for (CompletableFuture<byte[]> part : tree.parts()) {
@@ -81,10 +119,25 @@ public final class SharedTreeWriter {
     ArrowMessages.writeEndOfStream(output);
   }
 
+  private static EncodedTree completeTree(
+      CompletableFuture<EncodedTree> future,
+      Supplier<ItemsetTree> builder,
+      Key key,
+      Executor executor) {
+    EncodedTree tree = null;
+    try {
+      tree = startEncoding(builder.get(), key, executor);
+      return tree;
+    } finally {
+      // The cache removes a future that completes with null.
+      future.complete(tree);
+    }
+  }
+
   /** Each batch starts after an earlier one, so that a large tree does not fill the queue. */
   private static EncodedTree startEncoding(ItemsetTree tree, Key key, Executor executor) {
     String[] itemNames = tree.getItemNames();
-    var encoder = new TreeEncoder(key.rows().exact(), itemNames.length, key.unlistedUpperBound());
+    var encoder = new TreeEncoder(key.exact(), itemNames.length, key.unlistedUpperBound());
     List<CompletableFuture<byte[]>> parts = new ArrayList<>();
     parts.add(CompletableFuture.completedFuture(TreeEncoder.encodeItems(itemNames)));
     for (int index = 0; index < tree.getBatchCount(); index++) {

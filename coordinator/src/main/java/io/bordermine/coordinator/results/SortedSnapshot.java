@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * stored only when they are read, and may be discarded again.
  */
 final class SortedSnapshot {
+  final long snapshotId;
   private final WeakReference<CountSnapshot> original;
   private final BlockStorage rowStorage;
   private final BlockStorage countStorage;
@@ -76,6 +77,7 @@ final class SortedSnapshot {
       BlockStorage rowStorage,
       BlockStorage countStorage,
       IncludedItems includedItems) {
+    snapshotId = snapshot.getId();
     original = new WeakReference<>(snapshot);
     this.rowStorage = rowStorage;
     this.countStorage = countStorage;

@@ -196,6 +196,27 @@ final class TreeResultTest {
   }
 
   @Test
+  void likelyListingIsServedOnlyIfTheAnswerHasIt() throws Exception {
+    var likely = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 5);
+    long[] laterCounts = likely.snapshot().getColumns().getFirst().clone();
+    Arrays.setAll(laterCounts, index -> laterCounts[index] + 1);
+    var later = ItemsetListing.ofExact(new CountSnapshot(PLAN, laterCounts), 5);
+    var higher = ItemsetListing.ofExact(likely.snapshot(), 1000);
+    // Only a client that has downloaded a tree gets one prepared.
+    assertEquals(higher.countRows(), readTree(createResult(higher, "")).getRowCount());
+    for (ItemsetListing listing : List.of(later, higher, likely)) {
+      api.onSubmit =
+          listener -> {
+            listener.onLikelyListing(likely);
+            listener.onAnswer(createAnswer(listing, BASKET_COUNT, false));
+          };
+      var lines = parseLines(api.sendRequest("POST", "/v1/queries", "{'minCount': 5}"));
+      String path = "/v1/results/" + lines.getLast().get("resultId").asString();
+      assertSameTable(readNdjson(path), readTree(path));
+    }
+  }
+
+  @Test
   void refusesPartsOfAResult() throws Exception {
     var listing = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 1 << 26);
     String path = createResult(listing, "");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.client.TreeParser;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Cut;
@@ -14,6 +15,8 @@ import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -132,6 +136,21 @@ class ResultStoreTest {
         assertEquals(expectedTreeHashes.get(index), computeTreeHash(lease));
       }
     }
+  }
+
+  @Test
+  void downloadEncodesNothingOfAPreparedTree() throws IOException {
+    ItemsetListing listing = createListing(random.longs(plan.size(), 1, 1 << 20).toArray(), true);
+    var writer = new SharedTreeWriter(MEMORY_BYTES);
+    writer.prepareTree(listing, Runnable::run);
+    var output = new ByteArrayOutputStream();
+    try (var lease = addResult(0, listing)) {
+      writer.writeTree(lease.getResult(), Assertions::fail, null, _ -> Assertions.fail(), output);
+    }
+    assertEquals(
+        Arrays.hashCode(listing.toTable().counts()),
+        Arrays.hashCode(
+            TreeParser.parseTree(new ByteArrayInputStream(output.toByteArray())).counts()));
   }
 
   private static int computeTreeHash(ResultStore.Lease lease) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class CountSnapshot {
   private static final int FLAG_COUNT = 2048;
   private static final int MIN_RECENT_COUNT = 8192;
 
+  private static final AtomicLong LAST_ID = new AtomicLong();
+
+  private final long id = LAST_ID.incrementAndGet();
   private final Plan plan;
   private final long[] estimates;
   private final long[] lowerBounds;
@@ -69,6 +73,11 @@ public final class CountSnapshot {
   /** Creates a snapshot in which every interval has width 0. */
   public CountSnapshot(Plan plan, long[] counts) {
     this(plan, counts, counts, counts);
+  }
+
+  /** Identifies this instance in a cache that must not keep it reachable. */
+  public long getId() {
+    return id;
   }
 
   public Plan getPlan() {

@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
@@ -38,6 +39,9 @@ class EarlySnapshotTest extends SimulatedClusterTest {
     assertTrue(waitMillis >= 1800 && waitMillis <= 1815, waitMillis + " ms");
     assertEquals(List.of("site-000"), query.getExactAnswer().laggingSites());
     assertEquals(101, query.getCounts().get("tea"));
+    ItemsetListing listing = query.getExactAnswer().listing();
+    assertSame(listing.snapshot(), query.likelyListings.getLast().snapshot());
+    assertEquals(listing.minEstimate(), query.likelyListings.getLast().minEstimate());
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.runtime.Cancellable;
@@ -258,6 +259,7 @@ final class RecordingClient {
 
   /** What one query or watch has received. */
   final class AnswerStream implements QueryEngine.Listener {
+    final List<ItemsetListing> likelyListings = new ArrayList<>();
     final QueryEngine.Query request;
     final List<Answer> answers = new ArrayList<>();
     @Nullable BordermineException error;
@@ -315,6 +317,11 @@ final class RecordingClient {
           .collect(
               Collectors.toMap(
                   row -> String.join(" ", table.getItems(row)), row -> table.counts()[row]));
+    }
+
+    @Override
+    public void onLikelyListing(ItemsetListing listing) {
+      likelyListings.add(listing);
     }
 
     @Override

@@ -78,6 +78,11 @@ public final class ResultWorkspace {
   private final Cache<OrderKey, SortedRows> orders;
   private final SharedNdjsonWriter ndjsonWriter;
   private final SharedTreeWriter treeWriter;
+
+  /** The clients that have lately downloaded a tree, and will probably do so again. */
+  private final Cache<String, Boolean> treeClients =
+      Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofMinutes(10)).build();
+
   private final FairScheduler blockScheduler;
   private final FairScheduler analysisScheduler;
 
@@ -124,6 +129,17 @@ public final class ResultWorkspace {
   private static long estimateBytes(int rowCount, boolean exact, long bytesPerRow) {
     // The constant covers the objects around an empty table.
     return (rowCount + 16L) * (exact ? 1 : 2) * bytesPerRow;
+  }
+
+  /**
+   * Starts to encode the tree of an exact {@code listing} that the client will probably download,
+   * unless its tasks are queued. Does not block.
+   */
+  public void prepareTree(String clientId, ItemsetListing listing) {
+    if (treeClients.getIfPresent(clientId) != null && blockScheduler.getBacklog(clientId) == 0) {
+      Executor executor = blockScheduler.getExecutor(clientId);
+      executor.execute(() -> treeWriter.prepareTree(listing, executor));
+    }
   }
 
   public Session openSession(ClientConnection connection) {
@@ -186,6 +202,7 @@ public final class ResultWorkspace {
         throws IOException {
       BacklogLimit.DOWNLOADS.awaitAdmission(this::getBacklog, result.rows()::getRowCount, () -> {});
       reserveBytes(SharedTreeWriter.estimateBytes(result.rows()));
+      treeClients.put(connection.getClientId(), true);
       treeWriter.writeTree(result, () -> buildTree(result), metadata, getExecutor(), output);
     }
 
