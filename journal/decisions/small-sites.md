@@ -33,7 +33,7 @@ the chain of five steps, each with a decision, a plan, its decoding, the largest
 | A step at a fixed cut reports only the keys that its base lacks, and skips equal runs of rows | Reports at 45 sites: 6.6 to 2.2 s |
 | A build whose parent's size curve says that it fits skips the preparation | Deciding, which waits for the additions, in the third step at 45 sites: 1.0 to 0.24 s |
 | The event loop leaves item excesses encoded, and workers add them without a common lock | The loop at 45 sites: 1.8 to 0.9 s |
-| `-XX:FreqInlineSize=120 -XX:InlineSmallCode=600` in a local cluster | The query at 16 sites on three cores: 8.1 to 8.6 s in three runs, against 13.5 and 15.7 s |
+| `-XX:FreqInlineSize=120 -XX:InlineSmallCode=600` in a local cluster | The first of them, side by side, twice: 12 and 6% less CPU time at the sites in the three cold queries, and 10 and 9% at the leader |
 | A step with over 100,000 items in all searches instead of matching | `ScanBenchmark`: 23,000 long itemsets took 0.66 to 0.82 s by matching, and 46,000 took 0.24 to 0.28 s by searching. The change itself was not timed. |
 
 Except where noted, these are samples of one profile before and one after, on three cores of a loaded machine, whose speed varied by 20%.
@@ -41,13 +41,37 @@ Except where noted, these are samples of one profile before and one after, on th
 The compiler options change no figure of `ScanBenchmark` beyond its noise. In one pair of replays, the warm median was 19 ms without them and 22 ms with them, for the same CPU time. Dedicated hosts
 keep their options, because the leader's peak throughput under them is unmeasured.
 
+## Results
+
+`cluster start --site-processes 4 --no-count-ahead` and `replay --scale small` or `medium`, on an idle machine of 32 virtual cores, alternated. **The second column has only the first two changes**
+and that day's other commits (f4342033); the later ones were not run on 32 cores.
+
+| Measure | 0.4.0 | First two changes | Target |
+|---|---|---|---|
+| 16 sites, first query at 0.005%, s; all answers checked | 8.7, 6.0, 6.1 | 5.1, 5.2, 4.8 | 2.5: missed |
+| 600 sites, first query at 0.005%, s; one run, unchecked | 47 | 34 | |
+| 600 sites, p99 of the 216 and 238 warm queries of 20 s, s | 3.5 | 0.63 | 10 |
+
+All changes against 66133521, as two clusters of 16 sites side by side on three cores, so that both had the same load. All answers were checked.
+
+| The query at 0.005%, CPU seconds | Before | After |
+|---|---|---|
+| Sites | 23.5, 34.8, 35.0 | 16.6, 24.1, 24.6 |
+| Leader | 11.2, 15.0, 16.5 | 7.2, 10.9, 11.0 |
+
+Twenty sites of 200,000 baskets took 34 CPU seconds and sent 31 MB, and the leader 13 s, in one checked run. For 600 such sites that extrapolates to at most 1.7 s at each site, 0.9 GB, and 390 s
+at the leader, compilation included. They were not run.
+
+On 32 cores the 4.8 s were 1.6 s of deciding and planning on one thread, 1.8 s of scans, 1.0 s of replies and the rest delivery. Reaching 2.5 s needs the first of those in parallel, and one large step
+instead of two.
+
 ## Rejected
 
 | Option | Result |
 |---|---|
 | Watermark 1 during a build, with one shared scan for all polled counts | 46 instead of 54 CPU seconds at 45 sites, while the unchanged leader also ran 12% faster. Each later refresh would need a scan for suspects. |
-| No uncommon traps (`PerMethodTrapLimit=0`); huge pages and a heap of 1 GiB | 13.0 and 12.0 s, within the noise |
-| Even less inlining: 70 bytes and four levels | 9.2 s |
+| No uncommon traps (`PerMethodTrapLimit=0`); huge pages and a heap of 1 GiB | A query of 13.0 and 12.0 s, against 13.5 and 15.7 s: within the noise |
+| Even less inlining: 70 bytes and four levels | 9.2 s, after 8.1 and 8.3 s with 120 bytes |
 | A quota for each row, in proportion to the parent's local count | By reasoning: a parent near the threshold occurs two or three times at a site, so rounding down leaves less than the quota of 1 |
 | Sums of candidates by hash bucket, which need no quota | By estimate: 3M buckets to prune at 20M baskets, of which a site fills half. That is more than it names now. |
 | Count-ahead below 12 baskets a site | It hides the build instead of shortening it, and costs every trial 450 bytes a basket |
@@ -55,5 +79,6 @@ keep their options, because the leader's peak throughput under them is unmeasure
 ## Wrong guesses
 
 - That the candidates with a count of 1 made the comparison slow. Without them it took 3.6 instead of 4.5 s: the cost was per row of the plan.
+- That less inlining saved 40%: three runs took 8.1 to 8.6 s, against 13.5 and 15.7 s. The machine's load had changed. Side by side it saves a tenth.
 - That the build had too many steps. The first log showed nine, but four belonged to a rung of count-ahead for which the query waited.
 - That the warm queries of the medium scale were the slow ones. Their p99 was 3.5 s; only the first query at a low threshold took about a minute.
