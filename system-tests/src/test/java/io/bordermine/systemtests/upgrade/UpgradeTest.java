@@ -295,6 +295,8 @@ final class UpgradeTest {
   private void assertMembershipUnchanged(BordermineClient client) {
     JsonNode expected = readExpectedJson("membership.json");
     JsonNode actual = fetchJson(client, "/v1/membership");
+    // This field comes from heartbeats instead of the stored state, and earlier releases lack it.
+    actual.get("sites").forEach(site -> ((ObjectNode) site).remove("runningCopies"));
     expected.propertyNames().forEach(name -> assertEquals(expected.get(name), actual.get(name)));
   }
 
