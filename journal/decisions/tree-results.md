@@ -81,6 +81,22 @@ the end of the page's last tie. Its export is still formatted by the server. Fra
 | One bitmap for packing and the tree | My first loop shifted single bits into a word, and took 32 ms for 9M itemsets, where the vectorized count that it replaced took 4. It delayed each deep answer by 60 ms for a few commits. Unrolling it took 8 to 50 ms, as the JIT chose. A byte for each itemset and a multiplication take 4 to 12. |
 | Bounds for zones of 2,048 itemsets, to skip them for a first page | 3 to 6 ms, like the plain pass. Removed. |
 
+## Encoding before sites may lag
+
+In a full day, 110 deep queries ended at 2.0 to 2.8 s: the 1.8 s until a site may lag, and 0.2 to 0.4 s of download. The [early snapshot](early-snapshot.md) now also starts
+the tree of an exact listing, at most twice for a query, and only for a client that has downloaded a tree lately and has no queued task. Converged answers are not prepared.
+
+| Last byte after the answer, with 150 ms of notice, in ms | Not prepared | Prepared |
+|---|---|---|
+| 714,000 rows | 40-59 | 9-10 |
+| 3.3M rows | 149-161 | 28-37 |
+
+That is the replaying engine. The gain in a day is not measured; there a late site can arrive, which wastes the encoding. My first version gained nothing and encoded twice, because a full
+Caffeine cache rejects a new entry that is less frequent than its victim. The writer now evicts its oldest trees first.
+
+A download at a frozen leader retried for 4.7 s. After `RESULT_EXPIRED`, the Java client sent the repeated query to that leader again, which costs its heartbeat timeout of 1.5 s. It now starts at the node that
+replied. A test counts the requests; the time is not measured. Noticing the freeze, and the peer's check of 1 s that the owner is silent, remain.
+
 ## Many analysts
 
 `DeliveryLoad` with 200 analysts, or about 50 queries a second. This CPU time includes the replaying engine.

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.results;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
@@ -13,6 +14,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -64,6 +66,7 @@ public final class SharedTreeWriter {
     trees =
         Caffeine.newBuilder()
             .maximumWeight(cacheBytes)
+            .executor(Runnable::run)
             .weigher((Key key, EncodedTree _) ->
                 Math.clamp(estimateBytes(key.rowCount(), key.exact()), 0, Integer.MAX_VALUE))
             .expireAfterWrite(LIFETIME)
@@ -89,7 +92,7 @@ public final class SharedTreeWriter {
     Key key = Key.ofSnapshot(listing.snapshot().getId(), listing.minEstimate(), rowCount);
     var created = new CompletableFuture<EncodedTree>();
     // This runs in a turn, so it must not wait for a download that needs one.
-    if (trees.asMap().putIfAbsent(key, created) == null) {
+    if (putIfAbsent(key, created) == null) {
       var _ =
           completeTree(
               created, () -> new SnapshotTree(listing, UnaryOperator.identity()), key, executor);
@@ -106,7 +109,7 @@ public final class SharedTreeWriter {
       throws IOException {
     Key key = Key.ofResult(result);
     var created = new CompletableFuture<EncodedTree>();
-    var existing = trees.asMap().putIfAbsent(key, created);
+    var existing = putIfAbsent(key, created);
     // The failure of another download may concern only its client.
     EncodedTree tree = existing == null ? null : existing.join();
     if (tree == null) {
@@ -117,6 +120,28 @@ public final class SharedTreeWriter {
       output.write(part.join());
     }
     ArrowMessages.writeEndOfStream(output);
+  }
+
+  /** Evicts the oldest trees first, because a full Caffeine cache would reject the new one. */
+  private @Nullable CompletableFuture<EncodedTree> putIfAbsent(
+      Key key, CompletableFuture<EncodedTree> created) {
+    if (!trees.asMap().containsKey(key)) {
+      Policy<Key, EncodedTree> policy = trees.synchronous().policy();
+      long excessBytes =
+          policy.eviction().orElseThrow().weightedSize().orElseThrow()
+              + estimateBytes(key.rowCount(), key.exact())
+              - cacheBytes;
+      while (excessBytes > 0) {
+        Set<Key> oldest = policy.expireAfterWrite().orElseThrow().oldest(1).keySet();
+        if (oldest.isEmpty()) {
+          break;
+        }
+        Key evicted = oldest.iterator().next();
+        trees.synchronous().invalidate(evicted);
+        excessBytes -= estimateBytes(evicted.rowCount(), evicted.exact());
+      }
+    }
+    return trees.asMap().putIfAbsent(key, created);
   }
 
   private static EncodedTree completeTree(

@@ -140,17 +140,18 @@ class ResultStoreTest {
 
   @Test
   void downloadEncodesNothingOfAPreparedTree() throws IOException {
-    ItemsetListing listing = createListing(random.longs(plan.size(), 1, 1 << 20).toArray(), true);
-    var writer = new SharedTreeWriter(MEMORY_BYTES);
-    writer.prepareTree(listing, Runnable::run);
-    var output = new ByteArrayOutputStream();
-    try (var lease = addResult(0, listing)) {
-      writer.writeTree(lease.getResult(), Assertions::fail, null, _ -> Assertions.fail(), output);
+    // The cache holds three trees, so it is full of those that have been read.
+    var writer = new SharedTreeWriter(16L * ITEM_COUNT);
+    for (int cut = 0; cut < 8; cut++) {
+      ItemsetListing listing = createListing(random.longs(plan.size(), 1, 1 << 20).toArray(), true);
+      writer.prepareTree(listing, Runnable::run);
+      var output = new ByteArrayOutputStream();
+      try (var lease = addResult(cut, listing)) {
+        writer.writeTree(lease.getResult(), Assertions::fail, null, _ -> Assertions.fail(), output);
+      }
+      ItemsetTable table = TreeParser.parseTree(new ByteArrayInputStream(output.toByteArray()));
+      Assertions.assertArrayEquals(listing.toTable().counts(), table.counts());
     }
-    assertEquals(
-        Arrays.hashCode(listing.toTable().counts()),
-        Arrays.hashCode(
-            TreeParser.parseTree(new ByteArrayInputStream(output.toByteArray())).counts()));
   }
 
   private static int computeTreeHash(ResultStore.Lease lease) {
