@@ -12,4 +12,4 @@ The steps of a `topK` search remain exempt, because they send only the top rows.
 
 **Test.** `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier`.
 
-**Not changed.** An approximate line before the refusal may list more rows than the limit.
+**Not changed.** An approximate line before the refusal may list more rows than the limit. Expected to fail: `OutdatedCountsTest.approximateAnswerStaysWithinTheResultLimit`.

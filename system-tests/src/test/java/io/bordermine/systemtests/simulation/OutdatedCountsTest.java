@@ -242,6 +242,36 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
+  void approximateAnswerStaysWithinTheResultLimit() {
+    startSites(1);
+    client.insertBatch(0, "30000x tea / 30000x jam");
+    runQuery(60, ALL).getExactAnswer();
+    client.insertBatch(0, "70x " + createBundle(12));
+    assertNotNull(
+        awaitEnd(sendQuery(new Threshold.MinCount(60), ALL, AllowLag.SLOW, 4)).getExactAnswer());
+    // The probe delays the refusal beyond the first answer.
+    cluster.sites.getFirst().nodes().forEach(copy -> copy.machine.pause());
+    AnswerStream stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                new Threshold.MinCount(60),
+                AllowLag.SLOW,
+                TIMEOUT,
+                /* exactOnly= */ false,
+                false,
+                ALL,
+                new QueryEngine.Restriction(List.of(), Integer.MAX_VALUE)));
+    cluster.simulation.waitUntil(
+        () -> stream.hasEnded() || !stream.answers.isEmpty(), SimulatedCluster.TIMEOUT);
+    cluster.sites.getFirst().nodes().forEach(copy -> copy.machine.resume());
+    assertError(ErrorCode.RESULT_TOO_LARGE, awaitEnd(stream));
+    int rowCount =
+        stream.answers.stream().mapToInt(answer -> answer.listing().countRows()).max().orElse(0);
+    expectFailure("O122", () -> assertTrue(rowCount <= 1000, rowCount + " rows"));
+  }
+
+  @Test
   void refusalEndsWithTheExpiryOfADenseBatch() {
     startSites(1);
     client.insertBatch(0, "30000x tea / 30000x jam");
