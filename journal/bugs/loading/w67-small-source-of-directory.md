@@ -14,7 +14,7 @@ The [lookup of overlaps](../../decisions/overlap-lookup.md) refuses what both mi
 
 **Not chosen.** Recording which sources an input contained: a source of one basket would then swallow an equal appended basket.
 
-**Failed attempt.** The lookup first omitted the batches that any input of the command had matched. The [model test](../../decisions/loading-model-test.md#directories) showed in 3 of 200 seeds that a file
+**Failed attempt.** The lookup first omitted the batches that any input of the command had matched. The [model test](../../decisions/loading-model-test.md) showed in 3 of 200 seeds that a file
 beside its directory then counted twice. Each input is now compared by itself, except for separate tables.
 
 **Cost.** One more search for each source; not measured. If two listed files share a run of baskets, and the command is interrupted between them, its repeat is refused.
