@@ -45,4 +45,8 @@ At full scale the leader still adds the deep vector when the site joins, which h
 
 ## Not done
 
+**The tiers are not grown for the site before it joins.** In one full day (3b0bda34), the first deep query after `add-site` spent 5.9 s in `counting`. The site's excesses can raise a bound above a tier's threshold,
+and all sites then count a step. In a shorter day with one coordinator, the tier for 0.005% added 8,186 itemsets in the 5 s after the entry. The deepest tier took 54 s to grow shortly afterwards, and two of its queries timed out. That day had
+other events at the same time, so the cause is likely but not isolated. The remedy would be to decide and count that step from the staged vectors.
+
 A new site joins empty, and its first bulk load is then a large refresh like any other file load. To keep that from queries: add it, retire it, load it, and add it again.

@@ -66,4 +66,22 @@ the warm-up and the early decoding of the catalog, alternately. Both had the oth
 Of the slowest warm query, 1.7 to 1.9 s pass before its last attempt, and the successor answers that in 0.3 s. What remains is thus the election: 1.1 s of silence, up to two polls, and the votes and syncs.
 The warm-up took 35 to 46 s there, because its thread yields. The other changes were not measured one by one.
 
-With 600 sites on the same three cores, the successor got half a core and the slowest query took 5.9 s, before the catalog was decoded ahead. **No run here had the deep tiers**, whose first refresh and snapshot come on top.
+With 600 sites on the same three cores, the successor got half a core and the slowest query took 5.9 s, before the catalog was decoded ahead. None of these runs had a deep tier.
+
+## What remains with deep tiers
+
+One full day on three coordinators with cores of their own (3b0bda34) had 70 queries above 2 s at the leader's loss. The tiers were in service 0.6 s after the election. A query spent 0.8 to 1.3 s retrying,
+0.5 s probing, and then **1.6 s in `answering` at 0.05%, or 3.7 s in a deep tier**.
+
+One reduced run timed the parts of `answering` on the successor, and logged those above 0.15 s. It had 100 sites with an outage, and tiers of 44,000 and 1.7 million itemsets, on three shared cores.
+
+| Part | Small tier | Large tier |
+|---|---|---|
+| The first bounds of the absent sites | Below 0.15 s | 0.34 s |
+| The first snapshot, after those bounds | Below 0.15 s | 0.41 s |
+| The publication, the flush of the reply log and the listing, each | Below 0.15 s | Below 0.15 s |
+
+The deepest tier has five times as many itemsets, which would give about 3.7 s. That is an extrapolation from one run. Followers keep the absent sites' decoded vectors, but not the bounds computed from them,
+and the successor already starts on those as soon as it has the tier. The next step is to compute them in `StandbyTier` and hand them over with the sums.
+
+The 1.6 s of the small tier **did not reproduce, and is unexplained**. Its snapshot may wait for workers that the deep tiers occupy, or behind the replies of several hundred sites. The same timers at 600 sites would tell.
