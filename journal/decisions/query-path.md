@@ -25,6 +25,9 @@ candidate's sibling would be the next step there.
 The limit of 2 ms would copy only the 16-bit changes, and share the totals. It was not built: results read an array of totals, so the 12 ms would move
 and not vanish, and deep snapshots are about one a second.
 
+In an expiry, answers are scaled to the published cut, and each query has its own. That took three passes over the plan and 11% of the workers' time. With one pass, the benchmark's
+answer takes 97, 132 and 133 ms instead of 383, 193 and 364. The expiry's waits of 2 to 5 s remain: the 0.005% tier has about 2 s of additions queued, which no order shortens.
+
 ## The queue
 
 `WorkQueue` runs the smallest plan first, but `SumsQueue` gave it only seven additions of a tier, and the next one after a hop through the event loop.

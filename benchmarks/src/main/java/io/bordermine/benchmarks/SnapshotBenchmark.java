@@ -4,6 +4,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.AbsentBounds;
 import io.bordermine.coordinator.engine.counts.AbsentSite;
+import io.bordermine.coordinator.engine.counts.Approximation;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.Floor;
@@ -32,8 +33,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Prints the thread CPU time of a deep tier's snapshot, statistics and planning. The synthetic tier
- * has 8M itemsets and 44M candidates with excesses, and needs {@code -Xmx4g}.
+ * Prints the thread CPU time of a deep tier's snapshot, statistics, answers and planning. The
+ * synthetic tier has 8M itemsets and 44M candidates with excesses, and needs {@code -Xmx4g}.
  */
 public final class SnapshotBenchmark {
   private static final int ITEM_COUNT = 40_000;
@@ -139,6 +140,14 @@ public final class SnapshotBenchmark {
                 SUPPORT,
                 CutChanges.NONE,
                 ItemTrend.UNKNOWN.addSample(sums, snapshot, 0)));
+    // Each query has its own uncounted changes during an expiry, so none shares its intervals.
+    printTime(
+        "answer in an expiry",
+        () -> {
+          long expiredCount = BASKET_COUNT / 200 + random.nextInt(1000);
+          return Approximation.createConverged(
+              snapshot, new CutChanges(0, expiredCount, -expiredCount), 2 * FLOOR_COUNT, 1);
+        });
     double lowerSupport = 0.99 * Floor.below(SUPPORT);
     var goal =
         new StepPlanner.Goal(

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +81,7 @@ public final class Approximation {
       long minCount,
       long minDisclosedCount,
       float[] predictedSupports) {
-    return create(snapshot, widening, minCount, minDisclosedCount, predictedSupports, new BitSet());
+    return create(snapshot, widening, minCount, minDisclosedCount, predictedSupports, _ -> false);
   }
 
   /**
@@ -89,13 +90,12 @@ public final class Approximation {
    */
   public static Approximation createConverged(
       TierSnapshot snapshot, CutChanges widening, long minCount, long minDisclosedCount) {
-    BitSet counted = new BitSet();
     // Scaling the estimates also gives an interval to each itemset with an exact count.
-    for (int index = 1;
-        widening.expired() > 0 && index < snapshot.getLayout().settled().size();
-        index++) {
-      counted.set(index, snapshot.getLowerBound(index) >= Math.max(minCount, minDisclosedCount));
-    }
+    IntPredicate counted =
+        index ->
+            widening.expired() > 0
+                && index < snapshot.getLayout().settled().size()
+                && snapshot.getLowerBound(index) >= Math.max(minCount, minDisclosedCount);
     return create(snapshot, widening, minCount, minDisclosedCount, new float[0], counted);
   }
 
@@ -105,7 +105,7 @@ public final class Approximation {
       long minCount,
       long minDisclosedCount,
       float[] predictedSupports,
-      BitSet retained) {
+      IntPredicate retained) {
     Approximation shared =
         getSharedIntervals(snapshot, widening, minDisclosedCount, predictedSupports);
     var result =
@@ -176,18 +176,7 @@ public final class Approximation {
     if (Math.abs(growth - 1) > MIN_SCALED_CHANGE
         || predictedEnd > layout.settled().size()
         || result.hasScaledSmallCount()) {
-      result = result.copyIntervals(layout.space(), layout.plan(), layout.plan().size());
-      for (int index = 1; index < layout.settled().size(); index++) {
-        if (snapshot.getCounts().getEstimate(index) >= 0) {
-          result.setInterval(
-              index,
-              isMasked(snapshot.getCounts(), index, minDisclosedCount)
-                  ? 0
-                  : Math.round(growth * snapshot.getCounts().getEstimate(index)),
-              result.getLowerBound(index),
-              result.getUpperBound(index));
-        }
-      }
+      result = result.scaleEstimates(layout.settled().size(), growth);
       for (int index = layout.settled().size(); index < predictedEnd; index++) {
         result.setInterval(
             index, Math.round((double) predictedSupports[index] * basketCount), 0, untrackedBound);
@@ -208,6 +197,29 @@ public final class Approximation {
       columns[1][index] = getLowerBound(index);
       columns[2][index] = getUpperBound(index);
     }
+    return createCopy(newSpace, newPlan, columns);
+  }
+
+  /**
+   * Returns a copy whose estimates below the index {@code end} are multiplied by {@code growth}.
+   */
+  private Approximation scaleEstimates(int end, double growth) {
+    long[][] columns = new long[3][plan.size()];
+    for (int index = 0; index < plan.size(); index++) {
+      long lower = getLowerBound(index);
+      long upper = getUpperBound(index);
+      columns[0][index] =
+          index == Plan.ROOT || index >= end || estimates[index] < 0
+              ? getEstimate(index)
+              : Math.clamp(
+                  isMasked(index) ? 0 : Math.round(growth * estimates[index]), lower, upper);
+      columns[1][index] = lower;
+      columns[2][index] = upper;
+    }
+    return createCopy(space, plan, columns);
+  }
+
+  private Approximation createCopy(SearchSpace newSpace, Plan newPlan, long[][] columns) {
     return new Approximation(
         newSpace,
         new CountSnapshot(newPlan, columns[0], columns[1], columns[2]),
@@ -258,7 +270,7 @@ public final class Approximation {
    * Lists by estimate, by upper bound within the allowance, and each of {@code retained} that may
    * be frequent.
    */
-  private void listItemsets(long untrackedBound, BitSet retained) {
+  private void listItemsets(long untrackedBound, IntPredicate retained) {
     long minLowerBound =
         Math.max(minDisclosedCount, minCount - TierSnapshot.computeAllowance(minCount));
     // Most intervals have no width before the widening, and are listed from one count upward.
@@ -281,7 +293,7 @@ public final class Approximation {
       if (upper < minCount
           || !(isEstimateFrequent
               || getLowerBound(index) >= minLowerBound
-              || retained.get(index))) {
+              || retained.test(index))) {
         unlistedBound = Math.max(unlistedBound, upper);
         highestEstimate = Math.max(highestEstimate, estimates[index]);
       } else if (!isEstimateFrequent) {
@@ -353,7 +365,7 @@ public final class Approximation {
       }
     }
     retained.or(getListed());
-    result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained);
+    result.listItemsets(Math.min(unlistedBound, previous.unlistedBound), retained::get);
     return result;
   }
 
@@ -372,7 +384,7 @@ public final class Approximation {
       result.setInterval(
           indexes[row], getEstimate(source), getLowerBound(source), getUpperBound(source));
     }
-    result.listItemsets(unlistedBound, retained);
+    result.listItemsets(unlistedBound, retained::get);
     return result;
   }
 
