@@ -16,3 +16,6 @@ addition, which holds only for a site that was never retired.
 
 The history now allows the site's absence from the moment of such an acceptance, and only if the accepted membership lacks the site. An answer without it
 before that moment still fails. The seeds, the workload and the timing are unchanged: the check reads the membership without an event.
+
+`ClusterScenario` had the same gap, which seed 910 of `everyPromiseHoldsThroughRetirementsReplacementsAndARestore` showed: the old disk started at 152.66 s, queries were
+refused, the operator accepted at 152.75 s, and the first answer without the site left at 152.96 s. That scenario now records the acceptance in the same way.

@@ -31,6 +31,9 @@ final class ClusterScenario {
   private final RandomGenerator random;
   private final int maxResultItemsets;
 
+  /** Accepts the changes that a single coordinator has lost, as an operator would. */
+  private Runnable lossAcceptor;
+
   /** Odd seeds use scopes. */
   ClusterScenario(long seed, boolean administered) {
     SplittableRandom draw = new SplittableRandom(~seed);
@@ -42,6 +45,7 @@ final class ClusterScenario {
             SimulatedCluster.Shape.drawRandom(draw, siteCount, maxResultItemsets),
             administered && draw.nextInt(3) > 0);
     client = new RecordingClient(cluster);
+    lossAcceptor = cluster::acceptLostChanges;
     faults = new FaultInjector(cluster);
     workload = new RandomWorkload(cluster, client, seed % 2 == 1);
     random = cluster.simulation.getRandom();
@@ -60,6 +64,7 @@ final class ClusterScenario {
   /** Does the same while an administrator changes the membership and restores a site. */
   CheckReport.Totals runAdministration() {
     var administrator = new RandomAdministrator(cluster, client, faults);
+    lossAcceptor = administrator::acceptLostChanges;
     Site site = cluster.sites.getFirst();
     runCommands(administrator);
     SimulatedDisk.Snapshot backup = administrator.takeBackup(site);
@@ -113,7 +118,7 @@ final class ClusterScenario {
   }
 
   private void runStep(double faultRate) {
-    cluster.acceptLostChanges();
+    lossAcceptor.run();
     if (random.nextDouble() < faultRate) {
       faults.injectFault();
     }

@@ -53,6 +53,12 @@ class ClusterSimulationTest {
     runSeeds(60, seed -> new ClusterScenario(seed, true).runAdministration());
   }
 
+  /** The operator accepts a disk from before a retired site was added again. */
+  @Test
+  void acceptedLossOfAnAdditionRetiresTheSite() {
+    HiddenFailureDetector.runScenario(() -> new ClusterScenario(910, true).runAdministration());
+  }
+
   @Test
   void watchesReachTheOraclesSetUnderRandomFaults() {
     runSeeds(
