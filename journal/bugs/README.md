@@ -357,6 +357,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O175 | [After an expiry, a mistyped threshold was counted instead of refused](queries/o175-mistyped-threshold-after-expiry.md) | Fixed | `TierPolicyTest.mistypedThresholdWaitsUntilAnExpiryIsCounted` |
 | O170 | [A converged answer did not wait for the item bounds of an absent site](queries/o170-item-bounds-race.md) | Fixed | `ColdQueryTest.partnersOfARareItemHaveNarrowBoundsWhileASiteIsOff` |
 | O171 | [A mistyped threshold waited for the deep tier's slowest site](queries/o171-mistyped-threshold-waits.md) | Fixed | `TierPolicyTest.smallTierRefusesAMistypedThresholdBesideAnUncountedExpiry` |
+| O172 | [A watch missed the last change while a site was off](queries/o172-undecided-watch.md) | Fixed | `DriftSummaryTest.watchReportsAChangeWhoseSetCannotBeProven` |
 | O131 | [`unlistedUpperBound` rose at a lower threshold](coordinators/o131-bound-at-lower-threshold.md) | Fixed | `SiteOutageTest.unlistedBoundDoesNotRiseWhenAStreamLowersItsThresholdToIt` |
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](membership/o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |

@@ -4,10 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.EngineStatus.FrequentSetStatus;
+import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Without queries, frequent sets stay current through summaries instead of refreshes. */
@@ -29,6 +33,31 @@ class DriftSummaryTest extends SimulatedClusterTest {
         .filter(FrequentSetStatus::base)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** O172. The last commit also lifts an interval with an absent site's width to the threshold. */
+  @Test
+  void watchReportsAChangeWhoseSetCannotBeProven() {
+    startCluster(3);
+    insertAtEverySite("100x rye / 30x tea");
+    var threshold = new Threshold.MinCount(100);
+    client.runUntilConverged(threshold, QueryEngine.Scope.ALL, Duration.ofSeconds(5));
+    cluster.sites.getFirst().nodes().forEach(node -> node.machine.losePower());
+    runSeconds(12);
+    client.insertBatch(1, "75x oil");
+    runSeconds(15);
+    var watch = client.startWatch(cluster.getLeader().getEngine(), threshold);
+    runSeconds(5);
+    assertEquals(1, watch.answers.getLast().itemsets().getRowCount());
+
+    client.insertBatch(1, "10x oil / 20x tea");
+    runSeconds(10);
+
+    ItemsetTable table = watch.answers.getLast().itemsets();
+    assertTrue(
+        IntStream.range(0, table.getRowCount())
+            .mapToObj(table::getItems)
+            .anyMatch(List.of("tea")::equals));
   }
 
   @Test

@@ -138,6 +138,10 @@ final class TierMonitor {
             task = result.newTask();
             discardDrift();
           }
+          if (result.sets().size() + result.unprovable().size() < result.thresholds().size()) {
+            // Only a second evaluation finds a threshold unprovable, and no commit may cause one.
+            evaluatedRevision = -1;
+          }
           if (!closed && tier.isServing()) {
             startRound(result, followingCommits);
           }
