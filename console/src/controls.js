@@ -78,8 +78,7 @@ const DEPENDENT_CHANGES = {
   item: () => writeFields({ item: formatItems(getList("item").slice(-1)) }),
   view() {
     writeFields({ sort: "", order: "" });
-    const [item] = ["item", "include", "itemset"].flatMap(getList);
-    if (getValue("view") === "substitutes" && item) writeFields({ item: formatItems([item]) });
+    if (getValue("view") === "substitutes") selectSubstitutedItem();
   },
   compare() {
     writeFields({ sort: "", order: "" });
@@ -92,6 +91,20 @@ let debounceTimer = 0;
 /** Whether the newest history entry is from typing a search, which further typing replaces. */
 let isTypingSearch = false;
 let rowsKeyBeforeClick = "";
+
+/** Takes the item from the other fields, and again once the text that is being typed has become codes. */
+async function selectSubstitutedItem() {
+  const chosenItems = getList("item");
+  const selectItem = () =>
+    formatItems([...chosenItems, ...["include", "itemset"].flatMap(getList)].slice(0, 1));
+  const item = selectItem();
+  writeFields({ item });
+  await Promise.allSettled(pickers.map((picker) => picker.waitForCommit()));
+  if (getValue("view") !== "substitutes" || getValue("item") !== item || selectItem() === item)
+    return;
+  writeFields({ item: selectItem() });
+  applyControls("replaceState");
+}
 
 /** @param {string[][]} parameters of a URL */
 function getRowsKey(parameters) {

@@ -235,3 +235,12 @@ for (const name of ["Rules", "With cut and scope"]) {
     assert.equal(await getField(name).isChecked(), false);
   });
 }
+
+test("takes an item that is still being typed as the item of Substitutes", async () => {
+  await openExactAnswer("threshold=10%", "administrator");
+  await getField("Include items").fill("Bananas");
+
+  await getField("Substitutes").click();
+
+  await waitForText("#answer-facts", "With 4011 20");
+});

@@ -11,4 +11,5 @@ the new view without the changes that depend on it.
 
 **Cost.** None. **Test.** `input.test.js`: "keeps a slow click on ... that also applies a typed threshold".
 
-**Cost**, from the independent test of this fix. An item that is still being typed under "Include items" is applied after the click, so the Substitutes tab no longer takes it as its item. It must be chosen there.
+**Cost**, from the independent test of this fix. An item that is still being typed under "Include items" is applied after the click, so the Substitutes tab no longer took it as its item.
+The tab now selects its item again once the typed text has become codes. **Test.** `input.test.js`: "takes an item that is still being typed as the item of Substitutes".
