@@ -70,10 +70,10 @@ components, and a scope must select both or neither. So g is constant on each co
 | Separate components need no tie, as sites can be selected anyway | `ScopeIsolationTest` found a one-basket site with its own value. Likewise, a value that only one day has divides that site's period without any date. | All components with a site day that shares its period must have a value in common, or are tied |
 
 `ScopeIsolationTest` computes the rank of all permitted scopes of 1,000 random chains, with and without each set of cells below the minimum, for one
-tag, two tags and a tag on two days. A site group is checked both for its sites and for the others.
+tag, two tags and a tag on two days. Ties do not suffice for a site group, which is [refused on dates with a small cell](../bugs/security/s180-site-group-with-a-tag.md).
 
-What remains, like the differences between itemsets: two *different* tags that agree on all but a few baskets, and two site groups that differ by a site.
-The first would need every pair of tags from each site and date, and administrators define the groups.
+What remains, like the differences between itemsets: two *different* tags that agree on all but a few baskets. Closing that would need every pair of tags from each site and date.
+[Refusals reveal a rare value](../bugs/security/s181-s183-rare-tag-values.md), and [an item group the basket of a rare item](../bugs/security/s184-item-group-with-a-rare-item.md).
 
 ## Measurements
 

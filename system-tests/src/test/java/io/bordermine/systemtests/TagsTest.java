@@ -1,9 +1,11 @@
 package io.bordermine.systemtests;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -470,11 +472,89 @@ final class TagsTest {
       assertEquals(
           Set.of("sun", "mon"), assertGroups(analyst, "weekday", "'scope': {}", _ -> true));
       assertEquals(Set.of(), assertGroups(administrator, "day", "'scope': {}", _ -> true));
-      assertTrue(assertGroups(analyst, "tag:hour", "'scope': {}", _ -> true).contains("3"));
+      assertEquals(Set.of(), assertGroups(administrator, "tag:hour", "'scope': {}", _ -> true));
+      // The group of hour 3 is omitted, and one other group hides its counts.
+      assertEquals(
+          1, assertGroups(analyst, "tag:hour", "'scope': {}", other -> other.hour() != 3).size());
     } finally {
       receipts.sales.removeLast();
       expireDate(sale.date());
     }
+  }
+
+  /** Runs {@code test} while north has one more basket, alone on its date and at hour 3. */
+  private void runWithSingleBasket(String batchId, List<String> items, Runnable test) {
+    LocalDate date = TaggedReceipts.FIRST_DATE.plusDays(21);
+    administrator.insertBatch(
+        "north",
+        batchId,
+        date,
+        RequestBody.ofReceipts(
+            List.of(new Receipt(null, items, Map.of("segment", "new", "hour", "3")))));
+    try {
+      test.run();
+    } finally {
+      expireDate(date);
+    }
+  }
+
+  private static BordermineException getHourError(BordermineClient client, int hour) {
+    return assertThrows(
+        BordermineException.class, () -> runQuery(client, "'tags': {'hour': ['" + hour + "']}"));
+  }
+
+  @Test
+  void onlyAnAdministratorsErrorListsTheValuesOfATag() {
+    String message = "the chain has no basket whose tag 'hour' is '4'";
+    assertEquals(message, getHourError(analyst, 4).getMessage());
+    assertEquals(
+        message + "; its values are [10, 7, 8, 9]", getHourError(administrator, 4).getMessage());
+  }
+
+  @Test
+  void supportOfAMaskedGroupIsAtMostOne() {
+    runWithSingleBasket(
+        "support",
+        List.of("item2", "item3"),
+        () -> {
+          JsonNode row =
+              analyst
+                  .computeTrend(
+                      parseFields(
+                          "{'antecedent': ['item2'], 'consequent': ['item3'], 'groupBy': 'day'}"))
+                  .at("/groups/21");
+          assertEquals(1, row.path("supportUpperBound").asDouble(), row::toString);
+        });
+  }
+
+  @Test
+  void knownBugRefusalsRevealNoTagOfOneBasket() {
+    runWithSingleBasket(
+        "refusals",
+        List.of("item2"),
+        () -> {
+          ErrorCode absentCode = getHourError(analyst, 4).getCode();
+          ErrorCode rareCode = getHourError(analyst, 3).getCode();
+          expectFailure("S183", () -> assertEquals(absentCode, rareCode));
+        });
+  }
+
+  @Test
+  void knownBugItemGroupRevealsNoBasketOfARareItem() throws Exception {
+    Path catalog =
+        Files.writeString(directory.resolve("rare.csv"), "code,maker\nitem2,103\nrare,103\n");
+    runCommand("catalog|" + catalog).assertSuccess();
+    runWithSingleBasket(
+        "rare",
+        List.of("rare", "item3"),
+        () -> {
+          String scope = "'itemGroups': {'acme': {'level': 'maker', 'values': ['103']}}";
+          long groupCount =
+              requireNonNull(collectCounts(runQuery(analyst, scope)).get(Set.of("acme", "item3")));
+          long itemCount =
+              requireNonNull(collectCounts(runQuery(analyst, "")).get(Set.of("item2", "item3")));
+          expectFailure("S184", () -> assertNotEquals(1, groupCount - itemCount));
+        });
   }
 
   @Test
@@ -547,14 +627,24 @@ final class TagsTest {
           () -> runQuery(analyst, LOYAL_SCOPE));
       assertRefused(
           ErrorCode.PERMISSION_DENIED,
-          "both or neither of 'new' and 'loyal'",
+          date + "; select more values, or other dates",
           () -> countItemsets(analyst, "'scope': {" + LOYAL_SCOPE + "}"));
       assertTrue(
           administrator
               .saveResult("small", runQuery(administrator, LOYAL_SCOPE).resultId(), false, Map.of())
               .has("administratorOnly"));
       assertTrue(runQuery(analyst, "'tags': {'segment': ['loyal', 'new']}").isExact());
-      assertQuery(analyst, LOYAL_SCOPE + ", 'toDate': '" + date.minusDays(1) + "'", LOYAL);
+      String earlierScope = LOYAL_SCOPE + ", 'toDate': '" + date.minusDays(1) + "'";
+      assertQuery(analyst, earlierScope, LOYAL);
+      // The small cell is outside the site group.
+      assertRefused(
+          ErrorCode.PERMISSION_DENIED,
+          date + "; select the whole chain",
+          () -> runQuery(analyst, LOYAL_SCOPE + ", 'siteGroup': 'coast'"));
+      assertQuery(
+          analyst,
+          earlierScope + ", 'siteGroup': 'coast'",
+          LOYAL.and(sale -> sale.site().equals("south")));
     } finally {
       expireDate(date);
     }

@@ -77,7 +77,8 @@ final class FileScope {
           segment.release();
         });
     if (grouping.unit() == Grouping.Unit.TAG) {
-      TagRules.checkStored(Map.of(grouping.tagName(), Set.of()), foundTags, "the input");
+      TagRules.checkStored(
+          Map.of(grouping.tagName(), Set.of()), foundTags, "the input", /* listsValues= */ true);
     }
     return counter;
   }
@@ -113,7 +114,8 @@ final class FileScope {
       Validation.checkArgument(
           foundSites.contains(site), "--sites names '" + site + "', which the input lacks");
     }
-    TagRules.checkStored(baskets.predicate().tags(), foundTags, "the input");
+    TagRules.checkStored(
+        baskets.predicate().tags(), foundTags, "the input", /* listsValues= */ true);
     if (untaggedCount > 0) {
       System.err.println(untaggedCount + " baskets lack a tag of the scope");
     }

@@ -27,14 +27,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Checks by linear algebra that the permitted scopes of small random chains isolate nothing. */
 class ScopeIsolationTest {
   private static final int MIN_COUNT = 3;
   private static final int SITE_COUNT = 3;
+  private static final int ALL_SITES = (1 << SITE_COUNT) - 1;
   private static final int DAY_COUNT = 4;
   private static final long[] DAY_SIZES = {0, 0, 1, 1, 2, 2, 3, 9};
 
@@ -60,6 +63,50 @@ class ScopeIsolationTest {
   }
 
   @Test
+  void oneSiteGroupWithATagIsolatesNoSmallCells() {
+    long[] sizes = {1, 9, 9, 9, 3, 0, 9, 0, 1, 9, 0, 9};
+    List<Map<String, List<String>>> layouts = List.of(Map.of("a", List.of("x", "y", "w", "")));
+    List<long[]> scopes = new ArrayList<>(listPermittedTagScopes(sizes, 1, layouts));
+    scopes.addAll(listPermittedTagScopes(sizes, 1, layouts, 0b001));
+    assertNoIsolation(sizes, scopes);
+  }
+
+  /** Every set of sites is a site group. */
+  @Test
+  void noCombinationOfPermittedTagsAndSiteGroupsCoversFewerThanTheMinimum() {
+    for (int dayCount : new int[] {1, 2}) {
+      for (List<String> values : List.of(List.of("0", "1", "2", ""), List.of("0", "0", "1", "1"))) {
+        List<Map<String, List<String>>> layouts = List.of(Map.of("a", values));
+        assertNoIsolation(
+            300,
+            new long[] {0, 0, 1, 2, 3, 3, 9, 9, 9, 9},
+            sizes ->
+                IntStream.range(1, ALL_SITES + 1)
+                    .mapToObj(group -> listPermittedTagScopes(sizes, dayCount, layouts, group))
+                    .flatMap(List::stream)
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void siteGroupWithATagIsRefusedOnlyOnDatesWithASmallCell() {
+    Map<String, List<String>> layout = Map.of("a", List.of("0", "0", "1", "1"));
+    long[] sizes = {3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3};
+    LongPredicate permitsDays =
+        days ->
+            isPermitted(
+                new QueryEngine.Scope(
+                    Set.of("s0"),
+                    new PlanScope(selectWeekdays(days).withTags(Map.of("a", List.of("0"))), null)),
+                createTagWindows(sizes, 2, layout));
+    assertEquals(List.of(1L, 2L, 3L), LongStream.of(1, 2, 3).filter(permitsDays).boxed().toList());
+    // A cell of the second day, at a site outside the group.
+    sizes[11] = 1;
+    assertEquals(List.of(1L), LongStream.of(1, 2, 3).filter(permitsDays).boxed().toList());
+  }
+
+  @Test
   void smallCellsAtSomeSitesRefuseNoTag() {
     long[] sizes = {9, 9, 1, 0, 1, 1, 1, 9, 2, 9, 1, 9};
     assertEquals(
@@ -67,12 +114,24 @@ class ScopeIsolationTest {
         listPermittedTagScopes(sizes, 1, List.of(Map.of("a", List.of("0", "1", "2", "3")))).size());
   }
 
-  /**
-   * Each of {@code layouts} names the tags of some scopes, with their values in each cell of a
-   * site. The day of a cell is its index modulo {@code dayCount}.
-   */
   private static List<long[]> listPermittedTagScopes(
       long[] sizes, int dayCount, List<Map<String, List<String>>> layouts) {
+    return listPermittedTagScopes(sizes, dayCount, layouts, ALL_SITES);
+  }
+
+  /**
+   * Each of {@code layouts} names the tags of some scopes, with their values in each cell of a
+   * site. The day of a cell is its index modulo {@code dayCount}. The scopes with tags have the
+   * sites in the bit mask {@code siteGroup}.
+   */
+  private static List<long[]> listPermittedTagScopes(
+      long[] sizes, int dayCount, List<Map<String, List<String>>> layouts, int siteGroup) {
+    IntPredicate inGroup = cell -> (siteGroup >> (cell / DAY_COUNT) & 1) == 1;
+    Set<String> groupSites =
+        IntStream.range(0, SITE_COUNT)
+            .filter(site -> siteGroup != ALL_SITES && inGroup.test(site * DAY_COUNT))
+            .mapToObj(site -> "s" + site)
+            .collect(Collectors.toSet());
     List<long[]> permitted = new ArrayList<>();
     for (long days = 1; days < 1 << dayCount; days++) {
       BasketPredicate dates = selectWeekdays(days);
@@ -88,14 +147,14 @@ class ScopeIsolationTest {
         }
       }
       Map<String, List<String>> firstLayout = layouts.getFirst();
-      var chain = new QueryEngine.Scope(Set.of(), new PlanScope(dates, null));
+      var groupScope = new QueryEngine.Scope(groupSites, new PlanScope(dates, null));
       permitted.addAll(
           listShownGroups(
-              chain,
+              groupScope,
               "tag:a",
               createTagWindows(sizes, dayCount, firstLayout),
               sizes,
-              hasDate,
+              hasDate.and(inGroup),
               cell -> requireNonNull(firstLayout.get("a")).get(cell % DAY_COUNT)));
       for (Map<String, List<String>> layout : layouts) {
         for (long cells = 1; cells < 1 << DAY_COUNT; cells++) {
@@ -105,18 +164,20 @@ class ScopeIsolationTest {
               (name, values) -> tags.put(name, selected.stream().mapToObj(values::get).toList()));
           if (tags.values().stream().noneMatch(values -> values.contains(""))
               && isPermitted(
-                  new QueryEngine.Scope(Set.of(), new PlanScope(dates.withTags(tags), null)),
+                  new QueryEngine.Scope(groupSites, new PlanScope(dates.withTags(tags), null)),
                   createTagWindows(sizes, dayCount, layout))) {
             permitted.add(
                 selectCells(
                     sizes,
-                    hasDate.and(cell ->
-                        tags.entrySet().stream()
-                            .allMatch(tag ->
-                                tag.getValue()
-                                    .contains(
-                                        requireNonNull(layout.get(tag.getKey()))
-                                            .get(cell % DAY_COUNT))))));
+                    hasDate
+                        .and(inGroup)
+                        .and(cell ->
+                            tags.entrySet().stream()
+                                .allMatch(tag ->
+                                    tag.getValue()
+                                        .contains(
+                                            requireNonNull(layout.get(tag.getKey()))
+                                                .get(cell % DAY_COUNT))))));
           }
         }
       }
@@ -186,27 +247,35 @@ class ScopeIsolationTest {
   }
 
   private static void assertNoIsolation(Function<long[], List<long[]>> permittedScopes) {
+    assertNoIsolation(1000, DAY_SIZES, permittedScopes);
+  }
+
+  private static void assertNoIsolation(
+      int chainCount, long[] cellSizes, Function<long[], List<long[]>> permittedScopes) {
     var random = new SplittableRandom(1);
-    for (int chain = 0; chain < 1000; chain++) {
+    for (int chain = 0; chain < chainCount; chain++) {
       long[] sizes =
           random
-              .ints(SITE_COUNT * DAY_COUNT, 0, DAY_SIZES.length)
-              .mapToLong(index -> DAY_SIZES[index])
+              .ints(SITE_COUNT * DAY_COUNT, 0, cellSizes.length)
+              .mapToLong(index -> cellSizes[index])
               .toArray();
-      List<long[]> scopes = permittedScopes.apply(sizes);
-      int rank = computeRank(scopes, 0);
-      for (int cells = 1; cells < 1 << sizes.length; cells++) {
-        int mask = cells;
-        int[] selected =
-            IntStream.range(0, sizes.length).filter(cell -> (mask >> cell & 1) == 1).toArray();
-        // The rank falls without some cells exactly if a combination is 0 outside them.
-        if (IntStream.of(selected).allMatch(cell -> sizes[cell] > 0)
-            && IntStream.of(selected).mapToLong(cell -> sizes[cell]).sum() < MIN_COUNT) {
-          assertEquals(
-              rank,
-              computeRank(scopes, cells),
-              () -> Arrays.toString(selected) + " of " + Arrays.toString(sizes));
-        }
+      assertNoIsolation(sizes, permittedScopes.apply(sizes));
+    }
+  }
+
+  private static void assertNoIsolation(long[] sizes, List<long[]> scopes) {
+    int rank = computeRank(scopes, 0);
+    for (int cells = 1; cells < 1 << sizes.length; cells++) {
+      int mask = cells;
+      int[] selected =
+          IntStream.range(0, sizes.length).filter(cell -> (mask >> cell & 1) == 1).toArray();
+      // The rank falls without some cells exactly if a combination is 0 outside them.
+      if (IntStream.of(selected).allMatch(cell -> sizes[cell] > 0)
+          && IntStream.of(selected).mapToLong(cell -> sizes[cell]).sum() < MIN_COUNT) {
+        assertEquals(
+            rank,
+            computeRank(scopes, cells),
+            () -> Arrays.toString(selected) + " of " + Arrays.toString(sizes));
       }
     }
   }

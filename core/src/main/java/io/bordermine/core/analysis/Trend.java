@@ -50,7 +50,8 @@ public final class Trend {
     /** Returns one bound of a numeric column, or NaN if a side that it divides by never occurs. */
     public double computeBound(Column column, boolean upper) {
       return switch (column) {
-        case SUPPORT -> computeMeasure(RuleMeasure.SUPPORT, upper);
+        // The upper bound of a masked count can exceed the group's baskets.
+        case SUPPORT -> Math.min(1, computeMeasure(RuleMeasure.SUPPORT, upper));
         case CONFIDENCE -> computeMeasure(RuleMeasure.CONFIDENCE, upper);
         case LIFT -> computeMeasure(RuleMeasure.LIFT, upper);
         case P_VALUE -> pValue;

@@ -65,9 +65,14 @@ public final class TagRules {
   /**
    * Throws unless the sites have each tag and value of {@code requested}. A range of hours may
    * extend beyond the opening hours, so one of its hours suffices.
+   *
+   * @param listsValues whether the error for an unknown value lists the stored ones
    */
   public static void checkStored(
-      Map<String, Set<String>> requested, Map<String, Set<String>> stored, String owner) {
+      Map<String, Set<String>> requested,
+      Map<String, Set<String>> stored,
+      String owner,
+      boolean listsValues) {
     requested.forEach((name, values) -> {
       Set<String> known = stored.getOrDefault(name, Set.of());
       if (known.isEmpty()) {
@@ -77,8 +82,14 @@ public final class TagRules {
       for (String value : values) {
         if (!known.contains(value) && !(hasValue && findHour(name, value) >= 0)) {
           throw Validation.createError(
-              "%s has no basket whose tag '%s' is '%s'; its values are %.1000s"
-                  .formatted(owner, name, value, new TreeSet<>(known)));
+              "%s has no basket whose tag '%s' is '%s'%s"
+                  .formatted(
+                      owner,
+                      name,
+                      value,
+                      listsValues
+                          ? "; its values are %.1000s".formatted(new TreeSet<>(known))
+                          : ""));
         }
       }
     });

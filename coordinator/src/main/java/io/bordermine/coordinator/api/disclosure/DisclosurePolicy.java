@@ -272,7 +272,7 @@ public final class DisclosurePolicy {
       var _ = fetchWindows(scope);
       Map<String, Set<String>> requested = new TreeMap<>(scope.baskets().predicate().tags());
       listTagNames().forEach(name -> requested.putIfAbsent(name, Set.of()));
-      windowTags.checkStored(requested);
+      windowTags.checkStored(requested, disclosure.equals(Disclosure.UNRESTRICTED));
     }
 
     /** Returns the fields of {@code answer} that state its baskets without the scope's tags. */

@@ -191,12 +191,17 @@ public final class ScopeIsolation {
     return tags;
   }
 
-  private void checkTags(TagIsolation isolation, Predicate<String> siteFilter) {
+  private void checkTags(TagIsolation isolation) {
     Map<String, SiteUnit> unitsBySite = new HashMap<>();
     units.forEach(unit -> unit.sites.forEach(site -> unitsBySite.put(site, unit)));
-    Map<String, SiteWindow.TagCounts> tags = collectTags(siteFilter);
-    isolation.checkSites(
-        List.copyOf(tags.values()), tags.keySet().stream().map(unitsBySite::get).toList());
+    Map<String, SiteWindow.TagCounts> tags = collectTags(_ -> true);
+    List<SiteWindow.TagCounts> sites = List.copyOf(tags.values());
+    List<SiteUnit> siteUnits = tags.keySet().stream().map(unitsBySite::get).toList();
+    if (units.stream().allMatch(this::includesUnit)) {
+      isolation.checkChain(sites, siteUnits);
+    } else {
+      isolation.checkSiteGroup(sites, siteUnits);
+    }
   }
 
   /** Returns the sites in scope that have not confirmed their windows. */
@@ -337,9 +342,7 @@ public final class ScopeIsolation {
       }
     }
     if (tagIsolation != null) {
-      checkTags(tagIsolation, this::includesSite);
-      // The chain minus a site group is the other sites.
-      checkTags(tagIsolation, site -> !includesSite(site));
+      checkTags(tagIsolation);
     }
     List<Boundary> dividing =
         boundaries.stream().filter(boundary -> !listDividedSites(boundary).isEmpty()).toList();

@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -55,11 +57,38 @@ record TagIsolation(
   }
 
   /**
+   * Fails with {@code PERMISSION_DENIED} if any site has a small cell or a shared period on a date
+   * in scope. Ties do not suffice, because the chain's scopes do not respect those of a site group.
+   *
+   * @param sites those of the whole chain, because the chain minus a site group is the other sites
+   * @param units the unit of each of {@code sites}
+   */
+  void checkSiteGroup(List<SiteWindow.TagCounts> sites, List<SiteUnit> units) {
+    checkListed(sites);
+    NavigableSet<Integer> refusedDays = new TreeSet<>();
+    for (int site = 0; site < sites.size(); site++) {
+      for (SiteWindow.Cell cell : sites.get(site).cells()) {
+        for (int index = 0; index < cell.days().length; index++) {
+          int day = cell.days()[index];
+          if (predicate.includesDay(day)
+              && (cell.counts()[index] < minCount || units.get(site).sharesPeriod(day))) {
+            refusedDays.add(day);
+          }
+        }
+      }
+    }
+    if (!refusedDays.isEmpty()) {
+      throw createIsolationError(
+          formatDay(refusedDays.first()), "select the whole chain, or other dates");
+    }
+  }
+
+  /**
    * Fails with {@code PERMISSION_DENIED} if the tags isolate too few baskets of {@code sites}.
    *
    * @param units the unit of each of {@code sites}
    */
-  void checkSites(List<SiteWindow.TagCounts> sites, List<SiteUnit> units) {
+  void checkChain(List<SiteWindow.TagCounts> sites, List<SiteUnit> units) {
     checkListed(sites);
     List<List<String>> cells =
         sites.stream()
@@ -86,7 +115,7 @@ record TagIsolation(
     graphs.forEach((day, graph) -> {
       for (CellGraph.Tie tie; (tie = graph.findNextTie()) != null; ) {
         if (predicate.includesDay(day)) {
-          checkTie(tie, day == Integer.MAX_VALUE ? "" : " on " + LocalDate.ofEpochDay(day));
+          checkTie(tie, formatDay(day));
         }
       }
       periodComponents.addAll(
@@ -114,17 +143,8 @@ record TagIsolation(
   private void checkTie(CellGraph.Tie tie, String location) {
     // A scope with fewer tags would not respect the ties of several.
     if (tagNames.size() > 1 || includesCell(tie.first()) != includesCell(tie.second())) {
-      throw new BordermineException(
-          ErrorCode.PERMISSION_DENIED,
-          "the tags %s would let an analyst token isolate fewer than %d baskets%s; %s"
-              .formatted(
-                  tagNames,
-                  minCount,
-                  location,
-                  tagNames.size() > 1
-                      ? "name fewer tags"
-                      : "select both or neither of %s and %s"
-                          .formatted(formatCell(tie.first()), formatCell(tie.second()))));
+      throw createIsolationError(
+          location, tagNames.size() > 1 ? "name fewer tags" : "select more values, or other dates");
     }
     if (includesCell(tie.first()) && !tie.first().equals(tie.second())) {
       onTiedValue.accept(tie.first().getFirst());
@@ -132,7 +152,15 @@ record TagIsolation(
     }
   }
 
-  private static String formatCell(List<String> values) {
-    return values.getFirst().isEmpty() ? "the untagged baskets" : "'" + values.getFirst() + "'";
+  /** The message names no value, because that may be the tag of one basket. */
+  private BordermineException createIsolationError(String location, String remedy) {
+    return new BordermineException(
+        ErrorCode.PERMISSION_DENIED,
+        "the tags %s would let an analyst token isolate fewer than %d baskets%s; %s"
+            .formatted(tagNames, minCount, location, remedy));
+  }
+
+  private static String formatDay(int day) {
+    return day == Integer.MAX_VALUE ? "" : " on " + LocalDate.ofEpochDay(day);
   }
 }

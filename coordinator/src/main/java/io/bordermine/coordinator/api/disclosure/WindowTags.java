@@ -19,7 +19,7 @@ record WindowTags(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
    * Fails with {@code INVALID_ARGUMENT} if no site in scope has a tag or value of {@code
    * requested}. A site whose latest baskets are unknown may have any.
    */
-  void checkStored(Map<String, Set<String>> requested) {
+  void checkStored(Map<String, Set<String>> requested, boolean listsValues) {
     Map<String, Set<String>> stored = new HashMap<>();
     for (Map.Entry<String, SiteWindow> site : windows.entrySet()) {
       SiteWindow window = site.getValue();
@@ -39,7 +39,8 @@ record WindowTags(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
                 stored.computeIfAbsent(name, _ -> new HashSet<>()).addAll(values));
       }
     }
-    TagRules.checkStored(requested, stored, scope.sites().isEmpty() ? "the chain" : "the scope");
+    TagRules.checkStored(
+        requested, stored, scope.sites().isEmpty() ? "the chain" : "the scope", listsValues);
   }
 
   /** Returns whether the tags of each site of {@code cut} are known at its position. */

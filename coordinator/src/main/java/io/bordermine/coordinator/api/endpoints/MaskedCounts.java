@@ -167,7 +167,17 @@ final class MaskedCounts {
                 key,
                 basketCount,
                 columns.stream().map(column -> column.get(groups.size())).toList())));
-    return groups.stream().filter(group -> group.basketCount().upperBound() > 0).toList();
+    return groups.stream()
+        .filter(group -> group.basketCount().upperBound() > 0 && !hasSmallTagValue(group))
+        .toList();
+  }
+
+  /** Returns whether the key of {@code group} would disclose the tag of too few baskets. */
+  private boolean hasSmallTagValue(CountGroup group) {
+    return !disclosure.equals(Disclosure.UNRESTRICTED)
+        && requireNonNull(grouping).unit() == Grouping.Unit.TAG
+        && !group.key().equals(Grouping.NO_KEY)
+        && group.basketCount().lowerBound() < disclosure.minDisclosedCount();
   }
 
   private List<CountInterval> maskColumn(PooledCountMask groupMask, int itemset) {
