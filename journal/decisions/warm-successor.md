@@ -81,7 +81,13 @@ One reduced run timed the parts of `answering` on the successor, and logged thos
 | The first snapshot, after those bounds | Below 0.15 s | 0.41 s |
 | The publication, the flush of the reply log and the listing, each | Below 0.15 s | Below 0.15 s |
 
-The deepest tier has five times as many itemsets, which would give about 3.7 s. That is an extrapolation from one run. Followers keep the absent sites' decoded vectors, but not the bounds computed from them,
-and the successor already starts on those as soon as it has the tier. The next step is to compute them in `StandbyTier` and hand them over with the sums.
+The deepest tier has five times as many itemsets, which would give about 3.7 s. That is an extrapolation from one run.
+
+**Followers now compute those bounds** (`StandbyBounds`). They check a large tier every 3 s, and compute once its newest version and its absent sites are the same at two checks. A bound is a fact about one version and
+the absent sites' reports, so the successor uses the result only if those are equal, and otherwise computes as before. That includes a failover within about 6 s of a step. The computation runs between two updates of the
+sums, which it delays. Its arrays take 16 bytes for each itemset that an absent site lacks, and are not part of the follower's replay budget. The first snapshot itself is unchanged.
+
+In `StandbyBoundsTest` the successor computes no bounds, against once without the handover. With a temporary check, 120 seeds of `StandbyFaultsTest` and that test used 86 prepared bounds, and each equalled the leader's own
+computation. Of these, 33 needed decoded vectors, and 19 had borrowed ones.
 
 The 1.6 s of the small tier **did not reproduce, and is unexplained**. Its snapshot may wait for workers that the deep tiers occupy, or behind the replies of several hundred sites. The same timers at 600 sites would tell.

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.standby;
 
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.coordinator.engine.contributions.PreparedBounds;
 import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.standby.ReplayedSums.Change;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -42,6 +45,7 @@ public final class StandbyTier {
   private final ReplyLog log;
   private final long id;
   private final StandbyReports reports;
+  private final StandbyBounds bounds;
   private final ReplayBudget budget;
 
   /** Completes when the sums have first been computed, or have been given up. */
@@ -81,9 +85,11 @@ public final class StandbyTier {
   private boolean taken;
   private volatile boolean closed;
 
-  StandbyTier(NodeRuntime runtime, ReplyLog log, long id, long memoryBytes, ReplayBudget budget) {
+  StandbyTier(
+      NodeRuntime runtime, ReplyLog log, long id, EngineTuning tuning, ReplayBudget budget) {
     this.budget = budget;
-    reports = new StandbyReports(runtime, memoryBytes);
+    reports = new StandbyReports(runtime, tuning.memoryBytes());
+    bounds = new StandbyBounds(runtime, tuning.largePlanSize());
     this.runtime = runtime;
     this.log = log;
     this.id = id;
@@ -111,6 +117,10 @@ public final class StandbyTier {
 
   public Map<SiteVector, SiteReport> getAbsentReports() {
     return reports.getReports(getContributions());
+  }
+
+  public Optional<PreparedBounds> getAbsentBounds() {
+    return bounds.getBounds();
   }
 
   /** Returns, for each site, the copy that has replied last. */
@@ -281,7 +291,9 @@ public final class StandbyTier {
     if (updating || closed || !hasManifest()) {
       return;
     }
+    boolean areBoundsDue = false;
     if (!taken && !planChanged && sums != null && sums.state() == Future.State.SUCCESS) {
+      areBoundsDue = bounds.isCheckDue(sums.resultNow());
       reports.updateIfDue(sums.resultNow(), getContributions());
     }
     if (planFailure != null) {
@@ -290,6 +302,13 @@ public final class StandbyTier {
       }
     } else if (sums == null) {
       computeSums();
+    } else if (areBoundsDue) {
+      List<Change> changes = List.copyOf(pending);
+      var boundsUpdate = bounds.createUpdate(getContributions(), getAbsentReports());
+      startUpdate(
+          sums,
+          replayed -> replayed.applyChanges(changes).thenCompose(_ -> boundsUpdate.apply(replayed)),
+          _ -> {});
     } else if (planChanged || !pending.isEmpty() || sums.state() != Future.State.SUCCESS) {
       List<Change> changes = List.copyOf(pending);
       CompletableFuture<ReplayedSums> base = planChanged ? loadPlans(sums, changes) : sums;
