@@ -90,4 +90,7 @@ sums, which it delays. Its arrays take 16 bytes for each itemset that an absent 
 In `StandbyBoundsTest` the successor computes no bounds, against once without the handover. With a temporary check, 120 seeds of `StandbyFaultsTest` and that test used 86 prepared bounds, and each equalled the leader's own
 computation. Of these, 33 needed decoded vectors, and 19 had borrowed ones.
 
+**No gain in a query's wait has been measured.** In one repeat of the reduced run, the first bounds took below 0.15 s, but the first snapshot took 0.99 s, including its time in the sums' queue. The slowest query took 3.0 s,
+against 2.5 s before. The stages that the change does not touch were also slower, so two single runs on shared cores decide nothing. The snapshot and the replies before it are the next thing to time at 600 sites.
+
 The 1.6 s of the small tier **did not reproduce, and is unexplained**. Its snapshot may wait for workers that the deep tiers occupy, or behind the replies of several hundred sites. The same timers at 600 sites would tell.
