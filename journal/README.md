@@ -106,6 +106,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The independent fault check](measurements/fault-check.md)
 - [Figures of 0.1.0](measurements/figures-0.1.0.md)
 - [The full-scale runs](measurements/full-scale.md)
+- [The real day on multiplied sites](measurements/multiplied-day.md)
 - [The real day, and its baseline](measurements/real-day.md)
 - [Many sites on one machine](measurements/scaling.md)
 - [Scorecard](measurements/scorecard.md)

@@ -204,3 +204,23 @@ it joined the finished run and returned at once. Workloads did run back to back 
 Now such a worker waits for a run that has not ended, a run waits for a worker on every coordinator's machine, and a missing election is an error.
 A [rehearsal of the day](../measurements/data/rehearsal-3a8e26f-day.txt) on 14 machines of 4 cores, with 30 full-size sites, real delay and loss and a day of 200 s, had its election
 and no violation. Eight of its sites had the slowest link, so its waits are no figure for R1.
+
+## The whole day
+
+The phase `day` now has every event of `replay --workload day`; [multiplied-day.md](../measurements/multiplied-day.md) has the results.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A sale at a real site is one at 75 clones, and an added clone has nothing to count | A modelled delay; two more real sites, presented once | The latter. The added site is retired before count-ahead, so it counts every tier. |
+| Clones finish a step in groups | Vary the links; delay the replies | A step's reply waits up to 20% of its service and transit time. Refreshes do not, because that would lengthen the slowest link. |
+| A real site dropped a plan version when its first clone moved on | | The multiplier keeps a version active while any site is at it. |
+| A real site rewinds for each distinct range. With the expiry in the day it updated 23M baskets, refreshes took up to 82 s, and 75 clones lagged at once. | Longer pauses of the inserts, which make the day easier; sums of single commits | Sums, which the first table had rejected. The p99 of the real sites' refreshes fell from 19 to 33 s to 1.6 to 3.3 s. |
+
+Failures:
+
+- The first day with three coordinators had a median of 2 s and 1.3 to 1.6% timeouts with both builds. Much of that was the rewinding, and its middle tier had 3.5M itemsets
+  instead of 1.6M. I suspect the sites' thread count of 32 during count-ahead; with 8, the tier did not recur.
+- Sums do break with changes of the protocol, as predicted: three times in half an hour. The join codec needs the plan, and the multiplier's copy of it never arrived,
+  which no test or report showed until the codec was missing from a profile.
+- A snapshot could be restored only once, because a site compares its log with its shared memory. `manage-host` now saves that too.
+- Preparing two builds side by side timed out, presumably for memory. With heaps that shrink, both need about 60 GB.

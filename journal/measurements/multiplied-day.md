@@ -1,0 +1,92 @@
+# The real day on multiplied sites
+
+10 real sites stood for 600 with 4.6B baskets, at 150 times real time, with TLS and emulated links without loss. Three coordinators had four
+pinned cores and 16 GiB of heap each, on one otherwise idle virtual machine with 32 AMD EPYC cores, which also had their one disk.
+[docs/multiplied-sites.md](../../docs/multiplied-sites.md) describes the benchmark. Only the summaries of these runs were kept.
+
+**R1 is missed.** The one full day had a p99 of 2.93 s and two failures, against 2 s and a maximum of 5 s.
+
+**The figures of 0.5.0 lack the join codec.** The multiplier dropped the plans that it needs for it until cf320f84, so a large site on a slow link
+sent about twice the bytes of a real one. They also lack all commits after 4582d47b, such as the earlier refusal of a mistyped threshold.
+
+## 6566578f against 4582d47b
+
+Seed 90417, which nothing was tuned on; three alternating runs of `measure --check undisturbed:seconds=20 day:seconds=120`, each from a snapshot.
+A longer day did not fit the time. In 120 s the same events hold a five times larger share of the queries and the launch is a fifth as large,
+so **this is a comparison and no figure for R1**. 6566578f sent fewer than the 1,000 queries that a p99 needs, and downloaded NDJSON; 4582d47b used `format=tree`.
+
+| Run by run; seconds | 6566578f | 4582d47b |
+|---|---|---|
+| Queries | 735, 890, 889 | 1,048, 1,057, 1,082 |
+| Median | 1.27, 1.01, 0.96 | 0.75, 0.71, 0.66 |
+| p90 | 6.86, 3.76, 4.25 | 2.08, 2.08, 1.95 |
+| **p99** | **30.4, 13.2, 23.8** | **5.5, 5.1, 4.4** |
+| Timeouts | 6, 0, 4 | 0, 0, 0 |
+| Mistyped thresholds refused after more than 3 s | 1, 0, 1 | 1, 2, 0 |
+| Slowest answered query | 30.4, 28.8, at least 25.6 | 29.3, 16.1, 8.0 |
+| Median below 0.005% | Timeout, 10.6, 22.0 | 2.6, 2.7, 2.4 |
+| Slowest in the expiry's 8 s | 15.6, 10.6, 9.8 | 3.5, 2.7, 2.3 |
+| Slowest in the 12 s after the leader's power loss | 30.3, 9.4, 16.7 | 4.0, 5.0, 5.8 |
+| Answers with a reachable lagging site | 18.8, 12.0, 13.0% | 10.0, 7.8, 8.7% |
+| Leader's cores until its failure | 3.9, 3.9, 3.9 | 3.8, 3.8, 3.7 |
+| Largest disk, GB | 13.6, 14.2, 14.0 | **15.0, 15.1, 13.9** |
+| Acknowledgement p99, ms | 67, 93, 108 | 82, 56, **202** |
+| `undisturbed`, p99 of about 185 queries just after a restart | 1.36, 1.00, 0.87 | 0.75, 0.91, 0.63 |
+
+None of 33,704 and 33,870 recounted rows was wrong. The real sites' steps and refreshes took at most 10 s, and sums of refreshes 13 s.
+
+## The full day at 3b0bda34
+
+One run of `measure --check undisturbed:seconds=25 day`, with seed 1, which the development used. 6566578f has no run of this length.
+
+| Queries | Count | Median | p90 | p99 | Slowest | Lagging | Above 2 s, by longest stage |
+|---|---|---|---|---|---|---|---|
+| All | 5,623 | 0.45 | 1.55 | 2.93 | 2 failed | 5.5% | |
+| 0.05% and above | 2,558 | 0.28 | 0.73 | 1.89 | 4.3 | 2.0% | |
+| Down to 0.005% | 2,681 | 0.66 | 1.54 | 2.79 | 5.8 | 4.6% | |
+| Below 0.005% | 195 | 2.05 | 2.54 | 8.94 | 9.5 | 63% | |
+| Start | 243 | 0.64 | 2.03 | 4.81 | 7.5 | 1.6% | 16 answering, 4 counting, 5 refreshing |
+| Expiry | 332 | 0.53 | 1.88 | 5.05 | Failed | 5.7% | 23 refreshing, 6 answering, and a few others |
+| File load | 429 | 0.43 | 1.31 | 2.52 | Failed | 7.2% | 18 refreshing |
+| Slow site | 369 | 1.49 | 1.88 | 2.21 | 2.5 | 36% | 9 probing, 1 refreshing |
+| Dead copy | 263 | 0.38 | 0.84 | 2.04 | 2.2 | 1.9% | 3 refreshing |
+| Sites return | 445 | 0.35 | 0.85 | 2.18 | 2.5 | 3.8% | 10 refreshing |
+| Added site | 433 | 0.37 | 0.99 | 2.02 | 8.8 | 0.5% | 4 refreshing, 1 counting |
+| Launch and sale | 870 | 0.39 | 0.97 | 2.11 | 2.8 | 2.2% | 15 refreshing |
+| Launch, sites return | 666 | 0.41 | 1.22 | 2.19 | 2.6 | 5.1% | 17 refreshing |
+| Peak | 452 | 0.36 | 0.82 | 2.51 | 9.5 | 3.1% | 10 refreshing, 4 retrying |
+| Leader's power loss, 58 s | 848 | 0.50 | 1.87 | 4.32 | 6.1 | 3.1% | 47 answering, 19 refreshing |
+| After the peak | 273 | 0.40 | 0.83 | 1.96 | 2.3 | 0.7% | 1 refreshing |
+
+The leader used 3.2 cores, and each follower 2.7 to 3.4 in the expiry and the launch. The disk reached 16.1 GB, and the acknowledgement p99 was 53 ms. None of 45,002 rows was wrong.
+
+About 215 queries took over 2 s, and a p99 of 2 s allows 56. The next steps, by size:
+
+1. Deep queries wait 1.8 s for a slow link and then download for 0.2 to 0.4 s. Measure again with the join codec.
+2. After the power loss, a query at 0.05% spends 1.3 s retrying, 0.5 s probing and 1.6 s in `answering`, although the tiers are restored 0.6 s after the election. The last is unexplained.
+3. The first scoped queries count for up to 6 s.
+4. Both failures were mistyped thresholds, beside the expiry and the file load. The first waited for four sites.
+
+## Other targets at 4582d47b
+
+One run ([report](data/multiplied-4582d47b-targets.txt)) with seed 90417 and **one** coordinator on four cores, which a test suite shared. 6566578f was not run.
+
+| Target | Phase | Queries | Median; p99, s | Outcome |
+|---|---|---|---|---|
+| R2 | `undisturbed:seconds=100` | 968 | 0.19; 0.67 | Missed (0.5 s). The first answer's 0.08 s is met. |
+| R3 | `expiry` | 329 | 0.18; 1.90 | Within 2 s, on too few queries. The slowest took 2.4 s. |
+| R9 | `1000-analysts` | 5,219 | 1.30; refused | Missed: 120 got `OVERLOADED` at 256 concurrent queries. The leader was saturated at 170 a second. |
+| R15 | `tills` | 984 | 0.19; 1.50 | Missed (1 s); the slowest are first scoped queries. The acknowledgement p99 of 41 ms is met. The leader used 2.5 cores. |
+
+R13's hour, R10's loss of site machines, and the day with NDJSON were not run.
+
+## Rebuilding the baseline
+
+6566578f speaks protocol 4. [This patch](data/multiplied-day-on-6566578f.patch) gives it the same benchmark, and changes only `benchmarks/` and `workload/`.
+
+```sh
+git worktree add ../baseline 6566578f
+git -C ../baseline apply "$PWD/journal/measurements/data/multiplied-day-on-6566578f.patch"
+../baseline/benchmarks/run-multiplied-sites /srv/baseline prepare ../baseline --seed 90417
+../baseline/benchmarks/run-multiplied-sites /srv/baseline measure first --seed 90417 --check day
+```
