@@ -23,7 +23,7 @@ so **this is a comparison and no figure for R1**. 6566578f sent fewer than the 1
 | **p99** | **30.4, 13.2, 23.8** | **5.5, 5.1, 4.4** |
 | Timeouts | 6, 0, 4 | 0, 0, 0 |
 | Mistyped thresholds refused after more than 3 s | 1, 0, 1 | 1, 2, 0 |
-| Slowest answered query | 30.4, 28.8, at least 25.6 | 29.3, 16.1, 8.0 |
+| Slowest answered query that the summaries show | 30.4, 28.8, 25.6 | 29.3, 16.1, 8.0 |
 | Median below 0.005% | Timeout, 10.6, 22.0 | 2.6, 2.7, 2.4 |
 | Slowest in the expiry's 8 s | 15.6, 10.6, 9.8 | 3.5, 2.7, 2.3 |
 | Slowest in the 12 s after the leader's power loss | 30.3, 9.4, 16.7 | 4.0, 5.0, 5.8 |
