@@ -473,3 +473,14 @@ These suspicions were wrong, by reading:
 | `CoordinatorScenario`, `CoordinatorAvailabilityTest`, `MonotonicCutTest`, `ReplyLogTest`, `ReplyLogSimulationTest`, `SiteAgeTest`, `CodecTest`, `TierModel` | Stricter |
 | `UncertainSitesTest`, `SpeculationTest`, `ResultStoreTest`, `DisclosureTest`, Python's tests | As strict |
 | `backgroundGrowthPollsAWideMarginInShortSteps` measures only the first tier | Too weak: with `MAX_MARGIN_POLLS` raised to 2^29, its largest step is still 15,955 itemsets, and it passes. |
+
+## At a7face9c
+
+A model that had not written the code ran the independent history checker on sites with spares, for five seeds of about four minutes. It found no violation in 308,490 checks of
+17,626 operations under 164 faults: 44 stops, 15 pauses, 63 link faults, and 23 old, 12 empty and 7 corrupt disks. The checker detected all 23 planted errors.
+
+Two further seeds had large plans, links of 2 Mbit/s, new items, expiries and 12 faults. Their 384 trees of up to 213,864 rows equalled brute-force counts, and 350 trees equalled
+their NDJSON. They had only about five deferred replies, and only class loading shows that the join codec ran.
+
+Not covered: locality, tags, TLS, full disks, power loss, `restore-site`, clocks and the automatic window. Unexplained: with one link between two coordinators blocked, one of them
+restarted its Raft server twice. No check failed then.
