@@ -4,10 +4,47 @@
 pinned cores and 16 GiB of heap each, on one otherwise idle virtual machine with 32 AMD EPYC cores, which also had their one disk.
 [docs/multiplied-sites.md](../../docs/multiplied-sites.md) describes the benchmark. Only the summaries of these runs were kept.
 
-**R1 is missed.** The one full day had a p99 of 2.93 s and two failures, against 2 s and a maximum of 5 s.
+**R1 is missed.** The full day on the final code had a p99 of 4.28 s and a maximum of 14.9 s, against 2 s and 5 s.
 
-**The figures of 0.5.0 lack the join codec.** The multiplier dropped the plans that it needs for it until cf320f84, so a large site on a slow link
-sent about twice the bytes of a real one. They also lack all commits after 4582d47b, such as the earlier refusal of a mistyped threshold.
+**The runs of 3b0bda34 and 4582d47b lack the join codec.** The multiplier dropped the plans that it needs for it until cf320f84, so a large site on a slow link
+sent about twice the bytes of a real one.
+
+## The full day at 3c3bf3f2
+
+One run of `measure --check undisturbed:seconds=25 day`, with seed 61253, which nothing was tuned on.
+
+| Queries | Count | Median | p90 | p99 | Slowest | Lagging | Above 2 s, by longest stage |
+|---|---|---|---|---|---|---|---|
+| All | 5,550 | 0.45 | 1.56 | 4.28 | 14.9 | 6.1% | 155 refreshing, 91 answering, 32 counting, 3 probing, 1 retrying |
+| 0.05% and above | 2,491 | 0.32 | 0.67 | 1.86 | 4.5 | 2.7% | |
+| Down to 0.005% | 2,665 | 0.62 | 1.71 | 4.64 | 13.5 | 6.2% | |
+| Below 0.005% | 200 | 2.10 | 3.20 | 11.38 | 14.9 | 48% | |
+| Start | 247 | 0.46 | 1.18 | 2.05 | 4.3 | 0.4% | 3 counting |
+| Expiry | 341 | 0.54 | 2.14 | 3.75 | 6.9 | 4.4% | 21 refreshing, 16 answering, 1 counting |
+| File load | 412 | 0.47 | 1.95 | 6.01 | 13.5 | 11% | 31 refreshing, 5 answering, 2 counting |
+| Slow site | 364 | 1.61 | 1.86 | 2.01 | 2.4 | 39% | 3 probing, 1 refreshing |
+| Dead copy | 287 | 0.36 | 0.73 | 2.23 | 2.9 | 1.7% | 3 refreshing |
+| Sites return | 428 | 0.40 | 0.89 | 3.10 | 4.4 | 6.1% | 16 refreshing, 2 answering |
+| Added site | 434 | 0.35 | 0.80 | 2.03 | 3.4 | 0.7% | 5 refreshing |
+| Launch and sale | 923 | 0.37 | 0.91 | 1.80 | 4.6 | 0.7% | 4 refreshing, 1 answering |
+| Launch, sites return | 700 | 0.38 | 0.83 | 2.09 | 3.1 | 2.4% | 8 refreshing |
+| Peak | 413 | 0.47 | 1.00 | 2.72 | 14.9 | 4.4% | 21 refreshing, 1 retrying |
+| Leader's power loss, 58 s | 739 | 0.64 | 3.55 | 6.75 | 13.7 | 7.0% | 67 answering, 34 refreshing, 26 counting |
+| After the peak | 262 | 0.46 | 0.93 | 2.69 | 3.1 | 3.1% | 11 refreshing |
+
+No query failed, and none of 43,842 rows was wrong. The leader used 3.4 cores, and its successor 3.7. The disk reached 16.9 GB, and the acknowledgement p99 was 42 ms.
+
+**It is worse than the 2.93 s of 3b0bda34 below.** The seed differs too, and its deep tier has 10.2M itemsets instead of 8.9M, so a regression is neither shown nor excluded.
+A real site's slowest refresh took 22 s, which makes all its clones lag and may have added to the tail.
+
+282 queries took over 2 s, and a p99 of 2 s allows 55. The next steps, by size:
+
+1. The leader's power loss has 127. The first queries wait 4 to 6 s in `counting`, and later ones 3 to 10 s in `answering` at the saturated successor.
+   A deep query that was in progress spent 6.5 s retrying.
+2. Deep queries have a median of 2.1 s. Half still wait for a slow link until it may lag, and then need 0.3 to 1 s for the answer and its download.
+3. The expiry and the file load have 38 each. One query at 0.005% waited 11 s in `counting` beside the file load.
+
+The leader also changed once, 7 s after the restart and before any phase. The cause is unknown.
 
 ## 6566578f against 4582d47b
 
@@ -60,12 +97,11 @@ One run of `measure --check undisturbed:seconds=25 day`, with seed 1, which the 
 
 The leader used 3.2 cores, and each follower 2.7 to 3.4 in the expiry and the launch. The disk reached 16.1 GB, and the acknowledgement p99 was 53 ms. None of 45,002 rows was wrong.
 
-About 215 queries took over 2 s, and a p99 of 2 s allows 56. The next steps, by size:
+About 215 queries took over 2 s, and a p99 of 2 s allows 56.
 
-1. Deep queries wait 1.8 s for a slow link and then download for 0.2 to 0.4 s. Measure again with the join codec.
-2. After the power loss, a query at 0.05% spends 1.3 s retrying, 0.5 s probing and 1.6 s in `answering`, although the tiers are restored 0.6 s after the election. The last is unexplained.
-3. The first scoped queries count for up to 6 s.
-4. Both failures were mistyped thresholds, beside the expiry and the file load. The first waited for four sites.
+- Deep queries waited 1.8 s for a slow link and then downloaded for 0.2 to 0.4 s.
+- After the power loss, a query at 0.05% spent 1.3 s retrying, 0.5 s probing and 1.6 s in `answering`, although the tiers were restored 0.6 s after the election.
+- Both failures were mistyped thresholds, beside the expiry and the file load. The first waited for four sites.
 
 ## Other targets at 4582d47b
 
