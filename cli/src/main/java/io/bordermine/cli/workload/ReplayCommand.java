@@ -250,7 +250,7 @@ public final class ReplayCommand implements Callable<Integer> {
   private void printProgress(String message) {
     System.err.printf(
         "[%s, %6.1f s] %s%n",
-        Instant.now().truncatedTo(ChronoUnit.SECONDS),
+        Instant.now().truncatedTo(ChronoUnit.MILLIS),
         (System.nanoTime() - startNanos) / 1e9,
         message);
   }

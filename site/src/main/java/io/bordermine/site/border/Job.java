@@ -5,6 +5,7 @@ import io.bordermine.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -29,6 +30,9 @@ final class Job {
 
   /** Ascends with the time of creation. */
   final long number;
+
+  /** The time that this job's finished tasks have run. */
+  final LongAdder runningNanos = new LongAdder();
 
   private final SharedResources shared;
   private final List<Job> waiters = new ArrayList<>();

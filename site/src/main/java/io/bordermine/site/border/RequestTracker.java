@@ -72,6 +72,8 @@ final class RequestTracker {
     }
     Job job = shared.createJob(runtime, site, WorkClass.classifyRequest(request));
     attempts.put(key, new Attempt(link, request, job));
+    var event = new SiteTaskEvent();
+    event.begin();
     var _ =
         task.apply(job)
             .whenCompleteAsync(
@@ -82,6 +84,7 @@ final class RequestTracker {
                   }
                   attempts.remove(key);
                   if (failure == null) {
+                    commitEvent(event, attempt, reply);
                     sendReply(attempt.link, attempt.request, reply);
                   } else {
                     Failures.logIfUnexpected(failure);
@@ -89,6 +92,17 @@ final class RequestTracker {
                   }
                 },
                 runtime.loop());
+  }
+
+  private void commitEvent(SiteTaskEvent event, Attempt attempt, Reply.Builder reply) {
+    if (event.isEnabled()) {
+      event.requestId = attempt.request.getId();
+      event.site = site;
+      event.task = formatTag(attempt.request.getTaskCase());
+      event.byteCount = reply.build().getSerializedSize();
+      event.runningNanos = attempt.job.runningNanos.sum();
+      event.commit();
+    }
   }
 
   void cancelRequest(long id) {

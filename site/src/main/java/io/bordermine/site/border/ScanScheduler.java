@@ -267,7 +267,8 @@ final class ScanScheduler {
     }
 
     void runBody(Function<ScanContext, T> body) {
-      turnEndNanos = readClock();
+      long startNanos = readClock();
+      turnEndNanos = startNanos;
       ScanContext context =
           new ScanContext(
               helper -> addEntry(this, helper, () -> {}),
@@ -276,7 +277,9 @@ final class ScanScheduler {
               this::yieldThread);
       try {
         context.checkCancellation();
-        result.complete(body.apply(context));
+        T value = body.apply(context);
+        job.runningNanos.add(readClock() - startNanos);
+        result.complete(value);
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
         result.completeExceptionally(e);
       } finally {

@@ -58,6 +58,15 @@ final class PhaseRecorder {
     startNanos = endNanos;
   }
 
+  /** Returns the name of the last ended phase that had begun at {@code nanos}. */
+  String getNameAt(long nanos) {
+    return phases.reversed().stream()
+        .filter(phase -> nanos - phase.startNanos() >= 0)
+        .map(Phase::name)
+        .findFirst()
+        .orElse(LOAD_PHASE);
+  }
+
   /** Any thread may call this method. */
   String getName() {
     return name;

@@ -118,13 +118,15 @@ public final class Replay implements AutoCloseable {
   private ReplayReport checkAndSummarize(List<Measure> scriptMeasures, List<String> scriptErrors) {
     List<PhaseRecorder.Phase> endedPhases = phases.endPhases();
     List<QuerySample> samples = analysts.getSamples();
+    List<QuerySample> timedSamples = samples.stream().filter(sample -> !sample.probe()).toList();
     // The timings stay available if a site's process is lost before the check ends.
     progress.accept(
         "checking the answers; unchecked timings:\n"
             + ReportText.formatLatencies(ReplayReport.summarizeLatencies(scenario, samples))
-            + WaitTable.formatSamples(
-                samples.stream().filter(sample -> !sample.probe()).toList(),
-                scenario.lowestSupport()));
+            + WaitTable.formatSamples(timedSamples, scenario.lowestSupport())
+            + WaitTable.formatPhases(timedSamples)
+            + WaitTable.formatSlowestQueries(
+                timedSamples, endedPhases.getFirst().startNanos(), phases::getNameAt));
     SiteGroup.Recording recording = sites.stopStreaming();
     recording.writes().forEach(history::addWrite);
     samples.forEach(sample -> history.addQuery(sample.toQuery(features)));

@@ -438,9 +438,12 @@ public final class SiteAdvancer {
         vectors.saveReply(
             tierId, StoredForms.encodeAdvance(site, from, target, verified), reply, forecast);
     unappliedSites.add(site);
+    long requestId = reply.getRequestId();
     context.continueWith(
         counts.applyAdvance(site, target, verified, reply, chunk, forecast),
         _ -> {
+          ReplyAppliedEvent.recordReply(
+              requestId, site.getName(), version.size(), !from.version().equals(version));
           pendingBytes -= expectedBytes;
           unappliedSites.remove(site);
           updateSite(site);

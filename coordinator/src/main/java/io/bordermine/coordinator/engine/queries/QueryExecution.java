@@ -44,6 +44,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private final QueryDemand demand;
   private final EarlySnapshot earlySnapshot;
   private final ApproximationSender approximations;
+  private final WaitTrace trace = new WaitTrace(this);
   private State state = State.WAITING;
 
   /** The unreachable sites of the last converged answer. */
@@ -190,7 +191,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   @Override
   void takeStep() {
     var _ = getMinimumCut();
-
+    trace.sampleIfDue();
     List<Tier> serving = sources.tiers().findServingTiers(getCurrentDemand());
     if (demand.isAwaitingBasketCount()) {
       demand.resumeIfBasketsAreCounted();
@@ -344,6 +345,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     demand.setDeclared(false);
     convergedWithout = List.of();
     approximations.cancelPendingAnswers();
+    trace.recordAnswer(basis.snapshot().getLayout().plan().size());
     onFinalSnapshot(basis.snapshot());
     // A next leader can repeat this answer only if it has the vectors of the lagging sites.
     CompletableFuture<?> durable =
@@ -395,6 +397,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     approximations.recordConvergence(tier);
     if (!query.exactOnly() || query.stopWhenConverged()) {
       state = State.SENDING;
+      trace.recordAnswer(basis.snapshot().getLayout().plan().size());
       onFinalSnapshot(basis.snapshot());
       approximations.sendConverged(tier, basis, lag, () -> state = State.WAITING);
     }

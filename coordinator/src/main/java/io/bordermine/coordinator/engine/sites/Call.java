@@ -331,12 +331,24 @@ public final class Call {
       routing.preferredNodes().put(range.getSite(), range.getNode());
     }
     lastProgressNanos = context.nanoTime();
+    if (!request.hasProbe()) {
+      accepted.keySet().forEach(this::recordReplyEvent);
+    }
     cancelIfComplete();
     context.metrics().replyBytes().increment(reply.getSerializedSize());
     handler.onReply(
         reply.toBuilder().clearRanges().addAllRanges(accepted.values()).build(),
         accepted.keySet().stream().map(pending -> pending.site).toList());
     context.onProgress().run();
+  }
+
+  private void recordReplyEvent(PendingSite pending) {
+    var event = new SiteReplyEvent();
+    event.requestId = request.getId();
+    event.site = pending.site.getName();
+    event.attemptCount = pending.attemptCount;
+    event.elapsedNanos = lastProgressNanos - startNanos;
+    event.commit();
   }
 
   void onRefusal(Refusal refusal) {
