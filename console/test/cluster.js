@@ -1,4 +1,4 @@
-/** Controls the cluster that ConsoleScripts.java has started, and loads the baskets that all tests share. */
+/** Controls the cluster that ConsoleFixture.java has started, and loads the baskets that all tests share. */
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";

@@ -51,7 +51,9 @@ public final class Commands {
     try {
       process.getOutputStream().close();
       if (!process.waitFor(TIMEOUT)) {
-        fail(builder.command() + " exceeded " + TIMEOUT + ": " + Files.readString(stderr));
+        String output = Files.readString(stderr) + Files.readString(stdout);
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        fail(builder.command() + " exceeded " + TIMEOUT + ": " + output);
       }
       return new Result(process.exitValue(), Files.readString(stdout), Files.readString(stderr));
     } finally {
