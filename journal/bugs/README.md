@@ -380,3 +380,5 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | T9 | [Simulations were weaker than before the sites' own epochs](tests/t9-weaker-simulations.md) | Fixed | `MembershipFaultsTest`, `SiteSimulationTest` |
 | T190 | [The test's operator accepted a lost addition, and its history did not record that](tests/t190-accepted-retirement.md) | Fixed | `MembershipFaultsTest` |
 | T10 | [Tests of a site's copies were weaker than in 0.4.0](tests/t10-weaker-after-site-epochs.md) | Fixed | `SpareRecoveryTest`, `WeakenedRulesTest` |
+| O200 | [A coordinator without votes restarted its Raft server](coordinators/o200-candidate-restarts-server.md) | Fixed | `FailoverTest.candidateWithoutVotesDoesNotRestartItsServer` |
+| O201 | [The first leader after a restart gave up its role](coordinators/o201-transfer-while-sites-connect.md) | Fixed | `LeadershipPolicyTest.leaderKeepsItsRoleWhileItsSitesConnect` |

@@ -482,5 +482,5 @@ A model that had not written the code ran the independent history checker on sit
 Two further seeds had large plans, links of 2 Mbit/s, new items, expiries and 12 faults. Their 384 trees of up to 213,864 rows equalled brute-force counts, and 350 trees equalled
 their NDJSON. They had only about five deferred replies, and only class loading shows that the join codec ran.
 
-Not covered: locality, tags, TLS, full disks, power loss, `restore-site`, clocks and the automatic window. Unexplained: with one link between two coordinators blocked, one of them
-restarted its Raft server twice. No check failed then.
+Not covered: locality, tags, TLS, full disks, power loss, `restore-site`, clocks and the automatic window. With one link between two coordinators blocked, one of them
+restarted its Raft server twice. No check failed then. That was [O200](../bugs/coordinators/o200-candidate-restarts-server.md).

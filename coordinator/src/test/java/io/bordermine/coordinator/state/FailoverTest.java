@@ -98,4 +98,20 @@ class FailoverTest {
       assertEquals(Optional.of(term), leader.findState().map(LeaderState::term));
     }
   }
+
+  /** A restarted server would need both peers before it votes again. */
+  @Test
+  void candidateWithoutVotesDoesNotRestartItsServer() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member follower = group.getOthers(group.waitForLeader()).getFirst();
+      follower.isolated = true;
+      Optional<String> noLeader = Optional.of("the coordinators have no leader");
+      waitUntil(() -> follower.getStore().findProblem().equals(noLeader));
+      for (int check = 0; check < 70; check++) {
+        Thread.sleep(100);
+        assertEquals(noLeader, follower.getStore().findProblem());
+      }
+    }
+  }
 }

@@ -44,6 +44,8 @@ public final class LeadershipPolicy {
     // When the peer last reached no more sites than this leader, and under a tenth more.
     long noAdvantageNanos;
     long noLargeAdvantageNanos;
+    // The sites that this leader reached at `noLargeAdvantageNanos`.
+    int ownSiteCount;
     // When the peer was last no remedy for a slow disk of this leader.
     long noFasterDiskNanos;
   }
@@ -84,7 +86,10 @@ public final class LeadershipPolicy {
     if (advantage <= 0 || isMuchSlower(status.getSyncMillis(), syncMillis)) {
       peer.noAdvantageNanos = nowNanos;
     }
-    if (advantage <= reachableSiteCount / 10) {
+    // After a start or an outage, the sites connect to the busy leader last.
+    if (advantage <= reachableSiteCount / 10
+        || reachableSiteCount - peer.ownSiteCount > status.getReachableSiteCount() / 10) {
+      peer.ownSiteCount = reachableSiteCount;
       peer.noLargeAdvantageNanos = nowNanos;
     }
     if (!eligible

@@ -171,6 +171,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    voteRequested.set(true);
     String peerId = getRecipient(request.getServerRequest());
     // A candidate votes for itself, so its own fence applies too.
     if (!gate.allowsPeer(peerId) || !allowsVote(request)) {

@@ -8,6 +8,7 @@ import io.bordermine.coordinator.state.log.LogPositions;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +70,27 @@ class LeadershipPolicyTest {
     assertEquals(expectedPoll, findTransferPoll(600, 0));
   }
 
+  /** The sites connect more slowly to a coordinator that also loads and serves the tiers. */
+  @ParameterizedTest
+  @CsvSource({"600, -1", "300, 92"})
+  void leaderKeepsItsRoleWhileItsSitesConnect(int finalSiteCount, int expectedPoll) {
+    assertEquals(
+        expectedPoll,
+        findTransferPoll(
+            600, 0, poll -> policy.setReachableSiteCount(Math.min(5 * poll, finalSiteCount))));
+  }
+
+  @Test
+  void leaderWithFlappingLinksYields() {
+    assertEquals(
+        45, findTransferPoll(600, 0, poll -> policy.setReachableSiteCount(poll / 5 % 2 * 300)));
+  }
+
   private int findTransferPoll(int peerSiteCount, int peerSyncMillis) {
+    return findTransferPoll(peerSiteCount, peerSyncMillis, _ -> {});
+  }
+
+  private int findTransferPoll(int peerSiteCount, int peerSyncMillis, IntConsumer beforePoll) {
     var status =
         PeerStatus.newBuilder()
             .setLeader("a")
@@ -79,6 +100,7 @@ class LeadershipPolicyTest {
             .build();
     return IntStream.range(0, 2000)
         .filter(poll -> {
+          beforePoll.accept(poll);
           policy.recordStatus("b", status, poll * POLL_NANOS);
           return policy.takeTransferDecision("b");
         })
