@@ -99,7 +99,7 @@ class Client(LoadingClient, DocumentClient):
             trust_env=False,
         )
         urls = [query_urls] if isinstance(query_urls, str) else query_urls
-        self._coordinators = NodeGroup(self._http, urls, retry_seconds)
+        self._coordinators = NodeGroup(self._http, urls, retry_seconds, has_leader=True)
         self._sites = {
             site: NodeGroup(self._http, node_urls, retry_seconds)
             for site, node_urls in (site_urls or {}).items()

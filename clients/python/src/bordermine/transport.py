@@ -1,17 +1,16 @@
 """HTTP requests with retry and failover. Every request of the API is idempotent."""
 
 import ipaddress
-import itertools
 import json
 import math
 import random
 import socket
 import ssl
-import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import wait
 from contextlib import closing
+from functools import partial
 from typing import Any, TypeVar
 
 import httpx
@@ -24,13 +23,16 @@ from bordermine.errors import (
     create_input_error,
     parse_error,
 )
+from bordermine.failover import ReplacedNodeError, SuccessorSearch, start_task
 
 T = TypeVar("T")
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 # Above the heartbeat interval of a watch. A read timeout doubles after each expiry.
 _INITIAL_READ_TIMEOUT_SECONDS = 15.0
-_HEALTH_CHECK_INTERVAL_SECONDS = 1.0
+_HEALTH_CHECK_INTERVAL_SECONDS = 0.5
+# A leader usually answers a health check, or sends its first line, within this time.
+_EXPECTED_REPLY_SECONDS = 0.2
 # It doubles with the read timeout, so that a node that is only slow is not abandoned for ever.
 _INITIAL_HEALTH_TIMEOUT_SECONDS = 2.0
 _MAX_BACKOFF_SECONDS = 0.5
@@ -50,8 +52,16 @@ class _InterruptedRequestError(httpx.ReadTimeout):
 class NodeGroup:
     """Nodes that serve the same requests. A failed request is repeated at the next node."""
 
-    def __init__(self, http: httpx.Client, urls: Sequence[str], retry_seconds: float) -> None:
+    def __init__(
+        self,
+        http: httpx.Client,
+        urls: Sequence[str],
+        retry_seconds: float,
+        *,
+        has_leader: bool = False,
+    ) -> None:
         self._http = http
+        self._has_leader = has_leader
         self._urls = [httpx.URL(url).join("/") for url in urls]
         self._retry_seconds = retry_seconds
         self._preferred_index = 0
@@ -101,13 +111,17 @@ class NodeGroup:
         failure_count = 0
         deadline = 0.0
         health_timeout = _INITIAL_HEALTH_TIMEOUT_SECONDS if check_health else None
-        for url_index in itertools.count(self._preferred_index):
-            url = self._urls[url_index % len(self._urls)].join(path)
+        url_index = self._preferred_index
+        headers: dict[str, str] = {}
+        while True:
+            url = self._urls[url_index].join(path)
+            url_index = (url_index + 1) % len(self._urls)
             timeout = httpx.Timeout(read_timeout, connect=_CONNECT_TIMEOUT_SECONDS)
             delay = min(0.05 * (failure_count + 1), _MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
             try:
                 with convert_errors():
                     arguments = {"timeout": timeout, **get_arguments()}
+                arguments["headers"] = {**headers, **(arguments.get("headers") or {})}
                 response = self._send_request(method, url, arguments, health_timeout)
                 with closing(response):
                     if not response.is_success:
@@ -126,7 +140,12 @@ class NodeGroup:
                 _raise_if_untrusted(url, error)
                 if isinstance(error, _InterruptedRequestError):
                     failure_count = 0
-                if isinstance(error, httpx.ReadTimeout):
+                cause = error if isinstance(error, ReplacedNodeError) else error.__cause__
+                if isinstance(cause, ReplacedNodeError) and cause.successor in self._urls:
+                    url_index, delay = self._urls.index(cause.successor), 0
+                    # The successor then reports that node's results as expired at once.
+                    headers = {"X-Silent-Node": cause.url.netloc.decode()}
+                elif isinstance(error, httpx.ReadTimeout):
                     read_timeout *= 2
                     health_timeout = health_timeout and 2 * health_timeout
                 failure = UnavailableError("UNAVAILABLE", f"{method} {url} failed: {error!r}")
@@ -143,37 +162,46 @@ class NodeGroup:
     ) -> httpx.Response:
         """Follow redirects here, because httpx drops the token when the origin changes."""
         for _ in range(_MAX_REDIRECTS + 1):
-            if "Authorization" in self._http.headers and not _is_confidential(url):
+            if not self._may_send_token(url):
                 raise create_input_error(f"a token is not sent without TLS; use https for {url}")
             if self._http.is_closed:
                 raise create_input_error("the client is closed")
             with convert_errors():
                 request = self._http.build_request(method, url, **arguments)
-            if health_timeout is None:
-                response = self._http.send(request, stream=True)
+            peer_urls = self._list_peers(url)
+            search = SuccessorSearch(self._http, url, peer_urls)
+            if health_timeout is not None:
+                response = self._send_with_health_checks(request, health_timeout, search)
+            elif peer_urls and (arguments.get("json") or {}).get("heartbeats"):
+                response = search.send_request(request, _EXPECTED_REPLY_SECONDS)
             else:
-                response = self._send_with_health_checks(request, health_timeout)
+                response = self._http.send(request, stream=True)
             if not response.has_redirect_location:
                 return response
             response.close()
             url = url.join(response.headers["Location"])
         raise UnavailableError("UNAVAILABLE", f"more than {_MAX_REDIRECTS} redirects")
 
-    def _send_with_health_checks(self, request: httpx.Request, timeout: float) -> httpx.Response:
-        """Tell a frozen node from one that is computing. httpx cannot interrupt a blocked read."""
-        result: Future[httpx.Response] = Future()
+    def _may_send_token(self, url: httpx.URL) -> bool:
+        return "Authorization" not in self._http.headers or _is_confidential(url)
 
-        def read_response() -> None:
-            try:
-                result.set_result(self._http.send(request))
-            except Exception as error:
-                result.set_exception(error)
+    def _list_peers(self, url: httpx.URL) -> list[httpx.URL]:
+        """Return the coordinators that could replace the one at ``url`` as their leader."""
+        node_url = url.join("/")
+        if not self._has_leader or node_url not in self._urls:
+            return []
+        return [peer for peer in self._urls if peer != node_url and self._may_send_token(peer)]
 
-        threading.Thread(target=read_response, daemon=True).start()
+    def _send_with_health_checks(
+        self, request: httpx.Request, timeout: float, search: SuccessorSearch
+    ) -> httpx.Response:
+        """Tell a frozen node from one that is computing."""
+        result = start_task(lambda: self._http.send(request))
+        check_health = partial(self._http.get, request.url.join("/health/ready"), timeout=timeout)
         was_healthy = False
         while wait([result], _HEALTH_CHECK_INTERVAL_SECONDS).not_done:
             try:
-                self._http.get(request.url.join("/health/ready"), timeout=timeout)
+                search.await_result(start_task(check_health), _EXPECTED_REPLY_SECONDS)
                 was_healthy = True
             except httpx.TransportError as error:
                 if not result.done():

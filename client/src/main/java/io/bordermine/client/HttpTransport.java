@@ -1,6 +1,7 @@
 package io.bordermine.client;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes one attempt at a request: credentials, redirects and error responses. */
 final class HttpTransport implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration LEADER_CHECK_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration LEADER_CHECK_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_REDIRECTS = 3;
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
@@ -65,10 +67,10 @@ final class HttpTransport implements AutoCloseable {
       try (MonitoredExchange exchange =
           new MonitoredExchange(
               httpClient,
-              buildRequest(url, request),
+              silentNode.addHeader(buildRequest(url, request)).build(),
               idleTimeout,
               authority.equals(lastAuthority),
-              () -> hasSuccessor(authority))) {
+              () -> createSearch(authority))) {
         HttpResponse<InputStream> response = exchange.awaitResponse();
         if (response.statusCode() / 100 == 2) {
           lastAuthority = authority;
@@ -90,29 +92,22 @@ final class HttpTransport implements AutoCloseable {
     throw new IOException("more than " + MAX_REDIRECTS + " redirects");
   }
 
-  /** Returns whether {@code authority} is a coordinator, and a peer knows of another leader. */
-  private boolean hasSuccessor(String authority) throws InterruptedException {
+  /** The search has nobody to ask unless {@code authority} is a coordinator. */
+  private SuccessorSearch createSearch(String authority) {
     List<URI> peers =
         coordinatorUrls.stream().filter(url -> !url.getAuthority().equals(authority)).toList();
-    if (peers.isEmpty() || peers.size() == coordinatorUrls.size()) {
-      return false;
+    List<HttpRequest> checks = new ArrayList<>();
+    for (URI peer : peers.size() < coordinatorUrls.size() ? peers : List.<URI>of()) {
+      try {
+        checks.add(
+            buildRequest(peer.resolve("/v1/status"), new ApiRequest("HEAD", "", null))
+                .timeout(LEADER_CHECK_TIMEOUT)
+                .build());
+      } catch (IOException | BordermineException e) {
+        // A request to that peer reports why it cannot get the token.
+      }
     }
-    try {
-      HttpRequest request =
-          buildRequest(peers.getFirst().resolve("/v1/status"), new ApiRequest("HEAD", "", null));
-      HttpResponse<Void> response =
-          httpClient.send(
-              HttpRequest.newBuilder(request, (_, _) -> true).timeout(LEADER_CHECK_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.discarding());
-      return response.statusCode() == 200
-          || response
-              .headers()
-              .firstValue("Location")
-              .filter(location -> !location.contains("//" + authority + "/"))
-              .isPresent();
-    } catch (IOException e) {
-      return false;
-    }
+    return new SuccessorSearch(httpClient, authority, checks);
   }
 
   @Override
@@ -128,7 +123,7 @@ final class HttpTransport implements AutoCloseable {
     };
   }
 
-  private HttpRequest buildRequest(URI url, ApiRequest request) throws IOException {
+  private HttpRequest.Builder buildRequest(URI url, ApiRequest request) throws IOException {
     HttpRequest.Builder builder = HttpRequest.newBuilder(url);
     if (token != null) {
       if (!url.getScheme().equals("https")
@@ -144,11 +139,10 @@ final class HttpTransport implements AutoCloseable {
     }
     RequestBody body = request.body();
     return body == null
-        ? builder.method(request.method(), BodyPublishers.noBody()).build()
+        ? builder.method(request.method(), BodyPublishers.noBody())
         : builder
             .header("Content-Type", body.contentType())
-            .method(request.method(), BodyPublishers.ofByteArray(body.content()))
-            .build();
+            .method(request.method(), BodyPublishers.ofByteArray(body.content()));
   }
 
   private static Duration getRetryAfter(HttpResponse<?> response) {

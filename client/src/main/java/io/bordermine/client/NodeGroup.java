@@ -67,7 +67,7 @@ final class NodeGroup {
       Duration idleTimeout,
       ResponseReader<T> reader,
       BooleanSupplier wasHealthy) {
-    int firstIndex = preferredIndex;
+    int urlIndex = preferredIndex;
     long deadlineNanos = 0;
     BordermineException[] failures = new BordermineException[urls.size()];
     long backoffMillis = MIN_BACKOFF_MILLIS;
@@ -76,7 +76,8 @@ final class NodeGroup {
     Duration extraIdleTime = Duration.ZERO;
     try {
       for (int attempt = 0; ; attempt++) {
-        URI url = urls.get((firstIndex + attempt) % urls.size());
+        URI url = urls.get(urlIndex);
+        urlIndex = (urlIndex + 1) % urls.size();
         BordermineException failure;
         long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
         try {
@@ -100,6 +101,10 @@ final class NodeGroup {
           }
         } catch (IOException e) {
           failure = describeFailure(url, e);
+          if (e instanceof ReplacedNodeException replaced && urls.contains(replaced.successor)) {
+            urlIndex = urls.indexOf(replaced.successor);
+            delayMillis = 0;
+          }
           // If no node replies in time, the timeout is too short for this link or machine.
           if (e instanceof HttpTimeoutException && ++timeoutCount % urls.size() == 0) {
             extraIdleTime = extraIdleTime.plus(IDLE_TIMEOUT_STEP);

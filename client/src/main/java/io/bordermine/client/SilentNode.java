@@ -2,6 +2,7 @@ package io.bordermine.client;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ final class SilentNode {
   void recordTimeout(URI url) {
     authority = url.getAuthority();
     timeoutNanos = System.nanoTime();
+  }
+
+  /** Spares a coordinator its own timeout before it reports that node's results as expired. */
+  HttpRequest.Builder addHeader(HttpRequest.Builder request) {
+    return authority == null ? request : request.header("X-Silent-Node", authority);
   }
 
   void failIfAvoided(URI url) throws IOException {

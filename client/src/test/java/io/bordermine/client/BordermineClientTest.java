@@ -159,6 +159,27 @@ final class BordermineClientTest {
   }
 
   @Test
+  void interruptedDownloadGoesStraightToTheSuccessorAndNamesTheSilentNode() throws IOException {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      URI silent = URI.create("http://127.0.0.1:" + paused.getLocalPort());
+      URI successor =
+          startServer(exchange ->
+              createReply(200, "" + exchange.getRequestHeaders().getFirst("X-Silent-Node"))
+                  .handle(exchange));
+      URI follower =
+          startServer(exchange -> {
+            exchange.getResponseHeaders().add("Location", successor + "/v1/status");
+            exchange.sendResponseHeaders(307, -1);
+          });
+      try (BordermineClient client = createClient(silent, follower, successor)) {
+        byte[] body = client.downloadResult("a_1", Map.of(), InputStream::readAllBytes);
+        assertEquals(silent.getAuthority(), new String(body, UTF_8));
+      }
+    }
+    assertEquals(1, requests.stream().filter(request -> request.contains("a_1")).count());
+  }
+
+  @Test
   void doesNotFollowRedirectToLeaderThatHasJustTimedOut() throws IOException {
     leaderCheckStatus = 503;
     URI silent = startServer(exchange -> exchange.sendResponseHeaders(200, 0));

@@ -42,8 +42,13 @@ final class ResultLifetimeTest {
     }
   }
 
-  /** Returns the status of a download from a leader whose polls of the owner fail. */
   private int fetchStatusFromSuccessor(URI ownerUrl, String path) throws Exception {
+    return fetchStatusFromSuccessor(ownerUrl, path, "another-node:1");
+  }
+
+  /** Returns the status of a download from a leader whose polls of the owner fail. */
+  private int fetchStatusFromSuccessor(URI ownerUrl, String path, String silentNode)
+      throws Exception {
     var router =
         new LeaderRouter(
             "successor",
@@ -55,8 +60,19 @@ final class ResultLifetimeTest {
             new ApiFixture(
                 directory.resolve("successor"), QueryApi.Limits.createDefault(), router);
         var client = HttpClient.newHttpClient()) {
-      var request = HttpRequest.newBuilder(successor.getUrl().resolve(path)).build();
+      var request =
+          HttpRequest.newBuilder(successor.getUrl().resolve(path))
+              .header("X-Silent-Node", silentNode)
+              .build();
       return client.send(request, BodyHandlers.discarding()).statusCode();
+    }
+  }
+
+  @Test
+  void resultExpiresIfItsOwnerIsSilentForTheClientToo() throws Exception {
+    try (var owner = new ApiFixture(directory, QueryApi.Limits.createDefault())) {
+      URI url = owner.getUrl();
+      assertEquals(410, fetchStatusFromSuccessor(url, "/v1/results/leader_1", url.getAuthority()));
     }
   }
 

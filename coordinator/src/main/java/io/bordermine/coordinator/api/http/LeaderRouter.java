@@ -33,6 +33,9 @@ public record LeaderRouter(
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
   private static final int RESPONSE_TIMEOUT_MILLIS = 1000;
 
+  /** The host and port at which the client's previous attempt has timed out. */
+  private static final String SILENT_NODE_HEADER = "X-Silent-Node";
+
   /** Creates a router that knows of no silent peer. */
   public LeaderRouter(
       String localId, Map<String, URI> urlsById, Supplier<Optional<String>> leaderId) {
@@ -77,7 +80,9 @@ public record LeaderRouter(
     boolean leading = leader.equals(Optional.of(id));
     // A peer that is cut off from the other coordinators may still serve its results.
     if ((!leading && isSilent.test(id))
-        ? (leader.isEmpty() || !isResponding(url))
+        ? (leader.isEmpty()
+            || url.getAuthority().equals(context.header(SILENT_NODE_HEADER))
+            || !isResponding(url))
         : isStopped(url, leading)) {
       if (leader.isEmpty()) {
         // This coordinator may be the one that is cut off.
