@@ -33,6 +33,32 @@ More threads alone did not reproduce it (2 runs). A log with one large tier, of 
 With 32 workers, the test starts on that log with eight heaps from 100 to 200 MB, and the largest restore the tier. A task's size is an estimate from
 the arrays that it allocates. With a nearly full limit the replay is serial, and a small tier waits for the queued vectors of a large one.
 
+## Encoding a checkpoint
+
+`CoordinatorHeapTest` then failed on a machine three times slower, and its output was lost (C260). On two cores it passed, with no sign of trouble in the logs.
+A collector's log showed the margin: with a heap of 180 MB, the restored tier had 103 MB live, and for the next four seconds up to 176 MB. The test killed the coordinator as soon as its
+query was answered, which on a fast machine is before that peak. With 8 to 25 s before the kill, heaps of 175, 176 and 178 MB all ended with `OutOfMemoryError`.
+That this was the lost failure is an inference; no run with the test's own 180 MB failed here.
+
+The restored tier had no checkpoint, so one was written at once. It copied all totals three times, and encoded the excesses in parts of 2²⁰ entries, at about 60 bytes each. That is 70 MB whatever the heap,
+and more than the 64 MiB that the limit leaves for everything else.
+
+| Option | Verdict |
+|---|---|
+| Add it to the tier's estimate | Refuses tiers for memory that is needed for two seconds |
+| A fixed small part | A tier of 100M excesses would have 3,000 records |
+| Totals and excesses in parts of a 64th of the tier, and at least 32,768 entries | Chosen. The transient memory is about a byte for each entry. |
+
+| Heap, MB | Largest heap after a full collection, before | After |
+|---|---|---|
+| 174 | | 126 |
+| 175 | Out of memory | |
+| 176 | Out of memory | 113 |
+| 178 | Out of memory | 135 |
+| 180 | 176, 160, 177 | 96, 131 |
+
+Wrong guesses: that the kill had cut the reply log before the tier was stored, and that the client's 20 s of retries had run out. `CountSumsTest` bounds the parts without any timing, and the system test now also starts with 176 MB.
+
 ## Rejected
 
 | Option | Why |

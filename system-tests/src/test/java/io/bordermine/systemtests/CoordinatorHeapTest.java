@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Neither a query nor a stored tier ends a coordinator whose heap is small. */
 @Tag("slow")
+@Tag("large-data")
 @Timeout(600)
 final class CoordinatorHeapTest {
   private static final String COORDINATOR = "coordinator-0";
@@ -62,7 +63,7 @@ final class CoordinatorHeapTest {
       cluster.killProcess(COORDINATOR);
       Path snapshot = cluster.snapshotDisk(COORDINATOR);
 
-      for (int mebibytes : new int[] {100, 110, 120, 130, 150, 165, 180, 200}) {
+      for (int mebibytes : new int[] {100, 110, 120, 130, 150, 165, 176, 180, 200}) {
         cluster.restoreDisk(COORDINATOR, snapshot);
         startWithHeap(cluster, mebibytes, "-XX:ActiveProcessorCount=32");
         assertTrue(runQuery(client, 100).isExact());

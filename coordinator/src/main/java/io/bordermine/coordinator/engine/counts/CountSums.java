@@ -23,7 +23,13 @@ import java.util.function.LongConsumer;
  * at once; no other method may overlap with an addition.
  */
 public final class CountSums {
-  private static final int EXPORTED_PART_SIZE = 1 << 20;
+  /**
+   * Encoding takes about 60 bytes for each entry of a part, which no tier's size includes. A part
+   * is therefore a small fraction of its tier.
+   */
+  private static final int PART_COUNT = 64;
+
+  private static final int MIN_PART_SIZE = 1 << 15;
 
   final Totals totals;
   final ExcessTable excesses;
@@ -148,15 +154,17 @@ public final class CountSums {
   /** Returns encoded parts that add up to these sums, and can be decoded in parallel. */
   public List<Reply> encodeParts() {
     List<Reply> parts = new ArrayList<>();
-    parts.add(
-        new CountChanges(
-                SparseVector.fromDense(totals.toArray(totals.getCapacity()), 0),
-                SparseVector.EMPTY,
-                itemExcesses)
-            .encode()
-            .build());
+    int capacity = totals.getCapacity();
+    int partSize = (int) Math.max(MIN_PART_SIZE, (capacity + excesses.countEntries()) / PART_COUNT);
+    for (int start = 0; start < capacity; start += partSize) {
+      SparseVector part = totals.exportRange(start, Math.min(capacity, start + partSize));
+      parts.add(
+          new CountChanges(part, SparseVector.EMPTY, start == 0 ? itemExcesses : Map.of())
+              .encode()
+              .build());
+    }
     excesses.exportParts(
-        EXPORTED_PART_SIZE,
+        partSize,
         part -> parts.add(new CountChanges(SparseVector.EMPTY, part, Map.of()).encode().build()));
     return parts;
   }

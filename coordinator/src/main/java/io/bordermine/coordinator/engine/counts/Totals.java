@@ -6,6 +6,7 @@ import static io.bordermine.protocol.DenseDecrements.MAX_DECREMENT;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.DenseDecrements;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +61,14 @@ final class Totals {
       totals[index] = bases[index] + changes[index];
     }
     return totals;
+  }
+
+  /** Returns the totals from {@code start} to before {@code end} that are not 0. */
+  SparseVector exportRange(int start, int end) {
+    long[] indexes =
+        LongStream.range(start, end).filter(index -> getTotal((int) index) != 0).toArray();
+    return new SparseVector(
+        indexes, LongStream.of(indexes).map(index -> getTotal((int) index)).toArray());
   }
 
   void addVector(SparseVector added, int sign) {
