@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Spreads each public data file over four sites, and compares the results with expected.tsv. */
 @Tag("slow")
+@Tag("large-data")
 final class PublishedDataTest {
   private static final Path DATA_DIRECTORY = Commands.ROOT.resolve("../shared/data");
 

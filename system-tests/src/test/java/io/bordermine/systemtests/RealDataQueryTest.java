@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Published data sets, spread over four sites, give the counts that other miners agree on. */
 @Tag("slow")
+@Tag("large-data")
 final class RealDataQueryTest {
   private static final Path DATA_DIRECTORY = Commands.ROOT.resolve("../shared/data");
 

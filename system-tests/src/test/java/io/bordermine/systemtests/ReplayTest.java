@@ -22,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code replay} and {@code demo} on real processes. */
 @Tag("slow")
+@Tag("large-data")
 class ReplayTest {
   private static final String SHORT_RUN =
       "--sites=3 --baskets=90000 --lowest-support=0.1% --analysts=4 --think-time=0.3 --duration=3";

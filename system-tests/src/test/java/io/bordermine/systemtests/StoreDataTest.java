@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A chain's receipts, loaded by store and date, give the same itemsets as {@code mine}. */
 @Tag("slow")
+@Tag("large-data")
 final class StoreDataTest {
   private static final Path FILE =
       Commands.ROOT.resolve("../shared/data/complete_journey/transactions.csv.gz");

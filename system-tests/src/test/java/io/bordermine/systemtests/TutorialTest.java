@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the shell blocks of the tutorial, and compares standard output with its text blocks. */
 @Tag("slow")
+@Tag("large-data")
 final class TutorialTest {
   @TempDir Path directory;
 

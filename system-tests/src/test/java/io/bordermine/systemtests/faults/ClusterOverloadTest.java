@@ -18,10 +18,12 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Overloads a cluster in several ways while ordinary clients must keep getting right answers. */
+@Tag("large-data")
 final class ClusterOverloadTest {
   private static final String COORDINATOR = "coordinator-0";
   private static final int STALLED_CLIENTS_PER_ENDPOINT = 20;

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
  * processes are killed.
  */
 @Tag("slow")
+@Tag("large-data")
 final class LoadingModelTest {
   private static final int FIRST_SEED = Integer.getInteger("loading.seed", 0);
   private static final int SEED_COUNT = Integer.getInteger("loading.seedCount", 48);
