@@ -16,7 +16,7 @@ Each figure is from a single run unless it says otherwise. The raw reports are i
 
 All these machines have AVX-512.
 
-The full setup runs `replay --scale full --seed 90210` with the [roles for several machines](../../docs/workloads.md#several-machines).
+The full setup runs `replay --scale full --seed 90210` with the [roles for several machines](../../benchmarks/README.md#several-machines).
 Its check covers every write and every cut, and recounts the itemsets of one or two queries a run. It found no violation.
 
 | Run | `replay` options | Differences from the full setup |
@@ -65,8 +65,8 @@ Its check covers every write and every cut, and recounts the itemsets of one or 
 - (b) The next 35 s had 1,166 polls. Runs without a sale have such a step too, from drift, so its cause is not established.
 - (c) Medians of at least three, against Borgelt's Apriori and Eclat on a contended host. Contention may favour `mine`.
 
-T8 uses `replay --analysts 0 --idle 130`, and the baselines are described under [Workloads](../../docs/workloads.md#baselines).
-T11 uses [`PeerBenchmark`](../../docs/counting.md#benchmarks). T12 and T13 use `io.bordermine.benchmarks.IngestionBenchmark
+T8 uses `replay --analysts 0 --idle 130`, and the baselines are described under [Workloads](../../benchmarks/README.md#baselines).
+T11 uses [`PeerBenchmark`](../../benchmarks/README.md#the-counting-kernel). T12 and T13 use `io.bordermine.benchmarks.IngestionBenchmark
 --cluster FILE --supports 0.05%,0.005%`, with `--rate 10` or `--rate 30 --turnovers 1`.
 
 ![Latency and bytes against sites and threshold](data/performance.png)

@@ -2,7 +2,7 @@
 
 10 real sites stood for 600 with 4.6B baskets, at 150 times real time, with TLS and emulated links without loss. Three coordinators had four
 pinned cores and 16 GiB of heap each, on one otherwise idle virtual machine with 32 AMD EPYC cores, which also had their one disk.
-[docs/multiplied-sites.md](../../docs/multiplied-sites.md) describes the benchmark. Only the summaries of these runs were kept.
+[docs/multiplied-sites.md](../../benchmarks/README.md#multiplied-sites) describes the benchmark. Only the summaries of these runs were kept.
 
 **R1 is missed.** The full day on the final code had a p99 of 4.28 s and a maximum of 14.9 s, against 2 s and 5 s.
 

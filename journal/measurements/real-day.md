@@ -3,7 +3,7 @@
 ## Problem
 
 The old workloads measure a cluster whose sites are all up and whose plan stands still. The targets R1 to R12 are about the
-other hours. [docs/workloads.md](../../docs/workloads.md#target-workloads) describes the workloads that measure them.
+other hours. [docs/workloads.md](../../benchmarks/README.md#target-workloads) describes the workloads that measure them.
 
 ## Decisions
 

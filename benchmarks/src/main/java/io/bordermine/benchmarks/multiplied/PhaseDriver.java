@@ -29,7 +29,7 @@ final class PhaseDriver implements Callable<Integer> {
   @Parameters(
       index = "1..*",
       paramLabel = "PHASE",
-      description = "See docs/multiplied-sites.md. Without one, only load and settle.")
+      description = "See benchmarks/README.md. Without one, only load and settle.")
   private List<String> phaseTexts = new ArrayList<>();
 
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")

@@ -1,5 +1,5 @@
 /**
  * Presents a few real sites to real coordinators as hundreds or thousands; see
- * docs/multiplied-sites.md.
+ * benchmarks/README.md.
  */
 package io.bordermine.benchmarks.multiplied;
