@@ -1,7 +1,6 @@
 package io.bordermine.benchmarks;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordedFrame;
 import jdk.jfr.consumer.RecordingFile;
@@ -22,12 +19,10 @@ import jdk.jfr.consumer.RecordingFile;
 /**
  * Prints the {@code jdk.CPUTimeSample} events of a JFR recording by phase and thread pool.
  *
- * <p>Arguments: {@code RECORDING PHASE_LOG [METHOD_COUNT]}. The log has lines like those of {@code
- * replay}, {@code [2027-01-08T16:00:00Z, ...] phase: NAME}. The phase {@code none} is omitted.
+ * <p>Arguments: {@code RECORDING PHASE_LOG [METHOD_COUNT]}. See {@link PhaseLog}. The phase {@code none} is omitted.
  * Phases named {@code WHOLE/PART} are also added up.
  */
 public final class ProfileSummary {
-  private static final Pattern PHASE_LINE = Pattern.compile("\\[([^,\\]]+).*] phase: (.*)");
   private static final double MIN_CORES = 0.05;
   private static final int SELF_METHOD_COUNT = 10;
 
@@ -50,21 +45,18 @@ public final class ProfileSummary {
     NavigableMap<Instant, List<ProfileSummary>> summaries = new TreeMap<>();
     Map<ProfileSummary, String> names = new LinkedHashMap<>();
     Map<String, ProfileSummary> wholePhases = new HashMap<>();
-    for (String line : Files.readAllLines(Path.of(arguments[1]))) {
-      Matcher match = PHASE_LINE.matcher(line);
-      if (match.matches()) {
-        ProfileSummary summary = new ProfileSummary();
-        List<ProfileSummary> targets = new ArrayList<>(List.of(summary));
-        int separatorIndex = match.group(2).indexOf('/');
-        if (separatorIndex >= 0) {
-          String wholeName = match.group(2).substring(0, separatorIndex);
-          targets.add(wholePhases.computeIfAbsent(wholeName, _ -> new ProfileSummary()));
-          names.put(targets.getLast(), wholeName + ", all parts");
-        }
-        summaries.put(Instant.parse(match.group(1)), targets);
-        names.put(summary, match.group(2));
+    PhaseLog.readPhases(Path.of(arguments[1])).forEach((start, name) -> {
+      ProfileSummary summary = new ProfileSummary();
+      List<ProfileSummary> targets = new ArrayList<>(List.of(summary));
+      int separatorIndex = name.indexOf('/');
+      if (separatorIndex >= 0) {
+        String wholeName = name.substring(0, separatorIndex);
+        targets.add(wholePhases.computeIfAbsent(wholeName, _ -> new ProfileSummary()));
+        names.put(targets.getLast(), wholeName + ", all parts");
       }
-    }
+      summaries.put(start, targets);
+      names.put(summary, name);
+    });
     try (var recording = new RecordingFile(Path.of(arguments[0]))) {
       while (recording.hasMoreEvents()) {
         RecordedEvent event = recording.readEvent();
