@@ -19,8 +19,8 @@ import jdk.jfr.consumer.RecordingFile;
 /**
  * Prints the {@code jdk.CPUTimeSample} events of a JFR recording by phase and thread pool.
  *
- * <p>Arguments: {@code RECORDING PHASE_LOG [METHOD_COUNT]}. See {@link PhaseLog}. The phase {@code none} is omitted.
- * Phases named {@code WHOLE/PART} are also added up.
+ * <p>Arguments: {@code RECORDING PHASE_LOG [METHOD_COUNT]}. See {@link PhaseLog}. The phase {@code
+ * none} is omitted. Phases named {@code WHOLE/PART} are also added up.
  */
 public final class ProfileSummary {
   private static final double MIN_CORES = 0.05;
@@ -45,18 +45,19 @@ public final class ProfileSummary {
     NavigableMap<Instant, List<ProfileSummary>> summaries = new TreeMap<>();
     Map<ProfileSummary, String> names = new LinkedHashMap<>();
     Map<String, ProfileSummary> wholePhases = new HashMap<>();
-    PhaseLog.readPhases(Path.of(arguments[1])).forEach((start, name) -> {
-      ProfileSummary summary = new ProfileSummary();
-      List<ProfileSummary> targets = new ArrayList<>(List.of(summary));
-      int separatorIndex = name.indexOf('/');
-      if (separatorIndex >= 0) {
-        String wholeName = name.substring(0, separatorIndex);
-        targets.add(wholePhases.computeIfAbsent(wholeName, _ -> new ProfileSummary()));
-        names.put(targets.getLast(), wholeName + ", all parts");
-      }
-      summaries.put(start, targets);
-      names.put(summary, name);
-    });
+    PhaseLog.readPhases(Path.of(arguments[1]))
+        .forEach((start, name) -> {
+          ProfileSummary summary = new ProfileSummary();
+          List<ProfileSummary> targets = new ArrayList<>(List.of(summary));
+          int separatorIndex = name.indexOf('/');
+          if (separatorIndex >= 0) {
+            String wholeName = name.substring(0, separatorIndex);
+            targets.add(wholePhases.computeIfAbsent(wholeName, _ -> new ProfileSummary()));
+            names.put(targets.getLast(), wholeName + ", all parts");
+          }
+          summaries.put(start, targets);
+          names.put(summary, name);
+        });
     try (var recording = new RecordingFile(Path.of(arguments[0]))) {
       while (recording.hasMoreEvents()) {
         RecordedEvent event = recording.readEvent();

@@ -37,8 +37,10 @@ final class HostUsage {
   }
 
   Rates computeRates(double start, double end) {
-    double[] first = Objects.requireNonNullElse(samples.floorEntry(start), samples.firstEntry()).getValue();
-    double[] last = Objects.requireNonNullElse(samples.ceilingEntry(end), samples.lastEntry()).getValue();
+    double[] first =
+        Objects.requireNonNullElse(samples.floorEntry(start), samples.firstEntry()).getValue();
+    double[] last =
+        Objects.requireNonNullElse(samples.ceilingEntry(end), samples.lastEntry()).getValue();
     double[] change =
         IntStream.range(0, COLUMN_COUNT).mapToDouble(index -> last[index] - first[index]).toArray();
     double seconds = change[0];

@@ -22,7 +22,9 @@ final class Table {
   }
 
   static String formatCell(Object cell) {
-    return cell instanceof Double value ? String.format(Locale.ROOT, "%.2f", value) : cell.toString();
+    return cell instanceof Double value
+        ? String.format(Locale.ROOT, "%.2f", value)
+        : cell.toString();
   }
 
   static String formatPercent(double share) {

@@ -1,11 +1,11 @@
 package io.bordermine.benchmarks.waits;
 
 import static io.bordermine.benchmarks.waits.Table.computeMean;
-import static io.bordermine.workload.replay.Distribution.summarizeValues;
 import static io.bordermine.benchmarks.waits.Table.formatCell;
 import static io.bordermine.benchmarks.waits.Table.formatPercent;
 import static io.bordermine.benchmarks.waits.Table.printHeader;
 import static io.bordermine.benchmarks.waits.Table.printRow;
+import static io.bordermine.workload.replay.Distribution.summarizeValues;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -117,26 +117,34 @@ public final class WaitReport {
 
   private void printQueries(String groupName, Function<QueryPhase, String> getGroup) {
     printHeader(
-        "Queries at the leader by " + groupName + ": seconds until half; 90%; all of the sites; the answer",
-        groupName, "wait for", "queries", "median", "mean of the slowest 1%", "with a lagging site");
+        "Queries at the leader by "
+            + groupName
+            + ": seconds until half; 90%; all of the sites; the answer",
+        groupName,
+        "wait for",
+        "queries",
+        "median",
+        "mean of the slowest 1%",
+        "with a lagging site");
     trace.queryPhases.stream()
         .sorted(comparingDouble(QueryPhase::start))
         .collect(groupingBy(getGroup, LinkedHashMap::new, toList()))
         .forEach((group, members) ->
-            groupSorted(members.stream(), QueryPhase::name).forEach((name, queries) -> {
-              List<QueryPhase> slowest =
-                  queries.stream()
-                      .sorted(comparingDouble(QueryPhase::answer).reversed())
-                      .limit(Math.ceilDiv(queries.size(), 100))
-                      .toList();
-              printRow(
-                  group,
-                  name,
-                  queries.size(),
-                  formatTimes(time -> summarizeValues(queries, time).p50()),
-                  formatTimes(time -> computeMean(slowest, time)),
-                  formatPercent(computeMean(queries, query -> query.lags() ? 1 : 0)));
-            }));
+            groupSorted(members.stream(), QueryPhase::name)
+                .forEach((name, queries) -> {
+                  List<QueryPhase> slowest =
+                      queries.stream()
+                          .sorted(comparingDouble(QueryPhase::answer).reversed())
+                          .limit(Math.ceilDiv(queries.size(), 100))
+                          .toList();
+                  printRow(
+                      group,
+                      name,
+                      queries.size(),
+                      formatTimes(time -> summarizeValues(queries, time).p50()),
+                      formatTimes(time -> computeMean(slowest, time)),
+                      formatPercent(computeMean(queries, query -> query.lags() ? 1 : 0)));
+                }));
   }
 
   private static String formatTimes(Function<ToDoubleFunction<QueryPhase>, Double> summarize) {
@@ -155,11 +163,18 @@ public final class WaitReport {
   private void printLastSites() {
     printHeader(
         "The last site of each query that waited over 1 s for counts",
-        "phase", "tier", "link", "longest stage of its reply", "queries");
+        "phase",
+        "tier",
+        "link",
+        "longest stage of its reply",
+        "queries");
     Map<String, List<Reply>> repliesBySite =
-        groupSorted(trace.listReceivedReplies().stream().filter(reply -> reply.applied > 0), reply -> reply.site);
+        groupSorted(
+            trace.listReceivedReplies().stream().filter(reply -> reply.applied > 0),
+            reply -> reply.site);
     groupSorted(
-            trace.queryPhases.stream().filter(query -> query.name().equals("counts") && query.all() > LATE_SECONDS),
+            trace.queryPhases.stream()
+                .filter(query -> query.name().equals("counts") && query.all() > LATE_SECONDS),
             query ->
                 String.join(
                     " | ",
@@ -173,24 +188,36 @@ public final class WaitReport {
   /** Names the longest stage of the reply that overlaps the query's wait most. */
   private static String explainWait(QueryPhase query, List<Reply> replies) {
     ToDoubleFunction<Reply> getOverlap =
-        reply -> Math.min(reply.getEnd(), query.start() + query.all()) - Math.max(reply.getStart(), query.start());
+        reply ->
+            Math.min(reply.getEnd(), query.start() + query.all())
+                - Math.max(reply.getStart(), query.start());
     return replies.stream()
         .filter(reply -> classifyTier(reply.planSize).equals(classifyTier(query.planSize())))
         .filter(reply -> getOverlap.applyAsDouble(reply) > query.all() / 4)
         .max(comparingDouble(getOverlap))
-        .map(reply -> (reply.isStep ? "step: " : "refresh: ") + ReplyStage.findLongestStage(reply).getLabel())
+        .map(reply ->
+            (reply.isStep ? "step: " : "refresh: ") + ReplyStage.findLongestStage(reply).getLabel())
         .orElse("none in progress");
   }
 
   private void printRefreshes() {
     printHeader(
         "Refreshes, with mean seconds for " + STAGES,
-        "tier", "link", "replies", "KB: median; p99", "median", "p90", "p99", "fastest 90%", "slowest 10%");
+        "tier",
+        "link",
+        "replies",
+        "KB: median; p99",
+        "median",
+        "p90",
+        "p99",
+        "fastest 90%",
+        "slowest 10%");
     groupSorted(
             trace.listReceivedReplies().stream().filter(Reply::isRefresh),
             reply -> classifyTier(reply.planSize) + " | " + getLink(reply.site))
         .forEach((group, members) -> {
-          List<Reply> replies = members.stream().sorted(comparingDouble(Reply::getDuration)).toList();
+          List<Reply> replies =
+              members.stream().sorted(comparingDouble(Reply::getDuration)).toList();
           int fastCount = replies.size() * 9 / 10;
           printRow(
               group,
@@ -209,9 +236,23 @@ public final class WaitReport {
 
   private void printSteps() {
     printHeader(
-        "Requests to a tenth of the sites or more that took over 2 s, with mean seconds for " + STAGES,
-        "second", "phase", "task", "plan", "sites", "half", "90%", "last", "first 90%", "last site", "its stages");
-    trace.listReceivedReplies().stream().collect(groupingBy(reply -> reply.requestId)).values().stream()
+        "Requests to a tenth of the sites or more that took over 2 s, with mean seconds for "
+            + STAGES,
+        "second",
+        "phase",
+        "task",
+        "plan",
+        "sites",
+        "half",
+        "90%",
+        "last",
+        "first 90%",
+        "last site",
+        "its stages");
+    trace.listReceivedReplies().stream()
+        .collect(groupingBy(reply -> reply.requestId))
+        .values()
+        .stream()
         .filter(replies -> replies.size() > Math.max(1, linksBySite.size() / 10))
         .map(replies -> replies.stream().sorted(comparingDouble(Reply::getDuration)).toList())
         .filter(replies -> replies.getLast().getDuration() > MIN_STEP_SECONDS)
@@ -238,16 +279,29 @@ public final class WaitReport {
   private void printHosts() {
     printHeader(
         "Machines: the mean and, for several, the highest",
-        "phase", "machines", "computing", "I/O wait", "steal", "disk busy", "MB/s written", "received", "sent");
+        "phase",
+        "machines",
+        "computing",
+        "I/O wait",
+        "steal",
+        "disk busy",
+        "MB/s written",
+        "received",
+        "sent");
     for (Map.Entry<Double, String> phase : phases.entrySet()) {
       Double end = phases.higherKey(phase.getKey());
       if (end != null) {
-        groupSorted(usageByHost.keySet().stream(), host -> coordinatorsByHost.getOrDefault(host, "others"))
+        groupSorted(
+                usageByHost.keySet().stream(),
+                host -> coordinatorsByHost.getOrDefault(host, "others"))
             .forEach((group, hosts) ->
                 printRates(
                     phase.getValue(),
                     group,
-                    hosts.stream().map(usageByHost::get).map(usage -> usage.computeRates(phase.getKey(), end)).toList()));
+                    hosts.stream()
+                        .map(usageByHost::get)
+                        .map(usage -> usage.computeRates(phase.getKey(), end))
+                        .toList()));
       }
     }
   }

@@ -347,7 +347,7 @@ public final class Call {
     event.requestId = request.getId();
     event.site = pending.site.getName();
     event.attemptCount = pending.attemptCount;
-    event.elapsedNanos = lastProgressNanos - startNanos;
+    event.elapsedNanos = dispatcher.isDue(this) ? lastProgressNanos - startNanos : 0;
     event.commit();
   }
 

@@ -45,6 +45,10 @@ public final class RequestDispatcher {
     dueCalls.add(call);
   }
 
+  boolean isDue(Call call) {
+    return dueCalls.contains(call);
+  }
+
   void unregister(long requestId) {
     dueCalls.remove(calls.remove(requestId));
   }
