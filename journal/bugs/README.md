@@ -212,8 +212,8 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S28 | [A former leader kept the `minDisclosedCount` of its last term](security/s28-former-leader-old-value.md) | Fixed | `OutdatedBundleTest.formerLeaderAppliesALaterRaiseToItsRetainedResult` |
 | S180 | [One site group with a tag isolated three baskets](security/s180-site-group-with-a-tag.md) | Fixed | `ScopeIsolationTest.oneSiteGroupWithATagIsolatesNoSmallCells` |
 | S181, S182 | [Groups and errors named the tag of one basket, and a support exceeded 1](security/s181-s183-rare-tag-values.md) | Fixed | `TagsTest.analystSeesASmallGroupOnlyWithItsNeighbor`, `supportOfAMaskedGroupIsAtMostOne` |
-| S183 | [Refusals reveal a rare tag value](security/s181-s183-rare-tag-values.md) | Open | Expected to fail: `TagsTest.knownBugRefusalsRevealNoTagOfOneBasket` |
-| S184 | [An item group reveals the basket of a rare item](security/s184-item-group-with-a-rare-item.md) | Open | Expected to fail: `TagsTest.knownBugItemGroupRevealsNoBasketOfARareItem` |
+| S183 | [Refusals reveal a rare tag value](security/s181-s183-rare-tag-values.md) | Fixed | `ScopeIsolationTest.noOutcomeDependsOnTheValueOfASmallCell`, `TagsTest.refusalsRevealNoTagOfOneBasket` |
+| S184 | [An item group reveals the basket of a rare item](security/s184-item-group-with-a-rare-item.md) | Fixed | `TagsTest.itemGroupRevealsNoBasket` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |

@@ -24,6 +24,5 @@ without the group is the baskets that have only the group's items of it.
 |---|---|
 | Each value of a group must be in 5 baskets | Choose a p that 4 of those baskets have |
 | Count it as a known difference of exact answers | Those need two itemsets that nearly coincide. This works for any basket with a rare item. |
-| Analysts get one value for each group, and no `level` (chosen) | Every count is then that of an itemset with one value of a level, and is masked as usual |
-
-The price is that an analyst token cannot ask for a brand against categories. An administrator can ask, or can put that grouping into the catalog as a level.
+| Analysts get one value for each group, and no `level` | Built first, in the belief that every count is then that of an itemset at a level. The other items stay items, so it [leaked](../bugs/security/s184-item-group-with-a-rare-item.md). |
+| Only unmasked tokens get item groups (chosen) | An analyst needs the role `trusted`, or a catalog level with that grouping |

@@ -73,7 +73,7 @@ components, and a scope must select both or neither. So g is constant on each co
 tag, two tags and a tag on two days. Ties do not suffice for a site group, which is [refused on dates with a small cell](../bugs/security/s180-site-group-with-a-tag.md).
 
 What remains, like the differences between itemsets: two *different* tags that agree on all but a few baskets. Closing that would need every pair of tags from each site and date.
-[Refusals reveal a rare value](../bugs/security/s181-s183-rare-tag-values.md), and [an item group the basket of a rare item](../bugs/security/s184-item-group-with-a-rare-item.md).
+The ties first [revealed rare values](../bugs/security/s181-s183-rare-tag-values.md), so a date's small cells are now one nameless cell.
 
 ## Measurements
 

@@ -1,6 +1,9 @@
 package io.bordermine.server;
 
-/** The token that an endpoint requires. An administrator token satisfies every level. */
+/**
+ * The token that an endpoint requires. An administrator token satisfies every level, and a trusted
+ * token those that an analyst token does.
+ */
 public enum Access {
   PUBLIC,
   /** A monitoring or analyst token. */

@@ -151,7 +151,7 @@ final class RequestGuard {
 
   private static void checkPermission(
       Request request, Access access, Token token, Map<String, String> pathParameters) {
-    Token.Role role = token.role();
+    Token.Role role = token.role() == Token.Role.TRUSTED ? Token.Role.ANALYST : token.role();
     boolean permitted =
         switch (access) {
           case PUBLIC -> true;

@@ -1,11 +1,9 @@
 package io.bordermine.systemtests;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -66,6 +64,7 @@ final class TagsTest {
   private final TaggedReceipts receipts = new TaggedReceipts();
   private final Path directory;
   private final Path file;
+  @AutoClose private final BordermineClient trusted;
   @AutoClose private final ClusterFixture cluster;
   @AutoClose private final BordermineClient administrator;
   @AutoClose private final BordermineClient analyst;
@@ -75,6 +74,10 @@ final class TagsTest {
     cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
     administrator = SecurityTest.createAdministratorClient(directory);
     analyst = SecurityTest.createClient(directory, "analyst");
+    Commands.runBordermine(
+            "cluster", "issue-token", "--deployment-dir", directory, "trusted", "--role", "trusted")
+        .assertSuccess();
+    trusted = SecurityTest.createClient(directory, "trusted");
     file = receipts.writeCsv(directory.resolve("receipts.csv"));
     runCommand("ingest|" + file + "|" + INPUT_OPTIONS).assertSuccess();
     administrator.callCoordinator(
@@ -309,7 +312,7 @@ final class TagsTest {
             .matches("(?s)group .*mon .*sun .*total .*"));
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
-        "no basket with the tag 'till'",
+        "no date with 5 baskets with the tag 'till'",
         () -> countItemsets(analyst, "'groupBy': 'tag:till'"));
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
@@ -334,7 +337,7 @@ final class TagsTest {
     Map<String, String> names = Map.of("item1", "acme", "item2", "acme");
     assertEquals(
         receipts.mapItems(item -> names.getOrDefault(item, item)).mineSales(LOYAL, 20),
-        collectCounts(runQuery(analyst, scope)));
+        collectCounts(runQuery(trusted, scope)));
     assertEquals(
         receipts
             .mapItems(item -> item.equals("item0") ? "tea" : names.get(item))
@@ -349,36 +352,36 @@ final class TagsTest {
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
         "counts as the item group 'acme'",
-        () -> countItemsets(analyst, "'scope': {" + scope + "}"));
+        () -> countItemsets(trusted, "'scope': {" + scope + "}"));
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
         "no such value",
-        () -> runQuery(analyst, scope.replace("103", "104")));
+        () -> runQuery(trusted, scope.replace("103", "104")));
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
         "the name of an item",
-        () -> runQuery(analyst, scope.replace("acme", "item0")));
+        () -> runQuery(trusted, scope.replace("acme", "item0")));
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
         "is in the item groups",
         () ->
             runQuery(
-                analyst,
+                trusted,
                 scope.replace(
                     "{'acme'", "{'b': {'level': 'category', 'values': ['tea']}, 'acme'")));
-    for (String refused :
-        List.of(levelScope, "'itemGroups': {'acme': {'level': 'maker', 'values': ['7', '103']}}")) {
+    for (String refused : List.of(scope, levelScope)) {
       assertRefused(
-          ErrorCode.PERMISSION_DENIED, "one value each", () -> runQuery(analyst, refused));
-      String resultId = runQuery(administrator, refused).resultId();
+          ErrorCode.PERMISSION_DENIED,
+          "use level, or a token of the role trusted",
+          () -> runQuery(analyst, refused));
+      String resultId = runQuery(trusted, refused).resultId();
       assertRefused(
           ErrorCode.PERMISSION_DENIED,
           "isolate",
           () ->
               analyst.callCoordinator(
                   ApiRequest.createGet("/v1/results/" + resultId, Map.of("limit", 1))));
-      assertTrue(
-          administrator.saveResult("groups", resultId, true, Map.of()).has("administratorOnly"));
+      assertTrue(trusted.saveResult("groups", resultId, true, Map.of()).has("administratorOnly"));
     }
   }
 
@@ -473,9 +476,10 @@ final class TagsTest {
           Set.of("sun", "mon"), assertGroups(analyst, "weekday", "'scope': {}", _ -> true));
       assertEquals(Set.of(), assertGroups(administrator, "day", "'scope': {}", _ -> true));
       assertEquals(Set.of(), assertGroups(administrator, "tag:hour", "'scope': {}", _ -> true));
-      // The group of hour 3 is omitted, and one other group hides its counts.
+      // The group of hour 3 is omitted. Its date lacks the other hours, so any could have the
+      // basket.
       assertEquals(
-          1, assertGroups(analyst, "tag:hour", "'scope': {}", other -> other.hour() != 3).size());
+          4, assertGroups(analyst, "tag:hour", "'scope': {}", other -> other.hour() != 3).size());
     } finally {
       receipts.sales.removeLast();
       expireDate(sale.date());
@@ -505,10 +509,12 @@ final class TagsTest {
 
   @Test
   void onlyAnAdministratorsErrorListsTheValuesOfATag() {
-    String message = "the chain has no basket whose tag 'hour' is '4'";
-    assertEquals(message, getHourError(analyst, 4).getMessage());
     assertEquals(
-        message + "; its values are [10, 7, 8, 9]", getHourError(administrator, 4).getMessage());
+        "the chain has no date with 5 baskets whose tag 'hour' is '4'",
+        getHourError(analyst, 4).getMessage());
+    assertEquals(
+        "the chain has no basket whose tag 'hour' is '4'; its values are [10, 7, 8, 9]",
+        getHourError(administrator, 4).getMessage());
   }
 
   @Test
@@ -527,34 +533,120 @@ final class TagsTest {
         });
   }
 
+  /** Returns the error or the basket count, with a placeholder for {@code hour}. */
+  private String describeOutcome(String otherHours, int hour) {
+    try {
+      return "baskets: "
+          + runQuery(analyst, "'tags': {'hour': [%s'%d']}".formatted(otherHours, hour))
+              .basketCount();
+    } catch (BordermineException e) {
+      return e.getCode() + ": " + String.valueOf(e.getMessage()).replace("'" + hour + "'", "HOUR");
+    }
+  }
+
   @Test
-  void knownBugRefusalsRevealNoTagOfOneBasket() {
+  void refusalsRevealNoTagOfOneBasket() {
     runWithSingleBasket(
         "refusals",
         List.of("item2"),
         () -> {
-          ErrorCode absentCode = getHourError(analyst, 4).getCode();
-          ErrorCode rareCode = getHourError(analyst, 3).getCode();
-          expectFailure("S183", () -> assertEquals(absentCode, rareCode));
+          for (String others : List.of("", "'7', ", "'10', ", "'5', ", "'7', '8', '9', '10', ")) {
+            assertEquals(describeOutcome(others, 4), describeOutcome(others, 3));
+          }
+          String allHours =
+              IntStream.range(1, 24)
+                  .mapToObj(hour -> "'" + hour + "', ")
+                  .collect(Collectors.joining());
+          assertEquals("baskets: " + (receipts.sales.size() + 1), describeOutcome(allHours, 0));
         });
   }
 
   @Test
-  void knownBugItemGroupRevealsNoBasketOfARareItem() throws Exception {
+  void basketCountsRevealNoTagOfOneBasket() {
+    // South makes both values large on the date, on which north has one basket.
+    LocalDate date = TaggedReceipts.FIRST_DATE.plusDays(21);
+    administrator.insertBatch(
+        "south",
+        "sizes",
+        date,
+        RequestBody.ofReceipts(
+            IntStream.range(0, 20)
+                .mapToObj(id ->
+                    new Receipt(
+                        null, List.of("item2"), Map.of("segment", id < 10 ? "loyal" : "new")))
+                .toList()));
+    try {
+      runWithSingleBasket(
+          "sizes",
+          List.of("item2"),
+          () -> {
+            JsonNode reply =
+                countItemsets(analyst, "'groupBy': 'day', 'scope': {'tags': {'segment': ['new']}}");
+            assertEquals(
+                new CountInterval(0, reply.path("basketCount").asLong()),
+                parseCount(reply.at("/siteBasketCountBounds/north")));
+            assertEquals(0, reply.at("/siteBasketCounts/north").asLong(-1));
+            assertEquals(
+                reply.at("/itemsets/0/siteCounts/south"), reply.at("/itemsets/0/siteCounts/north"));
+            assertEquals(0, reply.at("/groups/21/basketCountBounds/lowerBound").asLong(-1));
+            assertEquals(
+                reply.at("/groups/20/basketCountBounds"), reply.at("/groups/21/basketCountBounds"));
+          });
+    } finally {
+      administrator.getLoader("south").expirePartitions(Map.of("fromDate", date, "toDate", date));
+    }
+  }
+
+  /** The group is a rare item with a common one, or two common items that share one basket. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rare", "item4"})
+  void itemGroupRevealsNoBasket(String member) throws Exception {
     Path catalog =
-        Files.writeString(directory.resolve("rare.csv"), "code,maker\nitem2,103\nrare,103\n");
+        Files.writeString(
+            directory.resolve("rare.csv"), "code,maker\nitem2,103\n" + member + ",103\n");
     runCommand("catalog|" + catalog).assertSuccess();
     runWithSingleBasket(
-        "rare",
-        List.of("rare", "item3"),
+        member,
+        List.of(member, "item3"),
         () -> {
           String scope = "'itemGroups': {'acme': {'level': 'maker', 'values': ['103']}}";
-          long groupCount =
-              requireNonNull(collectCounts(runQuery(analyst, scope)).get(Set.of("acme", "item3")));
-          long itemCount =
-              requireNonNull(collectCounts(runQuery(analyst, "")).get(Set.of("item2", "item3")));
-          expectFailure("S184", () -> assertNotEquals(1, groupCount - itemCount));
+          assertRefused(ErrorCode.PERMISSION_DENIED, "itemGroups", () -> runQuery(analyst, scope));
+          assertRefused(
+              ErrorCode.PERMISSION_DENIED,
+              "itemGroups",
+              () -> countItemsets(analyst, "'scope': {" + scope + "}"));
         });
+  }
+
+  @Test
+  void trustedTokenSeesSmallCountsButChangesNothing() {
+    runWithSingleBasket(
+        "trusted",
+        List.of("item2", "item3"),
+        () ->
+            assertEquals(
+                1,
+                countItemsets(trusted, "'scope': {'tags': {'hour': ['3']}}")
+                    .at("/itemsets/0/count")
+                    .asLong()));
+    assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        "requires administrator access",
+        () ->
+            trusted.callCoordinator(
+                new ApiRequest(
+                    "PUT",
+                    "/v1/site-groups/other",
+                    RequestBody.ofJson(Map.of("sites", List.of("south"))))));
+    assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        "requires ingestion access",
+        () ->
+            trusted.insertBatch(
+                "north",
+                "denied",
+                TaggedReceipts.FIRST_DATE,
+                RequestBody.ofText("a".getBytes(UTF_8))));
   }
 
   @Test
@@ -627,13 +719,17 @@ final class TagsTest {
           () -> runQuery(analyst, LOYAL_SCOPE));
       assertRefused(
           ErrorCode.PERMISSION_DENIED,
-          date + "; select more values, or other dates",
+          date + "; select other dates, or only the most common values",
           () -> countItemsets(analyst, "'scope': {" + LOYAL_SCOPE + "}"));
       assertTrue(
           administrator
               .saveResult("small", runQuery(administrator, LOYAL_SCOPE).resultId(), false, Map.of())
               .has("administratorOnly"));
-      assertTrue(runQuery(analyst, "'tags': {'segment': ['loyal', 'new']}").isExact());
+      // Permitting it would show that the small value is this one.
+      assertRefused(
+          ErrorCode.PERMISSION_DENIED,
+          date.toString(),
+          () -> runQuery(analyst, "'tags': {'segment': ['loyal', 'new']}"));
       String earlierScope = LOYAL_SCOPE + ", 'toDate': '" + date.minusDays(1) + "'";
       assertQuery(analyst, earlierScope, LOYAL);
       // The small cell is outside the site group.

@@ -78,7 +78,10 @@ final class FileScope {
         });
     if (grouping.unit() == Grouping.Unit.TAG) {
       TagRules.checkStored(
-          Map.of(grouping.tagName(), Set.of()), foundTags, "the input", /* listsValues= */ true);
+          Map.of(grouping.tagName(), Set.of()),
+          foundTags,
+          "the input has no basket",
+          /* listsValues= */ true);
     }
     return counter;
   }
@@ -115,7 +118,7 @@ final class FileScope {
           foundSites.contains(site), "--sites names '" + site + "', which the input lacks");
     }
     TagRules.checkStored(
-        baskets.predicate().tags(), foundTags, "the input", /* listsValues= */ true);
+        baskets.predicate().tags(), foundTags, "the input has no basket", /* listsValues= */ true);
     if (untaggedCount > 0) {
       System.err.println(untaggedCount + " baskets lack a tag of the scope");
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
+import io.bordermine.coordinator.api.disclosure.GroupRestrictions;
 import io.bordermine.coordinator.api.disclosure.ScopeIsolation;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -31,7 +32,10 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks by linear algebra that the permitted scopes of small random chains isolate nothing. */
 class ScopeIsolationTest {
@@ -58,6 +62,8 @@ class ScopeIsolationTest {
             1,
             List.of(Map.of("a", first), Map.of("a", first, "b", List.of("0", "1", "0", "1")))));
     assertNoIsolation(sizes -> listPermittedTagScopes(sizes, 2, List.of(Map.of("a", first))));
+    assertNoIsolation(sizes ->
+        listPermittedTagScopes(sizes, 2, List.of(Map.of("hour", List.of("0", "1", "1", "2")))));
     assertNoIsolation(sizes ->
         listPermittedTagScopes(sizes, 2, List.of(Map.of("a", List.of("0", "1", "1", "2")))));
   }
@@ -106,6 +112,78 @@ class ScopeIsolationTest {
     assertEquals(List.of(1L), LongStream.of(1, 2, 3).filter(permitsDays).boxed().toList());
   }
 
+  /** Regression test of S183: moves the baskets of a small cell to a value that its date lacks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "hour"})
+  void noOutcomeDependsOnTheValueOfASmallCell(String name) {
+    var random = new SplittableRandom(1);
+    int permittedCount = 0;
+    for (int chain = 0; chain < 300; chain++) {
+      long[] sizes =
+          random
+              .ints(SITE_COUNT * DAY_COUNT, 0, DAY_SIZES.length)
+              .mapToLong(index -> DAY_SIZES[index])
+              .toArray();
+      // The last cell of each site is on the second day, and together they are small.
+      IntStream.range(0, SITE_COUNT).forEach(site -> sizes[site * DAY_COUNT + 3] = 0);
+      sizes[3] = random.nextLong(1, MIN_COUNT);
+      List<String> expected = listOutcomes(sizes, name, "3");
+      assertEquals(expected, listOutcomes(sizes, name, "4"), Arrays.toString(sizes));
+      assertEquals(expected, listOutcomes(sizes, name, "0"), Arrays.toString(sizes));
+      permittedCount +=
+          (int) expected.stream().filter(outcome -> outcome.startsWith("baskets")).count();
+    }
+    assertTrue(permittedCount > 1000, "permitted scopes: " + permittedCount);
+  }
+
+  /** Returns the error or the basket count of each set of days and values, then the groups. */
+  private static List<String> listOutcomes(long[] sizes, String name, String smallValue) {
+    List<String> values = List.of("0", "1", "1", smallValue);
+    Map<String, SiteWindow> windows = createTagWindows(sizes, 2, Map.of(name, values));
+    List<String> outcomes = new ArrayList<>();
+    for (long days = 1; days < 4; days++) {
+      BasketPredicate dates = selectWeekdays(days);
+      // The last bit stands for the hours from 5 on.
+      for (int bits = 1; bits < 1 << 6; bits++) {
+        int mask = bits;
+        List<String> selected =
+            IntStream.range(0, 24)
+                .filter(value -> (mask >> Math.min(value, 5) & 1) == 1)
+                .mapToObj(Integer::toString)
+                .toList();
+        var isolation =
+            new ScopeIsolation(
+                new QueryEngine.Scope(
+                    Set.of(), new PlanScope(dates.withTags(Map.of(name, selected)), null)),
+                windows,
+                MIN_COUNT);
+        try {
+          isolation.checkScope();
+          outcomes.add("baskets: " + isolation.countBaskets());
+        } catch (BordermineException e) {
+          outcomes.add(e.toString());
+        }
+      }
+      var grouped =
+          new ScopeIsolation(
+              new QueryEngine.Scope(Set.of(), new PlanScope(dates, null)),
+              Grouping.parse("groupBy", "tag:" + name),
+              windows,
+              MIN_COUNT);
+      if (isPermitted(grouped)) {
+        List<String> keys =
+            listKeys(
+                sizes, cell -> dates.includesDay(cell % 2), cell -> values.get(cell % DAY_COUNT));
+        GroupRestrictions groups = grouped.restrictGroups(keys);
+        keys.stream()
+            .sorted()
+            .filter(key -> !groups.omittedKeys().contains(key))
+            .forEach(key -> outcomes.add(key + " is pooled: " + groups.pooledKeys().contains(key)));
+      }
+    }
+    return outcomes;
+  }
+
   @Test
   void smallCellsAtSomeSitesRefuseNoTag() {
     long[] sizes = {9, 9, 1, 0, 1, 1, 1, 9, 2, 9, 1, 9};
@@ -147,21 +225,31 @@ class ScopeIsolationTest {
         }
       }
       Map<String, List<String>> firstLayout = layouts.getFirst();
+      String groupedTag = firstLayout.keySet().iterator().next();
       var groupScope = new QueryEngine.Scope(groupSites, new PlanScope(dates, null));
       permitted.addAll(
           listShownGroups(
               groupScope,
-              "tag:a",
+              "tag:" + groupedTag,
               createTagWindows(sizes, dayCount, firstLayout),
               sizes,
               hasDate.and(inGroup),
-              cell -> requireNonNull(firstLayout.get("a")).get(cell % DAY_COUNT)));
+              cell -> requireNonNull(firstLayout.get(groupedTag)).get(cell % DAY_COUNT)));
       for (Map<String, List<String>> layout : layouts) {
         for (long cells = 1; cells < 1 << DAY_COUNT; cells++) {
           BitSet selected = BitSet.valueOf(new long[] {cells});
           Map<String, List<String>> tags = new TreeMap<>();
           layout.forEach(
               (name, values) -> tags.put(name, selected.stream().mapToObj(values::get).toList()));
+          // With the hours that no cell has, a scope can select all small cells of a date.
+          if (cells % 2 == 1) {
+            tags.computeIfPresent(
+                "hour",
+                (_, hours) ->
+                    Stream.concat(
+                            hours.stream(), IntStream.range(3, 24).mapToObj(Integer::toString))
+                        .toList());
+          }
           if (tags.values().stream().noneMatch(values -> values.contains(""))
               && isPermitted(
                   new QueryEngine.Scope(groupSites, new PlanScope(dates.withTags(tags), null)),
@@ -198,7 +286,7 @@ class ScopeIsolationTest {
     if (!isPermitted(isolation)) {
       return List.of();
     }
-    Set<String> pooled = isolation.selectPooledGroups();
+    Set<String> pooled = isolation.restrictGroups(listKeys(sizes, inScope, keys)).pooledKeys();
     IntFunction<String> shownKeys =
         cell -> pooled.contains(keys.apply(cell)) ? "pool" : keys.apply(cell);
     return IntStream.range(0, sizes.length)
@@ -206,6 +294,16 @@ class ScopeIsolationTest {
         .mapToObj(shownKeys)
         .distinct()
         .map(key -> selectCells(sizes, inScope.and(cell -> shownKeys.apply(cell).equals(key))))
+        .toList();
+  }
+
+  private static List<String> listKeys(
+      long[] sizes, IntPredicate inScope, IntFunction<String> keys) {
+    return IntStream.range(0, sizes.length)
+        .filter(cell -> sizes[cell] > 0)
+        .filter(inScope)
+        .mapToObj(keys)
+        .distinct()
         .toList();
   }
 

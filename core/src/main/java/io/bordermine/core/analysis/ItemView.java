@@ -32,12 +32,4 @@ public record ItemView(@Nullable String level, Map<String, Group> groups) {
   public boolean replacesItems() {
     return level != null || !groups.isEmpty();
   }
-
-  /**
-   * Returns whether two such scopes can differ by the baskets of a few items: those of one value of
-   * a group, or those that a group takes from a value of the level.
-   */
-  public boolean mayIsolateItems() {
-    return groups.values().stream().anyMatch(group -> level != null || group.values.size() > 1);
-  }
 }

@@ -26,7 +26,7 @@ public final class TagRules {
   private static final Pattern HOUR_VALUE = Pattern.compile("1?\\d|2[0-3]");
   private static final Pattern HOUR_RANGE =
       Pattern.compile("([01]?\\d|2[0-3])(?: *- *([01]?\\d|2[0-3]))?");
-  private static final int HOURS_PER_DAY = 24;
+  public static final int HOURS_PER_DAY = 24;
 
   private TagRules() {}
 
@@ -66,25 +66,26 @@ public final class TagRules {
    * Throws unless the sites have each tag and value of {@code requested}. A range of hours may
    * extend beyond the opening hours, so one of its hours suffices.
    *
+   * @param lackText starts an error, as in "the chain has no basket"
    * @param listsValues whether the error for an unknown value lists the stored ones
    */
   public static void checkStored(
       Map<String, Set<String>> requested,
       Map<String, Set<String>> stored,
-      String owner,
+      String lackText,
       boolean listsValues) {
     requested.forEach((name, values) -> {
       Set<String> known = stored.getOrDefault(name, Set.of());
       if (known.isEmpty()) {
-        throw Validation.createError("%s has no basket with the tag '%s'".formatted(owner, name));
+        throw Validation.createError("%s with the tag '%s'".formatted(lackText, name));
       }
       boolean hasValue = !Collections.disjoint(values, known);
       for (String value : values) {
         if (!known.contains(value) && !(hasValue && findHour(name, value) >= 0)) {
           throw Validation.createError(
-              "%s has no basket whose tag '%s' is '%s'%s"
+              "%s whose tag '%s' is '%s'%s"
                   .formatted(
-                      owner,
+                      lackText,
                       name,
                       value,
                       listsValues

@@ -47,6 +47,8 @@ public record Token(Role role, Set<String> sites, BigInteger serial, @Nullable I
   public enum Role {
     MONITORING,
     ANALYST,
+    /** An analyst whose counts are not masked. */
+    TRUSTED,
     INGESTION,
     CATALOG,
     ADMINISTRATOR;

@@ -18,6 +18,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.core.analysis.ItemView;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.Grouping;
@@ -77,7 +78,8 @@ public final class DisclosurePolicy {
 
   private static boolean hasRestrictedToken(Context context) {
     return Requests.findToken(context)
-        .filter(token -> token.role() != Token.Role.ADMINISTRATOR)
+        .filter(
+            token -> token.role() != Token.Role.ADMINISTRATOR && token.role() != Token.Role.TRUSTED)
         .isPresent();
   }
 
@@ -131,12 +133,12 @@ public final class DisclosurePolicy {
     return permit;
   }
 
-  /** Refuses the item groups that would unmask small counts for a restricted token. */
+  /** Refuses item groups to a restricted token; see journal/decisions/item-groups-in-scopes.md. */
   public void checkItemView(Context context, ItemView view) {
-    if (view.mayIsolateItems() && !getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
+    if (!view.groups().isEmpty() && !getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
       throw new BordermineException(
           ErrorCode.PERMISSION_DENIED,
-          "an analyst token's item groups must have one value each, and no level beside them, because two such answers could differ by one basket; an administrator can add the group to the catalog as a level");
+          "an analyst token cannot use itemGroups, because a group minus its items can be one basket; use level, or a token of the role trusted");
     }
   }
 
@@ -246,16 +248,18 @@ public final class DisclosurePolicy {
     }
 
     /**
-     * Returns the keys of the groups in {@code counts} that may be shown only as a sum. It fails if
-     * the groups include a site that the check lacked.
+     * Returns which groups of {@code counts} the client may not see singly. It fails if the groups
+     * include a site that the check lacked.
      */
-    public Set<String> selectPooledGroups(QueryEngine.ItemsetCounts counts) {
+    public GroupRestrictions restrictGroups(QueryEngine.ItemsetCounts counts) {
       if (!counts.laggingSites().containsAll(outdatedSites)) {
         renew();
       }
       denyUncheckedSites(
           outdatedSites.stream().filter(site -> !counts.laggingSites().contains(site)).toList());
-      return checkedIsolation == null ? Set.of() : checkedIsolation.selectPooledGroups();
+      return checkedIsolation == null
+          ? GroupRestrictions.NONE
+          : checkedIsolation.restrictGroups(counts.groups().stream().map(CountGroup::key).toList());
     }
 
     private void checkTags() {
@@ -272,7 +276,7 @@ public final class DisclosurePolicy {
       var _ = fetchWindows(scope);
       Map<String, Set<String>> requested = new TreeMap<>(scope.baskets().predicate().tags());
       listTagNames().forEach(name -> requested.putIfAbsent(name, Set.of()));
-      windowTags.checkStored(requested, disclosure.equals(Disclosure.UNRESTRICTED));
+      windowTags.checkStored(requested, disclosure);
     }
 
     /** Returns the fields of {@code answer} that state its baskets without the scope's tags. */
@@ -472,13 +476,19 @@ public final class DisclosurePolicy {
       ScopeIsolation isolation = fetchWindows(scope);
       basketCount = isolation.countBaskets();
       outdatedSites = isolation.listOutdatedSites();
-      if (basketCount < disclosure.minDisclosedCount() && !(isChain && basketCount == 0)) {
+      boolean isSmall =
+          basketCount < disclosure.minDisclosedCount() && !(isChain && basketCount == 0);
+      // The number of baskets with some tags may be known only once those are permitted.
+      if (isSmall && !scope.baskets().predicate().limitsTags()) {
         throw createSmallScopeError();
       }
       if (isolation.needsOtherSites()) {
         isolation = fetchWindows(new QueryEngine.Scope(Set.of(), scope.baskets()));
       }
       isolation.checkScope();
+      if (isSmall) {
+        throw createSmallScopeError();
+      }
       checkedIsolation = isolation;
       if (scope.baskets().limitsBaskets() && grouping == null) {
         isolation

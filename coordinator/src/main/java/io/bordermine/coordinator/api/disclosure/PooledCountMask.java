@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api.disclosure;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.CountInterval;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -24,9 +25,16 @@ public final class PooledCountMask {
   private final SiteCountMask mask;
   private final Disclosure disclosure;
 
-  /** The sites have the order of {@code basketCountsBySite}. */
+  /**
+   * The sites have the order of {@code basketCountsBySite}.
+   *
+   * @param hidesSizes whether the bounds of a pooled site must not depend on its own basket count
+   */
   public PooledCountMask(
-      Disclosure disclosure, Map<String, Long> basketCountsBySite, Set<String> pooledSites) {
+      Disclosure disclosure,
+      Map<String, Long> basketCountsBySite,
+      Set<String> pooledSites,
+      boolean hidesSizes) {
     this.disclosure = disclosure;
     List<String> sites = List.copyOf(basketCountsBySite.keySet());
     basketCounts = basketCountsBySite.values().stream().mapToLong(Long::longValue).toArray();
@@ -42,6 +50,9 @@ public final class PooledCountMask {
     long[] sums = new long[maskedSiteCount];
     IntStream.range(0, sites.size()).forEach(site -> sums[maskIndexes[site]] += basketCounts[site]);
     mask = new SiteCountMask(disclosure, sums);
+    if (hidesSizes) {
+      Arrays.setAll(basketCounts, site -> sums[maskIndexes[site]]);
+    }
   }
 
   public SiteCountMask.Counts maskCounts(List<CountInterval> counts) {

@@ -72,7 +72,7 @@ public final class SavedScopes {
     }
     ScopeRequest request = ScopeRequest.readField(new RequestParameters("answer", answer), "scope");
     if ((request.sites() != null && request.toPredicate().limitsTags())
-        || request.toItemView().mayIsolateItems()) {
+        || !request.toItemView().groups().isEmpty()) {
       return false;
     }
     Map<String, SitePosition> positions = new TreeMap<>();

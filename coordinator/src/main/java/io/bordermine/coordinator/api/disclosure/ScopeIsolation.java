@@ -119,15 +119,29 @@ public final class ScopeIsolation {
     return changes;
   }
 
-  /**
-   * Returns the keys of the groups that may be shown only as a sum. Call it after {@link
-   * #checkScope}.
-   */
-  public Set<String> selectPooledGroups() {
-    if (grouping == null || !grouping.readsDates()) {
-      return grouping == null ? Set.of() : tiedValues;
+  /** Takes the keys of the groups with baskets. Call it after {@link #checkScope}. */
+  public GroupRestrictions restrictGroups(List<String> keys) {
+    if (grouping == null) {
+      return GroupRestrictions.NONE;
     }
-    LongFunction<String> keys = day -> grouping.getKey(LocalDate.ofEpochDay(day));
+    if (grouping.readsDates()) {
+      return new GroupRestrictions(selectPooledDates(grouping), Set.of());
+    }
+    Set<String> omitted = new HashSet<>(keys);
+    omitted.remove(Grouping.NO_KEY);
+    omitted.removeAll(
+        TagIsolation.listLargeValues(
+            collectTags(this::includesSite).values(),
+            requireNonNull(tagIsolation).tagNames().indexOf(grouping.tagName()),
+            predicate::includesDay,
+            minCount));
+    Set<String> pooled = new HashSet<>(omitted);
+    keys.stream().filter(tiedValues::contains).forEach(pooled::add);
+    return new GroupRestrictions(pooled, omitted);
+  }
+
+  private Set<String> selectPooledDates(Grouping dates) {
+    LongFunction<String> keys = day -> dates.getKey(LocalDate.ofEpochDay(day));
     NavigableSet<Long> permitted = selectPermittedBoundaries(listDays());
     Set<String> pooled = new HashSet<>();
     listKeyChanges(keys::apply)

@@ -6,6 +6,8 @@ import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.Grouping;
+import io.bordermine.core.plan.TagRules;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,9 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +36,48 @@ import java.util.stream.IntStream;
  */
 record TagIsolation(
     BasketPredicate predicate, List<String> tagNames, long minCount, Consumer<String> onTiedValue) {
+  /**
+   * Stands for all cells with fewer than {@code minCount} baskets on a date, those with none
+   * included. No outcome can then tell a rare value from an unknown one.
+   */
+  private static final List<String> SMALL_CELLS = List.of();
+
+  /**
+   * Returns the values of the tag at {@code tagIndex} that have {@code minCount} baskets on one of
+   * {@code days}.
+   */
+  static Set<String> listLargeValues(
+      Collection<SiteWindow.TagCounts> sites, int tagIndex, IntPredicate days, long minCount) {
+    Set<String> values = new HashSet<>();
+    sumByDay(sites, cell -> cell.get(tagIndex))
+        .forEach((day, counts) ->
+            values.addAll(days.test(day) ? selectLarge(counts, minCount) : Set.of()));
+    values.remove(Grouping.NO_KEY);
+    return values;
+  }
+
+  private static <K> Map<Integer, Map<K, Long>> sumByDay(
+      Collection<SiteWindow.TagCounts> sites, Function<List<String>, K> getKey) {
+    Map<Integer, Map<K, Long>> sums = new HashMap<>();
+    for (SiteWindow.TagCounts site : sites) {
+      for (SiteWindow.Cell cell : site.cells()) {
+        K key = getKey.apply(cell.values());
+        for (int index = 0; index < cell.days().length; index++) {
+          sums.computeIfAbsent(cell.days()[index], _ -> new HashMap<>())
+              .merge(key, (long) cell.counts()[index], Long::sum);
+        }
+      }
+    }
+    return sums;
+  }
+
+  private static <K> Set<K> selectLarge(Map<K, Long> counts, long minCount) {
+    return counts.entrySet().stream()
+        .filter(count -> count.getValue() >= minCount)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the baskets of {@code tags} that the predicate selects. */
   long countBaskets(SiteWindow.TagCounts tags) {
     return tags.cells().stream()
@@ -90,66 +139,142 @@ record TagIsolation(
    */
   void checkChain(List<SiteWindow.TagCounts> sites, List<SiteUnit> units) {
     checkListed(sites);
-    List<List<String>> cells =
+    List<List<String>> storedCells =
         sites.stream()
             .flatMap(site -> site.cells().stream())
             .map(SiteWindow.Cell::values)
             .distinct()
-            .sorted(Comparator.comparing(values -> String.join("\n", values)))
             .toList();
-    Map<List<String>, Integer> indexes = new HashMap<>();
-    cells.forEach(cell -> indexes.put(cell, indexes.size()));
-    Map<Integer, CellGraph> graphs = new TreeMap<>();
+    SortedMap<Integer, DayCells> days = new TreeMap<>();
+    sumByDay(sites, cell -> cell)
+        .forEach((day, counts) -> {
+          if (predicate.includesDay(day)) {
+            days.put(day, new DayCells(day, counts, sites.size(), minCount));
+          }
+        });
     for (int site = 0; site < sites.size(); site++) {
       for (SiteWindow.Cell cell : sites.get(site).cells()) {
-        int cellIndex = requireNonNull(indexes.get(cell.values()));
         for (int index = 0; index < cell.days().length; index++) {
-          graphs
-              .computeIfAbsent(
-                  cell.days()[index], _ -> new CellGraph(cells, sites.size(), minCount))
-              .addEdge(site, cellIndex, cell.counts()[index]);
+          DayCells day = days.get(cell.days()[index]);
+          if (day != null) {
+            day.addBaskets(site, cell.values(), cell.counts()[index]);
+          }
         }
       }
     }
-    List<List<List<String>>> periodComponents = new ArrayList<>();
-    graphs.forEach((day, graph) -> {
-      for (CellGraph.Tie tie; (tie = graph.findNextTie()) != null; ) {
-        if (predicate.includesDay(day)) {
-          checkTie(tie, formatDay(day));
-        }
+    List<Component> periodComponents = new ArrayList<>();
+    for (DayCells day : days.values()) {
+      if (!day.smallCells.isEmpty()) {
+        checkTie(day, SMALL_CELLS, day, SMALL_CELLS, storedCells);
       }
-      periodComponents.addAll(
-          graph.listComponents(
-              IntStream.range(0, sites.size()).filter(site -> units.get(site).sharesPeriod(day))));
-    });
-    checkPeriods(periodComponents);
+      for (CellGraph.Tie tie; (tie = day.graph.findNextTie()) != null; ) {
+        checkTie(day, tie.first(), day, tie.second(), storedCells);
+      }
+      day.graph
+          .listComponents(
+              IntStream.range(0, sites.size())
+                  .filter(site -> units.get(site).sharesPeriod(day.day)))
+          .forEach(cells -> periodComponents.add(new Component(day, cells)));
+    }
+    checkPeriods(periodComponents, storedCells);
   }
 
+  /** The cells of one date. */
+  private static final class DayCells {
+    final int day;
+    final CellGraph graph;
+    final Set<List<String>> smallCells;
+
+    /** The index in {@link #graph} of each large cell. That of {@link #SMALL_CELLS} is 0. */
+    final Map<List<String>, Integer> indexes = new HashMap<>();
+
+    DayCells(int day, Map<List<String>, Long> counts, int siteCount, long minCount) {
+      this.day = day;
+      List<List<String>> cells = new ArrayList<>(selectLarge(counts, minCount));
+      cells.sort(Comparator.comparing(values -> String.join("\n", values)));
+      cells.forEach(cell -> indexes.put(cell, indexes.size() + 1));
+      cells.addFirst(SMALL_CELLS);
+      graph = new CellGraph(cells, siteCount, minCount);
+      smallCells = new HashSet<>(counts.keySet());
+      smallCells.removeAll(indexes.keySet());
+    }
+
+    void addBaskets(int siteIndex, List<String> cell, long count) {
+      graph.addEdge(siteIndex, indexes.getOrDefault(cell, 0), count);
+    }
+  }
+
+  /** Cells of one date that no sum of permitted scopes separates at a small cost. */
+  private record Component(DayCells day, List<List<String>> cells) {}
+
   /** A value that only some sites or days have would otherwise divide their periods. */
-  private void checkPeriods(List<List<List<String>>> components) {
+  private void checkPeriods(List<Component> components, List<List<String>> storedCells) {
     if (components.isEmpty()) {
       return;
     }
-    Set<List<String>> sharedCells = new HashSet<>(components.getFirst());
-    components.forEach(component -> sharedCells.retainAll(new HashSet<>(component)));
+    Component first = components.getFirst();
+    Set<List<String>> sharedCells = new HashSet<>(first.cells);
+    sharedCells.remove(SMALL_CELLS);
+    components.forEach(component -> sharedCells.retainAll(new HashSet<>(component.cells)));
     if (sharedCells.isEmpty()) {
-      components.forEach(component ->
+      components.forEach(other ->
           checkTie(
-              new CellGraph.Tie(components.getFirst().getFirst(), component.getFirst()),
-              " of a small site or day"));
+              first.day, first.cells.getFirst(), other.day, other.cells.getFirst(), storedCells));
     }
   }
 
-  private void checkTie(CellGraph.Tie tie, String location) {
+  /** Fails unless the predicate selects both cells or neither. */
+  private void checkTie(
+      DayCells firstDay,
+      List<String> first,
+      DayCells secondDay,
+      List<String> second,
+      List<List<String>> storedCells) {
     // A scope with fewer tags would not respect the ties of several.
-    if (tagNames.size() > 1 || includesCell(tie.first()) != includesCell(tie.second())) {
-      throw createIsolationError(
-          location, tagNames.size() > 1 ? "name fewer tags" : "select more values, or other dates");
+    if (tagNames.size() > 1) {
+      throw createIsolationError(formatDay(secondDay.day), "name fewer tags");
     }
-    if (includesCell(tie.first()) && !tie.first().equals(tie.second())) {
-      onTiedValue.accept(tie.first().getFirst());
-      onTiedValue.accept(tie.second().getFirst());
+    boolean included = includesCell(firstDay, first);
+    if (included != includesCell(secondDay, second)) {
+      throw createSelectionError(secondDay);
     }
+    if (included && (!first.equals(second) || first.isEmpty())) {
+      poolCell(firstDay, first, storedCells);
+      poolCell(secondDay, second, storedCells);
+    }
+  }
+
+  private void poolCell(DayCells day, List<String> cell, List<List<String>> storedCells) {
+    storedCells.stream()
+        .filter(stored -> cell.isEmpty() ? !day.indexes.containsKey(stored) : stored.equals(cell))
+        .forEach(stored -> onTiedValue.accept(stored.getFirst()));
+  }
+
+  /**
+   * Fails if the one tag has some of the {@link #SMALL_CELLS}. Only hours can be listed in full.
+   */
+  private boolean includesCell(DayCells day, List<String> cell) {
+    if (!cell.isEmpty() || !predicate.limitsTags()) {
+      return includesCell(cell);
+    }
+    String name = tagNames.getFirst();
+    Set<String> values = requireNonNull(predicate.tags().get(name));
+    Predicate<String> isLarge = value -> day.indexes.containsKey(List.of(value));
+    if (values.stream().allMatch(isLarge)) {
+      return false;
+    }
+    if (day.smallCells.stream().allMatch(small -> TagRules.findHour(name, small.getFirst()) >= 0)
+        && IntStream.range(0, TagRules.HOURS_PER_DAY)
+            .mapToObj(Integer::toString)
+            .allMatch(isLarge.or(values::contains))) {
+      return true;
+    }
+    throw createSelectionError(day);
+  }
+
+  private BordermineException createSelectionError(DayCells day) {
+    return createIsolationError(
+        formatDay(day.day), "select other dates, or only the most common values of that date");
   }
 
   /** The message names no value, because that may be the tag of one basket. */

@@ -2,13 +2,16 @@ package io.bordermine.coordinator.api.disclosure;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.TagRules;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,10 +20,11 @@ import java.util.Set;
 record WindowTags(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
   /**
    * Fails with {@code INVALID_ARGUMENT} if no site in scope has a tag or value of {@code
-   * requested}. A site whose latest baskets are unknown may have any.
+   * requested}. A site whose latest baskets are unknown may have any. A restricted {@code
+   * disclosure} takes a value that is small on every date for an unknown one.
    */
-  void checkStored(Map<String, Set<String>> requested, boolean listsValues) {
-    Map<String, Set<String>> stored = new HashMap<>();
+  void checkStored(Map<String, Set<String>> requested, Disclosure disclosure) {
+    List<SiteWindow.TagCounts> sites = new ArrayList<>();
     for (Map.Entry<String, SiteWindow> site : windows.entrySet()) {
       SiteWindow window = site.getValue();
       SiteWindow.DateCounts dates = window.dates();
@@ -32,15 +36,29 @@ record WindowTags(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
         return;
       }
       if (dates != null) {
-        dates
-            .tags()
-            .valuesByName()
-            .forEach((name, values) ->
-                stored.computeIfAbsent(name, _ -> new HashSet<>()).addAll(values));
+        sites.add(dates.tags());
       }
     }
-    TagRules.checkStored(
-        requested, stored, scope.sites().isEmpty() ? "the chain" : "the scope", listsValues);
+    String owner = scope.sites().isEmpty() ? "the chain" : "the scope";
+    Map<String, Set<String>> stored = new HashMap<>();
+    if (disclosure.equals(Disclosure.UNRESTRICTED)) {
+      sites.forEach(site ->
+          site.valuesByName()
+              .forEach((name, values) ->
+                  stored.computeIfAbsent(name, _ -> new HashSet<>()).addAll(values)));
+      TagRules.checkStored(requested, stored, owner + " has no basket", /* listsValues= */ true);
+    } else if (sites.stream().noneMatch(SiteWindow.TagCounts::omitsCells)) {
+      long minCount = disclosure.minDisclosedCount();
+      List<String> names = requested.keySet().stream().sorted().toList();
+      for (int tag = 0; tag < names.size(); tag++) {
+        stored.put(names.get(tag), TagIsolation.listLargeValues(sites, tag, _ -> true, minCount));
+      }
+      TagRules.checkStored(
+          requested,
+          stored,
+          "%s has no date with %d baskets".formatted(owner, minCount),
+          /* listsValues= */ false);
+    }
   }
 
   /** Returns whether the tags of each site of {@code cut} are known at its position. */

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.api.endpoints;
 
-import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.disclosure.SiteCountMask;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
@@ -43,10 +42,9 @@ public record CountEndpoint(ApiServices services) {
     var counts = new MaskedCounts(services, context, parameters, scope, itemsets, grouping);
 
     Map<String, Object> reply = counts.getFields();
-    Map<String, Long> siteBasketCounts = counts.mapSites(QueryEngine.SiteCounts::basketCount);
+    Map<String, Long> siteBasketCounts = counts.getKnownSiteSizes();
     reply.put("siteBasketCounts", siteBasketCounts);
-    Map<String, CountInterval> siteBasketBounds =
-        counts.mapSites(QueryEngine.SiteCounts::basketCountBounds);
+    Map<String, CountInterval> siteBasketBounds = counts.maskSiteSizes();
     siteBasketBounds.values().removeIf(bounds -> bounds.computeWidth() == 0);
     if (!siteBasketBounds.isEmpty()) {
       reply.put("siteBasketCountBounds", siteBasketBounds);

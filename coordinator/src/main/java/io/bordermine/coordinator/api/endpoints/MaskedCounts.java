@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.GroupRestrictions;
 import io.bordermine.coordinator.api.disclosure.PooledCountMask;
 import io.bordermine.coordinator.api.disclosure.SiteCountMask;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
@@ -22,9 +23,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,12 @@ final class MaskedCounts {
   private final int itemsetCount;
   private final Disclosure disclosure;
   private final @Nullable Grouping grouping;
-  private final Set<String> pooledGroups;
+  private final GroupRestrictions groupRestrictions;
+  private final Set<String> pooledSites;
+
+  /** Whether the number of baskets of a pooled site or group would show the tag of a few. */
+  private final boolean hidesSizes;
+
   private final Map<String, QueryEngine.SiteCounts> countsBySite;
   private final PooledCountMask siteMask;
   private final Map<String, Object> fields;
@@ -93,14 +101,18 @@ final class MaskedCounts {
             arrayBytes
                 * (counts.laggingSites().size()
                     + (long) ARRAYS_PER_GROUP * counts.groups().size()));
-    pooledGroups = groupPermit == null ? Set.of() : groupPermit.selectPooledGroups(counts);
+    groupRestrictions =
+        groupPermit == null ? GroupRestrictions.NONE : groupPermit.restrictGroups(counts);
+    pooledSites = permit.getPooledSites();
+    hidesSizes = scope.engineScope().baskets().predicate().limitsTags();
 
     countsBySite = new TreeMap<>(counts.countsBySite());
     siteMask =
         new PooledCountMask(
             disclosure,
             mapSites(site -> site.basketCountBounds().upperBound()),
-            permit.getPooledSites());
+            pooledSites,
+            hidesSizes);
     fields =
         ReplyFields.describeCut(
             counts.cut(),
@@ -129,8 +141,33 @@ final class MaskedCounts {
     return fields;
   }
 
-  /** Returns a mutable map with a value for each site, in the order of {@link #maskSites}. */
-  <T> Map<String, T> mapSites(Function<QueryEngine.SiteCounts, T> mapper) {
+  /** Returns a mutable map of each site's baskets in scope, in the order of {@link #maskSites}. */
+  Map<String, CountInterval> maskSiteSizes() {
+    Map<String, CountInterval> sizes = mapSites(QueryEngine.SiteCounts::basketCountBounds);
+    if (hidesSizes) {
+      hideSizes(sizes, pooledSites);
+    }
+    return sizes;
+  }
+
+  /** Returns the known baskets in scope of each site, within {@link #maskSiteSizes}. */
+  Map<String, Long> getKnownSiteSizes() {
+    Map<String, Long> sizes = mapSites(QueryEngine.SiteCounts::basketCount);
+    sizes.replaceAll((site, size) -> hidesSizes && pooledSites.contains(site) ? 0 : size);
+    return sizes;
+  }
+
+  private static void hideSizes(Map<String, CountInterval> sizes, Set<String> pooledKeys) {
+    long sum =
+        pooledKeys.stream()
+            .filter(sizes::containsKey)
+            .map(sizes::get)
+            .mapToLong(CountInterval::upperBound)
+            .sum();
+    sizes.replaceAll((key, size) -> pooledKeys.contains(key) ? new CountInterval(0, sum) : size);
+  }
+
+  private <T> Map<String, T> mapSites(Function<QueryEngine.SiteCounts, T> mapper) {
     Map<String, T> values = new TreeMap<>();
     countsBySite.forEach((site, siteCounts) -> values.put(site, mapper.apply(siteCounts)));
     return values;
@@ -143,57 +180,71 @@ final class MaskedCounts {
 
   /** Returns the groups that are known to have baskets, or the sites that may have some. */
   List<CountGroup> maskGroups() {
-    boolean bySite = requireNonNull(grouping).unit() == Grouping.Unit.SITE;
-    Map<String, CountInterval> basketCounts =
-        bySite ? mapSites(QueryEngine.SiteCounts::basketCountBounds) : new LinkedHashMap<>();
-    // Any basket of a lagging site may be in any group.
-    long absentCount =
-        sumSites(counts.laggingSites(), QueryEngine.SiteCounts::basketCountBounds).upperBound();
-    Map<String, Long> presentCounts = new LinkedHashMap<>();
-    for (CountGroup group : counts.groups()) {
-      basketCounts.put(group.key(), group.basketCount().add(new CountInterval(0, absentCount)));
-      presentCounts.put(group.key(), group.basketCount().upperBound());
+    Grouping groupBy = requireNonNull(grouping);
+    Map<String, CountInterval> sizes;
+    IntFunction<List<CountInterval>> maskItemset;
+    if (groupBy.unit() == Grouping.Unit.SITE) {
+      sizes = maskSiteSizes();
+      maskItemset = itemset -> maskSites(itemset).bySite();
+    } else {
+      boolean hidesGroupSizes = hidesSizes || groupBy.unit() == Grouping.Unit.TAG;
+      Set<String> pooledKeys = groupRestrictions.pooledKeys();
+      SortedMap<String, CountGroup> counted = new TreeMap<>(groupBy.getKeyOrder());
+      if (hidesGroupSizes) {
+        // An omitted date would show that none of its few baskets has the tags.
+        pooledKeys.forEach(
+            key -> counted.put(key, CountGroup.ofExact(key, new long[itemsetCount + 1])));
+      }
+      counts.groups().forEach(group -> counted.put(group.key(), group));
+      sizes = new LinkedHashMap<>();
+      Map<String, Long> presentCounts = new LinkedHashMap<>();
+      counted.forEach((key, group) -> {
+        sizes.put(key, group.basketCount());
+        presentCounts.put(key, group.basketCount().upperBound());
+      });
+      if (hidesGroupSizes) {
+        hideSizes(sizes, pooledKeys);
+      }
+      var groupMask = new PooledCountMask(disclosure, presentCounts, pooledKeys, hidesGroupSizes);
+      List<CountInterval> presentSizes = List.copyOf(sizes.values());
+      maskItemset = itemset -> maskColumn(groupMask, counted.values(), presentSizes, itemset);
+      // Any basket of a lagging site may be in any group.
+      var absentSize =
+          new CountInterval(
+              0,
+              sumSites(counts.laggingSites(), QueryEngine.SiteCounts::basketCountBounds)
+                  .upperBound());
+      sizes.replaceAll((_, size) -> size.add(absentSize));
     }
-    var groupMask = new PooledCountMask(disclosure, presentCounts, pooledGroups);
     List<List<CountInterval>> columns =
-        IntStream.range(0, itemsetCount)
-            .mapToObj(
-                itemset -> bySite ? maskSites(itemset).bySite() : maskColumn(groupMask, itemset))
-            .toList();
+        IntStream.range(0, itemsetCount).mapToObj(maskItemset).toList();
     List<CountGroup> groups = new ArrayList<>();
-    basketCounts.forEach((key, basketCount) ->
+    sizes.forEach((key, size) ->
         groups.add(
             new CountGroup(
-                key,
-                basketCount,
-                columns.stream().map(column -> column.get(groups.size())).toList())));
+                key, size, columns.stream().map(column -> column.get(groups.size())).toList())));
     return groups.stream()
-        .filter(group -> group.basketCount().upperBound() > 0 && !hasSmallTagValue(group))
+        .filter(group ->
+            group.basketCount().upperBound() > 0
+                && !groupRestrictions.omittedKeys().contains(group.key()))
         .toList();
   }
 
-  /** Returns whether the key of {@code group} would disclose the tag of too few baskets. */
-  private boolean hasSmallTagValue(CountGroup group) {
-    return !disclosure.equals(Disclosure.UNRESTRICTED)
-        && requireNonNull(grouping).unit() == Grouping.Unit.TAG
-        && !group.key().equals(Grouping.NO_KEY)
-        && group.basketCount().lowerBound() < disclosure.minDisclosedCount();
-  }
-
-  private List<CountInterval> maskColumn(PooledCountMask groupMask, int itemset) {
+  private List<CountInterval> maskColumn(
+      PooledCountMask groupMask,
+      Collection<CountGroup> groups,
+      List<CountInterval> sizes,
+      int itemset) {
     SiteCountMask.Counts shown =
-        groupMask.maskCounts(
-            counts.groups().stream().map(group -> group.counts().get(itemset)).toList());
+        groupMask.maskCounts(groups.stream().map(group -> group.counts().get(itemset)).toList());
     CountInterval total = maskSites(itemset).total();
     if (counts.laggingSites().isEmpty()
         && (total.computeWidth() > 0 || shown.total().computeWidth() > 0)) {
       // Each mask relies on its total, which the other would give away.
-      return counts.groups().stream()
-          .map(group ->
+      return sizes.stream()
+          .map(size ->
               new CountInterval(
-                  0,
-                  disclosure.maskUpperBound(
-                      Math.min(group.basketCount().upperBound(), total.upperBound()))))
+                  0, disclosure.maskUpperBound(Math.min(size.upperBound(), total.upperBound()))))
           .toList();
     }
     long absentCount =
