@@ -50,7 +50,14 @@ final class CommandGenerator {
           List.of("at:time", "till"),
           List.of("at", "till"));
 
+  /** The first and the last hour of a business date under each rule, and two others. */
+  private static final List<Integer> HOURS = List.of(0, 3, 4, 12, 22, 23);
+
   private final Random random;
+
+  /** Separate from {@link #random}, so that the hours change no other choice of a seed. */
+  private final Random hourRandom;
+
   private final List<String> sites;
   private final boolean hasEarlierBatches;
   private final List<String> usualFields;
@@ -64,8 +71,10 @@ final class CommandGenerator {
   private final Map<List<Object>, Boolean> usesIdsByPartition = new HashMap<>();
   private final List<Command> history = new ArrayList<>();
 
-  CommandGenerator(Random random, List<String> sites, boolean hasEarlierBatches) {
+  CommandGenerator(
+      Random random, Random hourRandom, List<String> sites, boolean hasEarlierBatches) {
     this.random = random;
+    this.hourRandom = hourRandom;
     this.sites = sites;
     this.hasEarlierBatches = hasEarlierBatches;
     usualFields = hasEarlierBatches ? TILL_AND_RECEIPT : selectOne(ID_FIELDS);
@@ -162,7 +171,21 @@ final class CommandGenerator {
                 : DateOption.DATE_COLUMN;
     var dating = new Dating(option, rule, option != DateOption.DATE && occurs(15));
     LoadKey key = generateKey(operation, Basket.groupByPartition(baskets).size() == 1);
+    // A replacement without hours has an empty column of that name.
+    if (usesTimes && (!operation.replacesBaskets() || hourRandom.nextInt(5) > 0)) {
+      baskets.replaceAll(basket -> basket.withHour(selectHour(basket, rule != null)));
+    }
     return new Load(operation, loadedSites, baskets, fields, key, namedRange, dating, false);
+  }
+
+  /** Most baskets have the same hour in every load. */
+  private int selectHour(Basket basket, boolean statesRule) {
+    // Without --day-start, the readers refuse an id that has lines on both sides of midnight.
+    int hourCount = statesRule ? HOURS.size() : HOURS.size() - 1;
+    return HOURS.get(
+        hourRandom.nextInt(4) == 0
+            ? hourRandom.nextInt(hourCount)
+            : Math.floorMod(List.of(basket.id(), basket.items()).hashCode(), HOURS.size() - 1));
   }
 
   /** Each site's share is the same one or two baskets, so that it is known. */
@@ -291,7 +314,7 @@ final class CommandGenerator {
                   ? USUAL_ITEMS.get(index % USUAL_ITEMS.size())
                   : ITEMS.subList(random.nextInt(1, 3), 3);
       boolean hasReturn = allowsReturns && !receipts.isEmpty() && occurs(isVoid ? 30 : 6);
-      receipts.add(new Basket(site, date, createId(fields, index), items, hasReturn));
+      receipts.add(new Basket(site, date, createId(fields, index), items, hasReturn, null));
     }
     return receipts;
   }

@@ -6,12 +6,11 @@ import io.bordermine.client.RequestBody;
 import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.PortRange;
 import io.bordermine.systemtests.loading.drivers.Launcher;
-import io.bordermine.systemtests.loading.model.DateRange;
+import io.bordermine.systemtests.loading.model.Selection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,11 +78,8 @@ final class LoadingCluster implements AutoCloseable {
   }
 
   /** Returns each site's number of baskets and its counts of {@link #ITEMSETS}. */
-  Map<String, List<Long>> countItemsets(List<String> sites, @Nullable DateRange range) {
-    Map<String, Object> scope = new HashMap<>(Map.of("sites", sites));
-    if (range != null) {
-      scope.putAll(Map.of("fromDate", range.from().toString(), "toDate", range.to().toString()));
-    }
+  Map<String, List<Long>> countItemsets(List<String> sites, Selection selection) {
+    Map<String, Object> scope = selection.createScope(sites);
     JsonNode reply =
         Objects.requireNonNull(client)
             .withRetryTimeout(TIMEOUT)

@@ -17,6 +17,7 @@ import io.bordermine.systemtests.loading.model.DateRange;
 import io.bordermine.systemtests.loading.model.DayRule;
 import io.bordermine.systemtests.loading.model.LoadingModel;
 import io.bordermine.systemtests.loading.model.LoadingModel.Prediction;
+import io.bordermine.systemtests.loading.model.Selection;
 import io.bordermine.systemtests.loading.model.SiteModel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,8 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs commands on two sites and on their model, and compares them after each. */
 final class Scenario {
@@ -95,12 +96,13 @@ final class Scenario {
     }
     recoverFromSkippedCheck(call, startNanos);
     if (call.command instanceof Load load && load.isAtomic()) {
-      Map<String, List<Long>> actual = cluster.countItemsets(sites, null);
+      Map<String, List<Long>> actual = cluster.countItemsets(sites, Selection.ALL);
       for (String site : sites) {
         assertTrue(
             models.stream()
                 .flatMap(model -> Stream.of(model, model.predictOutcome(load).next()))
-                .anyMatch(model -> countItemsets(model, site, null).equals(actual.get(site))),
+                .anyMatch(
+                    model -> countItemsets(model, site, Selection.ALL).equals(actual.get(site))),
             () -> site + " shows a part of the load: " + actual);
       }
     }
@@ -140,13 +142,30 @@ final class Scenario {
                 + formatPrediction(firstPrediction)
                 + " and "
                 + formatPrediction(secondPrediction));
-    assertCounts(null);
+    assertCounts(Selection.ALL);
   }
 
   /** Compares every date. An undated partition excludes date scopes. */
   void assertAllDates() {
     assertDates(CommandGenerator.DATES.stream().map(date -> new DateRange(date, date)));
     assertDates(Stream.of(ARRIVAL_DATES));
+  }
+
+  /** Compares the baskets of each hour that the window has. */
+  void assertAllHours() {
+    IntStream.range(0, 24).forEach(this::assertHour);
+  }
+
+  /** A scope with an hour that no basket has is refused. */
+  private void assertHour(int hour) {
+    var selection = new Selection(null, hour);
+    if (models.stream()
+        .allMatch(model ->
+            sites.stream()
+                .flatMap(site -> model.listBaskets(site).stream())
+                .anyMatch(selection::contains))) {
+      assertCounts(selection);
+    }
   }
 
   private void runCall(Call call, boolean isFirstRun) throws Exception {
@@ -172,7 +191,7 @@ final class Scenario {
                 + ", but was "
                 + outcome
                 + " with "
-                + cluster.countItemsets(sites, null));
+                + cluster.countItemsets(sites, Selection.ALL));
     eventListener.accept("command of " + call.driver.getName());
     prediction.refusals().forEach(refusal -> eventListener.accept("refusal " + refusal));
     if (hadFault) {
@@ -181,13 +200,18 @@ final class Scenario {
     if (outcome.refusal() != null) {
       recoverFromSkippedCheck(call, startNanos);
     }
-    assertCounts(null);
+    assertCounts(Selection.ALL);
     if (outcome.refusal() == null && command instanceof Load load) {
       assertDates(
           load.baskets().stream()
               .limit(1)
               .flatMap(basket -> Stream.ofNullable(basket.date()))
               .map(date -> new DateRange(date, date)));
+      if (load.operation().replacesBaskets()
+          && load.baskets().stream().anyMatch(basket -> basket.hour() != null)) {
+        eventListener.accept("replacement with hours");
+        assertAllHours();
+      }
     }
   }
 
@@ -229,37 +253,33 @@ final class Scenario {
     if (sites.stream()
         .flatMap(site -> models.getFirst().listBaskets(site).stream())
         .allMatch(basket -> basket.date() != null)) {
-      ranges.forEach(this::assertCounts);
+      ranges.forEach(range -> assertCounts(new Selection(range, null)));
     }
   }
 
-  private void assertCounts(@Nullable DateRange range) {
+  private void assertCounts(Selection selection) {
     LoadingModel first = models.getFirst();
-    Map<String, List<Long>> actual = cluster.countItemsets(sites, range);
-    models = models.stream().filter(model -> hasCounts(model, range, actual)).toList();
+    Map<String, List<Long>> actual = cluster.countItemsets(sites, selection);
+    models = models.stream().filter(model -> hasCounts(model, selection, actual)).toList();
     assertFalse(
         models.isEmpty(),
         () ->
             "expected the counts %s of the baskets %s in %s, but were %s"
                 .formatted(
-                    sites.stream().map(site -> countItemsets(first, site, range)).toList(),
+                    sites.stream().map(site -> countItemsets(first, site, selection)).toList(),
                     sites.stream().map(first::listBaskets).toList(),
-                    range == null ? "all dates" : range,
+                    selection,
                     actual.values()));
   }
 
   private boolean hasCounts(
-      LoadingModel model, @Nullable DateRange range, Map<String, List<Long>> actual) {
+      LoadingModel model, Selection selection, Map<String, List<Long>> actual) {
     return sites.stream()
-        .allMatch(site -> countItemsets(model, site, range).equals(actual.get(site)));
+        .allMatch(site -> countItemsets(model, site, selection).equals(actual.get(site)));
   }
 
-  private static List<Long> countItemsets(
-      LoadingModel model, String site, @Nullable DateRange range) {
-    List<Basket> baskets =
-        model.listBaskets(site).stream()
-            .filter(basket -> range == null || range.contains(basket.date()))
-            .toList();
+  private static List<Long> countItemsets(LoadingModel model, String site, Selection selection) {
+    List<Basket> baskets = model.listBaskets(site).stream().filter(selection::contains).toList();
     return Stream.concat(Stream.of(List.<String>of()), LoadingCluster.ITEMSETS.stream())
         .map(itemset ->
             baskets.stream().filter(basket -> basket.items().containsAll(itemset)).count())

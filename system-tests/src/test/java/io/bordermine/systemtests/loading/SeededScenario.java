@@ -34,6 +34,7 @@ final class SeededScenario {
     generator =
         new CommandGenerator(
             random,
+            new Random(new SplittableRandom(~seed).nextLong()),
             listSites(seed),
             !ReleaseSites.listBatches(listSites(seed).getFirst()).isEmpty());
   }
@@ -66,6 +67,7 @@ final class SeededScenario {
       }
     }
     scenario.assertAllDates();
+    scenario.assertAllHours();
   }
 
   /** Any 20 consecutive seeds have each operation on each kind through each interface. */

@@ -35,6 +35,7 @@ final class InputTable {
   private final Random random;
   private final boolean hasOffsets;
   private final boolean padsDates;
+  private boolean isFirstRow;
 
   /** The Arrow type of each column, as worker.py names it. */
   private final Map<String, String> types = new LinkedHashMap<>();
@@ -146,8 +147,7 @@ final class InputTable {
             .toList();
     if (load.dating().usesTimes()) {
       addColumn("time_column", "sold", hasOffsets ? "instant" : "timestamp");
-      // A replacement compares hours, which the model lacks. Every other load must ignore them.
-      if (load.operation() == Operation.UPSERT || load.operation() == Operation.OVERWRITE) {
+      if (load.operation().replacesBaskets() && load.baskets().getFirst().hour() == null) {
         addColumn("tag_column", "hour", "string");
       }
     } else if (load.dating().option() == Command.DateOption.DATE_COLUMN) {
@@ -181,6 +181,7 @@ final class InputTable {
   }
 
   private void addRows(Basket basket) {
+    isFirstRow = true;
     if (basket.id().isEmpty()) {
       addRow(basket, String.join("+", basket.items()), 1);
       return;
@@ -213,24 +214,36 @@ final class InputTable {
       row.put(
           "day",
           padsDates ? formatTime(date.atStartOfDay().plus(selectTimeOfDay())) : date.toString());
-      row.put("sold", load.dating().usesTimes() ? formatSaleTime(basket.site(), date) : "");
+      row.put("sold", load.dating().usesTimes() ? formatSaleTime(basket, date) : "");
     }
     for (int index = 0; index < basket.id().size(); index++) {
       row.put(
           idColumns.get(load.idFields().get(index)), layout.formatIdValue(basket.id().get(index)));
     }
     rows.add(row);
+    isFirstRow = false;
   }
 
-  /** Returns a time that the applicable rule puts on {@code date}, often at one of its ends. */
-  private String formatSaleTime(String site, LocalDate date) {
+  /**
+   * Returns a time that the applicable rule puts on {@code date}, often at one of its ends. The
+   * first row of a basket is in its hour, and no other row is earlier.
+   */
+  private String formatSaleTime(Basket basket, LocalDate date) {
     DayRule rule =
         Objects.requireNonNullElse(
-            load.dating().resolveRule(layout.storedRules().get(site)), DayRule.DEFAULT);
+            load.dating().resolveRule(layout.storedRules().get(basket.site())), DayRule.DEFAULT);
     LocalDateTime time = date.atTime(rule.start()).plus(selectTimeOfDay());
     // Without --day-start, the readers refuse an id that has lines on both sides of midnight.
     if (load.dating().statedRule() == null && rule.start().getHour() == 0 && time.getHour() == 23) {
       time = time.minusHours(1);
+    }
+    if (basket.hour() != null) {
+      int elapsedHours = Math.floorMod(basket.hour() - rule.start().getHour(), 24);
+      LocalDateTime earliest =
+          date.atTime(rule.start())
+              .plusHours(elapsedHours)
+              .plusSeconds(elapsedHours == 23 ? 3599 : 0);
+      time = isFirstRow || time.isBefore(earliest) ? earliest : time;
     }
     return hasOffsets ? time.atZone(rule.zone()).toInstant().toString() : formatTime(time);
   }

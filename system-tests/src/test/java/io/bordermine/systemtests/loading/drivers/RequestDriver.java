@@ -303,9 +303,14 @@ public record RequestDriver(String name, Function<Path, SiteApi> connector) impl
           List<String> id =
               (isReversed ? basket.id().reversed() : basket.id()).stream().map(idFormat).toList();
           List<String> items = isReversed ? basket.items().reversed() : basket.items();
-          return id.isEmpty()
-              ? items
-              : Map.of("id", id.size() == 1 ? id.getFirst() : id, "items", items);
+          Map<String, Object> fields = new HashMap<>(Map.of("items", items));
+          if (!id.isEmpty()) {
+            fields.put("id", id.size() == 1 ? id.getFirst() : id);
+          }
+          if (basket.hour() != null && !items.isEmpty()) {
+            fields.put("tags", Map.of("hour", basket.hour().toString()));
+          }
+          return fields.size() == 1 ? items : fields;
         })
         .map(line -> JsonMapper.shared().writeValueAsString(line) + "\n")
         .collect(Collectors.joining())

@@ -14,11 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param id the values in the order of the command's id fields; empty without an id
  * @param items sorted
  * @param hasReturn whether the lines of one further item sum below zero
+ * @param hour the local hour of its earliest row, which only a load with times states
  */
 public record Basket(
-    String site, @Nullable LocalDate date, List<String> id, List<String> items, boolean hasReturn) {
+    String site,
+    @Nullable LocalDate date,
+    List<String> id,
+    List<String> items,
+    boolean hasReturn,
+    @Nullable Integer hour) {
   public Basket(String site, @Nullable LocalDate date, List<String> id, List<String> items) {
-    this(site, date, id, items, false);
+    this(site, date, id, items, false, null);
+  }
+
+  public Basket withHour(int newHour) {
+    return new Basket(site, date, id, items, hasReturn, newHour);
   }
 
   /** Divides {@code baskets} by site and date, in the order of their first occurrences. */
@@ -37,7 +47,13 @@ public record Basket(
 
   @Override
   public String toString() {
-    return "%s/%s/%s=%s%s"
-        .formatted(site, date, String.join(",", id), String.join("+", items), hasReturn ? "-" : "");
+    return "%s/%s/%s=%s%s%s"
+        .formatted(
+            site,
+            date,
+            String.join(",", id),
+            String.join("+", items),
+            hasReturn ? "-" : "",
+            hour == null ? "" : "@" + hour);
   }
 }

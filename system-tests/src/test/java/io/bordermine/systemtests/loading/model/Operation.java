@@ -6,5 +6,9 @@ public enum Operation {
   UPSERT,
   CREATE,
   APPEND,
-  OVERWRITE
+  OVERWRITE;
+
+  public boolean replacesBaskets() {
+    return this == UPSERT || this == OVERWRITE;
+  }
 }

@@ -128,16 +128,24 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
 
   /** Compares the ids and items of what {@code writes} have stored, in any order. */
   static boolean hasContent(List<Write> writes, List<Basket> baskets) {
+    return hasContent(writes, baskets, false);
+  }
+
+  static boolean hasContent(List<Write> writes, List<Basket> baskets, boolean comparesHours) {
     return formatContent(
             writes.stream()
                 .flatMap(write -> write.versions.stream())
-                .map(version -> version.basket))
-        .equals(formatContent(baskets.stream()));
+                .map(version -> version.basket),
+            comparesHours)
+        .equals(formatContent(baskets.stream(), comparesHours));
   }
 
-  static List<String> formatContent(Stream<Basket> baskets) {
+  private static List<String> formatContent(Stream<Basket> baskets, boolean hasHours) {
     return baskets
-        .map(basket -> "%s %s %s".formatted(basket.date(), basket.id(), basket.items()))
+        .map(basket ->
+            "%s %s %s %s"
+                .formatted(
+                    basket.date(), basket.id(), basket.items(), hasHours ? basket.hour() : null))
         .sorted()
         .toList();
   }
@@ -146,7 +154,10 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
     Version live = findLiveVersion(receipt.id()).orElse(null);
     Boolean hasMatchedVoid = live == null ? findTombstone(receipt.id()).orElse(null) : null;
     boolean isSuperseded = writes.stream().anyMatch(other -> other.hasSuperseded(receipt));
-    if (live != null && live.basket.items().equals(receipt.items())) {
+    boolean comparesHour = replaces && receipt.hour() != null;
+    if (live != null
+        && live.basket.items().equals(receipt.items())
+        && (!comparesHour || Objects.equals(live.basket.hour(), receipt.hour()))) {
       write.skippedIds.add(receipt.id());
       return Counts.PRESENT;
     }

@@ -278,7 +278,7 @@ public final class SiteModel {
                     && (write.idFields.equals(load.idFields())
                         || getPartition(write.date).isEmptyOverwrite(write))
                     && Objects.equals(write.claim, getClaim(load)))
-        && PartitionModel.hasContent(stored, baskets);
+        && PartitionModel.hasContent(stored, baskets, true);
   }
 
   private boolean isRepeat(@Nullable String batchId, Object request) {
