@@ -45,18 +45,6 @@ public final class PackedNames {
     return offsets;
   }
 
-  /** Returns whether a name contains one of the ASCII {@code characters}, and decodes none. */
-  public boolean containsAny(String characters) {
-    boolean[] included = new boolean[256];
-    characters.chars().forEach(character -> included[character] = true);
-    for (int index = offsets[0], end = offsets[size()]; index < end; index++) {
-      if (included[bytes[index] & 0xFF]) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns the names at {@code indexes}, in that order. */
   public PackedNames selectNames(int[] indexes) {
     return of(Arrays.stream(indexes).mapToObj(this::decodeName).toArray(String[]::new));

@@ -3,6 +3,9 @@ package io.bordermine.cli.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.sites.SiteRequests;
+import io.bordermine.cli.sites.SiteTask;
+import io.bordermine.cli.sites.SiteTasks;
 import io.bordermine.core.Validation;
 import java.time.LocalDate;
 import java.util.ArrayList;

@@ -3,6 +3,8 @@ package io.bordermine.cli.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.ingest.LoadCounts.Outcome;
+import io.bordermine.cli.options.DateOptions;
+import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.Load;
 import io.bordermine.client.Load.Operation;
 import io.bordermine.client.LoadAction;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.DayRule;
 import io.bordermine.client.Load;

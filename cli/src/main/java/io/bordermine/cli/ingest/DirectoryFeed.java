@@ -4,14 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.client.ConnectionOptions;
-import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.follow.FollowedDirectory;
+import io.bordermine.cli.follow.SiteOutages;
 import io.bordermine.cli.options.OptionNames;
+import io.bordermine.cli.sites.SiteRequests;
+import io.bordermine.cli.sites.SiteTasks;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
-import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +54,8 @@ final class DirectoryFeed implements Closeable {
           ErrorCode.OUTSIDE_WINDOW);
 
   private final FollowedDirectory directory;
-  private final Settings settings;
+  private final ConnectionOptions connection;
+  private final LoadOptions options;
   private final LongSupplier nanoTime;
   private final SiteOutages outages = new SiteOutages();
 
@@ -62,27 +65,24 @@ final class DirectoryFeed implements Closeable {
   private ClientSettings clientSettings;
   private BordermineClient client;
 
-  record Settings(
-      ConnectionOptions connection,
-      LoadOptions options,
-      InputOptions input,
-      @Nullable ItemFormatting itemFormatting,
-      int parallelism,
-      boolean json) {}
-
   private enum Status {
     DONE,
     WAITING,
     REJECTED
   }
 
-  DirectoryFeed(FollowedDirectory directory, Settings settings, LongSupplier nanoTime) {
+  DirectoryFeed(
+      FollowedDirectory directory,
+      ConnectionOptions connection,
+      LoadOptions options,
+      LongSupplier nanoTime) {
     this.directory = directory;
-    this.settings = settings;
+    this.connection = connection;
+    this.options = options;
     this.nanoTime = nanoTime;
-    clientSettings = settings.connection.getSettings();
-    client = settings.connection.createSiteClient(settings.options.site);
-    String site = settings.options.site;
+    clientSettings = connection.getSettings();
+    client = connection.createSiteClient(options.site);
+    String site = options.site;
     Validation.checkArgument(
         site == null || client.getSites().contains(site), "the cluster has no site " + site);
   }
@@ -108,7 +108,7 @@ final class DirectoryFeed implements Closeable {
     reloadSettings();
     Duration retryTimeout =
         Collections.min(List.of(MAX_RETRY_TIMEOUT, clientSettings.retryTimeout()));
-    var requests = new SiteRequests(client, retryTimeout, settings.parallelism);
+    var requests = new SiteRequests(client, retryTimeout, options.parallelism);
     outages.probeSites(requests, nanoTime.getAsLong());
     Set<String> blockedSites = outages.getBlockedSites();
     for (FollowedDirectory.Entry entry : entries) {
@@ -123,10 +123,10 @@ final class DirectoryFeed implements Closeable {
   /** Picks up an added site or a new token. A file that is being replaced changes nothing yet. */
   private void reloadSettings() {
     try {
-      ClientSettings current = settings.connection.getSettings();
+      ClientSettings current = connection.getSettings();
       if (!current.equals(clientSettings)) {
         BordermineClient former = client;
-        client = settings.connection.createSiteClient(settings.options.site);
+        client = connection.createSiteClient(options.site);
         clientSettings = current;
         former.close();
       }
@@ -139,9 +139,7 @@ final class DirectoryFeed implements Closeable {
       FollowedDirectory.Entry entry, SiteRequests requests, Set<String> blockedSites)
       throws IOException {
     List<String> sites = clientSettings.siteUrls().keySet().stream().sorted().toList();
-    var loader =
-        new InputLoader(
-            settings.options, settings.input, settings.itemFormatting, sites, blockedSites);
+    var loader = new InputLoader(options, sites, blockedSites);
     Set<String> loadedSites = new TreeSet<>(directory.readLoadedSites(entry));
     try (InputSpool spool = loader.createSpool()) {
       SortedMap<String, SiteLoad> loads;
@@ -162,7 +160,7 @@ final class DirectoryFeed implements Closeable {
 
   /** Baskets without ids need a key for each file. */
   private @Nullable String createSource(FollowedDirectory.Entry entry) {
-    String prefix = settings.options.source;
+    String prefix = options.source;
     if (prefix == null) {
       return null;
     }
@@ -280,7 +278,7 @@ final class DirectoryFeed implements Closeable {
       LoadReport report,
       @Nullable BordermineException failure) {
     String statusName = status.name().toLowerCase(Locale.ROOT);
-    if (settings.json) {
+    if (options.json) {
       ObjectNode line =
           JsonNodeFactory.instance
               .objectNode()

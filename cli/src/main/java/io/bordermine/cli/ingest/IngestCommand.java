@@ -1,11 +1,12 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.client.ConnectionOptions;
-import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.follow.FollowOptions;
+import io.bordermine.cli.sites.SiteRequests;
+import io.bordermine.cli.sites.SiteTasks;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
-import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,10 +17,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.JsonNodeFactory;
 
@@ -29,8 +28,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
     sortOptions = false,
     description = "Loads the baskets of files. Repeating the command changes nothing.")
 public final class IngestCommand implements Runnable {
-  private static final int MAX_PARALLELISM = 1024;
-
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
@@ -39,35 +36,13 @@ public final class IngestCommand implements Runnable {
 
   @Mixin private LoadOptions options;
 
-  @Option(
-      names = "--parallelism",
-      paramLabel = "N",
-      description = "Concurrent requests. Default: ${DEFAULT-VALUE}.")
-  private int parallelism = SiteRequests.DEFAULT_PARALLELISM;
-
-  @Option(
-      names = "--item-formatting",
-      paramLabel = "keep|remove",
-      description = "For direction marks and joiners in ASCII items. Default: refuse them.")
-  private @Nullable ItemFormatting itemFormatting;
-
-  @Option(
-      names = "--dry-run",
-      description = "Print what each site and date would get, and change nothing.")
-  private boolean dryRun;
-
-  @Option(names = "--json", description = "Print the counts of each site and date as JSON.")
-  private boolean json;
-
   @Mixin private FollowOptions follow;
-  @Mixin private InputOptions input;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     options.validateOptions();
     follow.validateOptions();
-    Validation.checkRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
     try {
       if (follow.enabled) {
         try (DirectoryFeed feed = openFeed(System::nanoTime)) {
@@ -83,20 +58,18 @@ public final class IngestCommand implements Runnable {
 
   DirectoryFeed openFeed(LongSupplier nanoTime) throws IOException {
     Validation.checkArgument(
-        !dryRun && !options.spread && !options.replaceDates && options.batchId == null,
+        !options.dryRun && !options.spread && !options.replaceDates && options.batchId == null,
         "--follow excludes --dry-run, --spread, --replace-dates and --batch-id");
-    var settings =
-        new DirectoryFeed.Settings(connection, options, input, itemFormatting, parallelism, json);
-    return new DirectoryFeed(follow.openDirectory(files), settings, nanoTime);
+    return new DirectoryFeed(follow.openDirectory(files), connection, options, nanoTime);
   }
 
   private void loadFiles() throws IOException {
     List<String> sites = connection.getSettings().siteUrls().keySet().stream().sorted().toList();
-    var loader = new InputLoader(options, input, itemFormatting, sites, null);
+    var loader = new InputLoader(options, sites, null);
     try (BordermineClient client = connection.createSiteClient(options.site);
         InputSpool spool = loader.createSpool()) {
       checkDistinctFiles();
-      var requests = new SiteRequests(client, connection.getRetryTimeout(), parallelism);
+      var requests = new SiteRequests(client, connection.getRetryTimeout(), options.parallelism);
       sendLoads(requests, loader.planLoads(files, options.source, requests, spool));
     }
   }
@@ -138,20 +111,21 @@ public final class IngestCommand implements Runnable {
       } else {
         tasks.checkReachableSites();
       }
-      if (options.spread && !options.replaceDates && !dryRun) {
+      if (options.spread && !options.replaceDates && !options.dryRun) {
         // Of two concurrent commands, the one that the first site refuses has claimed nothing.
         tasks.runFirstSiteFirst(SiteLoad::claimPartitions);
       }
-      failures = dryRun ? tasks.runAfterChecks(SiteLoad::previewWrites) : tasks.sendWrites();
+      failures =
+          options.dryRun ? tasks.runAfterChecks(SiteLoad::previewWrites) : tasks.sendWrites();
     }
     var report = new LoadReport(loads, failures);
-    if (json) {
+    if (options.json) {
       System.out.println(
-          report.addFields(JsonNodeFactory.instance.objectNode().put("dryRun", dryRun)));
+          report.addFields(JsonNodeFactory.instance.objectNode().put("dryRun", options.dryRun)));
       SiteTasks.throwFailures(failures);
       return;
     }
-    if (dryRun) {
+    if (options.dryRun) {
       System.out.println("Dry run: nothing is stored. The command would give:");
       report.printDates();
     }

@@ -1,10 +1,9 @@
 package io.bordermine.cli.ingest;
 
-import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.ScanContext;
-import io.bordermine.formats.InputSettings.ItemFormatting;
 import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.reader.BasketReader;
 import java.io.IOException;
@@ -22,18 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param sites those of the cluster, sorted
  * @param blockedSites see {@link DayRules}
  */
-record InputLoader(
-    LoadOptions options,
-    InputOptions input,
-    @Nullable ItemFormatting itemFormatting,
-    List<String> sites,
-    @Nullable Set<String> blockedSites) {
+record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String> blockedSites) {
   InputSpool createSpool() throws IOException {
     return new InputSpool(keepsIds(), options.batchId != null);
   }
 
   private boolean keepsIds() {
-    return !options.spread && !input.hasSeparateTables();
+    return !options.spread && !options.input.hasSeparateTables();
   }
 
   /** {@code source} takes the place of {@code --source}. */
@@ -43,7 +37,7 @@ record InputLoader(
     var siteSelector = new SiteSelector(options.site, Set.copyOf(sites));
     List<String> ruleSites =
         options.site != null ? List.of(options.site) : options.spread ? sites.subList(0, 1) : sites;
-    var dayRules = new DayRules(input, ruleSites, blockedSites, requests);
+    var dayRules = new DayRules(options.input, ruleSites, blockedSites, requests);
     var rules =
         new LoadRules(
             cell ->
@@ -55,14 +49,15 @@ record InputLoader(
     try (ExecutorService parsers = Executors.newCachedThreadPool()) {
       var collector = new InputCollector(options, keepsIds(), siteSelector, spool);
       var context = new ScanContext(parsers, parserThreads, () -> false);
-      for (BasketReader reader : input.createReaders(files, itemFormatting, context)) {
+      for (BasketReader reader :
+          options.input.createReaders(files, options.itemFormatting, context)) {
         try (var _ = new ProgressLine(() -> formatProgress(reader))) {
           collector.readTable(reader, rules);
         }
         reader.getReport().forEach(System.err::println);
       }
       return new LoadPlanner(options, source, sites, spool.finishInput(), dayRules)
-          .planLoads(collector, input.hasSeparateTables());
+          .planLoads(collector, options.input.hasSeparateTables());
     } catch (BordermineException e) {
       List<String> assumedSites = dayRules.listAssumedSites();
       if (blockedSites == null || assumedSites.isEmpty()) {

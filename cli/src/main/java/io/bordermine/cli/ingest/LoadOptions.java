@@ -1,17 +1,22 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.cli.options.DateOptions;
+import io.bordermine.cli.options.InputOptions;
+import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.Load;
 import io.bordermine.client.Load.Operation;
 import io.bordermine.core.Validation;
+import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options of {@code ingest} that select the partitions and the operation. */
+/** The options of {@code ingest} that apply to each input, with or without {@code --follow}. */
 final class LoadOptions {
   static final String SOURCE_PATTERN = "[\\w.-]{1,64}";
+  private static final int MAX_PARALLELISM = 1024;
 
   @Option(names = "--site", paramLabel = "SITE", description = "Default: the site column.")
   @Nullable String site;
@@ -55,7 +60,30 @@ final class LoadOptions {
           "Accept another --time-zone, --day-start or column option than earlier loads had.")
   private boolean changeDayRule;
 
+  @Option(
+      names = "--parallelism",
+      paramLabel = "N",
+      description = "Concurrent requests. Default: ${DEFAULT-VALUE}.")
+  int parallelism = SiteRequests.DEFAULT_PARALLELISM;
+
+  @Option(
+      names = "--item-formatting",
+      paramLabel = "keep|remove",
+      description = "For direction marks and joiners in ASCII items. Default: refuse them.")
+  @Nullable ItemFormatting itemFormatting;
+
+  @Option(
+      names = "--dry-run",
+      description = "Print what each site and date would get, and change nothing.")
+  boolean dryRun;
+
+  @Option(names = "--json", description = "Print the counts of each site and date as JSON.")
+  boolean json;
+
+  @Mixin InputOptions input;
+
   void validateOptions() {
+    Validation.checkRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
     dates.validateOptions();
     Validation.checkArgument(
         !spread || (site == null && !replace), "--spread excludes --site and --replace");

@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.Load;
 import io.bordermine.client.Load.Operation;

@@ -3,6 +3,7 @@ package io.bordermine.cli.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.ingest.LoadCounts.Outcome;
+import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.BatchEntry;
 import io.bordermine.client.Load;
 import io.bordermine.client.RequestBody;

@@ -1,5 +1,7 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.cli.sites.SiteRequests;
+import io.bordermine.cli.sites.SiteTask;
 import io.bordermine.client.Load;
 import java.security.SecureRandom;
 import java.util.HexFormat;

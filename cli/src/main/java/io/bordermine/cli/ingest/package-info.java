@@ -1,7 +1,7 @@
 /**
- * The commands {@code ingest}, {@code expire} and {@code adopt}. Each builds one {@link
- * io.bordermine.cli.ingest.SiteTask} for each site, checks all of them, and then writes. The sites
- * decide every write from its keys, and hold all the state that a repeated run needs; see
+ * The commands {@code ingest} and {@code adopt}. An input is read into a spool, divided into one
+ * {@code SiteLoad} for each site, checked at all sites, and then written. The sites decide every
+ * write from its keys, and hold all the state that a repeated run needs; see
  * journal/decisions/ingest-command.md.
  */
 package io.bordermine.cli.ingest;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.cli.removal.ExpireCommand;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;

@@ -11,7 +11,7 @@ import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.system.ThreadEventLoop;
 import io.bordermine.server.HttpServer;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;

@@ -15,7 +15,7 @@ import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteRange;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.LocalDate;
 import java.util.Arrays;

@@ -10,7 +10,7 @@ import io.bordermine.server.JsonExchange;
 import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.ingestion.BodyBudget.Buffer;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.javalin.http.Header;
 import java.io.ByteArrayInputStream;

@@ -2,8 +2,8 @@ package io.bordermine.site.ingestion;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.server.LatencyTimers;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.RetainedDate;
+import io.bordermine.site.log.index.LogIndex;
+import io.bordermine.site.log.index.RetainedDate;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.window.AutomaticWindow;
 import io.micrometer.core.instrument.Gauge;

@@ -3,7 +3,7 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.ItemDictionary;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 
 /**
  * Refuses new items once the names in a process's windows take {@code maxBytes} of heap. A stored

@@ -2,7 +2,7 @@ package io.bordermine.site.ingestion;
 
 import io.bordermine.core.Validation;
 import io.bordermine.server.JsonExchange;
-import io.bordermine.site.log.RetainedDate;
+import io.bordermine.site.log.index.RetainedDate;
 import io.bordermine.site.partitions.DayRange;
 import java.time.LocalDate;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.Validation;
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.DayRule;

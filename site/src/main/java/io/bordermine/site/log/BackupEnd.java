@@ -1,6 +1,12 @@
 package io.bordermine.site.log;
 
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.log.format.LogRecord;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.format.SegmentFormat;
+import io.bordermine.site.log.index.IndexEntry;
+import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

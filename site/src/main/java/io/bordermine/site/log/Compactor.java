@@ -1,5 +1,13 @@
 package io.bordermine.site.log;
 
+import io.bordermine.site.log.files.UnreadableException;
+import io.bordermine.site.log.format.LogBase;
+import io.bordermine.site.log.format.LogRecord;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.format.Redaction;
+import io.bordermine.site.log.format.SegmentFormat;
+import io.bordermine.site.log.index.IndexEntry;
+import io.bordermine.site.log.index.LogIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -7,8 +7,22 @@ import io.bordermine.runtime.Disk;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.BatchCodec;
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.GenerationFiles.Generation;
-import io.bordermine.site.log.SegmentFormat.Frame;
+import io.bordermine.site.log.files.CommitFile;
+import io.bordermine.site.log.files.GenerationFiles;
+import io.bordermine.site.log.files.GenerationFiles.Generation;
+import io.bordermine.site.log.format.EncodedBatch;
+import io.bordermine.site.log.format.LogBase;
+import io.bordermine.site.log.format.LogRecord;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.format.Redaction;
+import io.bordermine.site.log.format.Relocation;
+import io.bordermine.site.log.format.SegmentFormat;
+import io.bordermine.site.log.format.SegmentFormat.Frame;
+import io.bordermine.site.log.index.EntryTable;
+import io.bordermine.site.log.index.Erasures;
+import io.bordermine.site.log.index.IndexEntry;
+import io.bordermine.site.log.index.LogIndex;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -274,15 +288,6 @@ public final class LogStore implements Closeable {
               .formatted(insertSequence));
     }
     return hashes;
-  }
-
-  /** Reads every payload, so that the index lists all that are corrupt. */
-  public void verifyPayloads() throws IOException {
-    for (long sequence = index.getBase().getSequence() + 1;
-        sequence <= index.getTail().sequence();
-        sequence++) {
-      files.readPayload(sequence);
-    }
   }
 
   /** Rewrites at most one segment to reclaim space, and returns whether it did. */

@@ -1,6 +1,11 @@
 package io.bordermine.site.log;
 
 import io.bordermine.runtime.Disk;
+import io.bordermine.site.log.format.LogBase;
+import io.bordermine.site.log.format.LogRecord;
+import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.format.SegmentFormat;
+import io.bordermine.site.log.index.IndexEntry;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,8 @@
 package io.bordermine.site.log;
 
+import io.bordermine.site.log.format.SegmentFormat;
+import io.bordermine.site.log.index.IndexEntry;
+import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -3,7 +3,7 @@ package io.bordermine.site.partitions;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.batch.ReceiptKeys;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.RecordFields;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.bordermine.site.partitions;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bordermine.site.log.BatchSummary;
+import io.bordermine.site.log.format.BatchSummary;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package io.bordermine.site.partitions;
 import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.Validation;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import java.time.LocalDate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

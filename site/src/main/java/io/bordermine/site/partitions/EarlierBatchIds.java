@@ -1,6 +1,6 @@
 package io.bordermine.site.partitions;
 
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Origin;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -3,7 +3,7 @@ package io.bordermine.site.partitions;
 import io.bordermine.core.Validation;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.RecordFields;

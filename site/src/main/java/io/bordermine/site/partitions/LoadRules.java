@@ -6,7 +6,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.StoredDayRule;

@@ -3,9 +3,9 @@ package io.bordermine.site.partitions;
 import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.ReceiptSummary;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.ReceiptSummary;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;

@@ -3,7 +3,7 @@ package io.bordermine.site.partitions;
 import io.bordermine.core.BordermineException;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.batch.BasketHashes;
-import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.NativeHashTable;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.index.LogIndex;
+import io.bordermine.site.log.index.NativeHashTable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.bordermine.site.partitions;
 
-import io.bordermine.site.log.BatchSummary;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.ReceiptSummary;
-import io.bordermine.site.log.RecordHeader;
-import io.bordermine.site.log.Revision;
+import io.bordermine.site.log.format.BatchSummary;
+import io.bordermine.site.log.format.ReceiptSummary;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.format.Revision;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.log.wire.Origin;
 import java.time.LocalDate;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.bordermine.site.partitions;
 
-import io.bordermine.site.log.BatchSummary;
-import io.bordermine.site.log.ReceiptSummary;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.BatchSummary;
+import io.bordermine.site.log.format.ReceiptSummary;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.RecordFields;
 import org.jspecify.annotations.Nullable;
 

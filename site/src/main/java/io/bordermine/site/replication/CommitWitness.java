@@ -2,8 +2,8 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.runtime.Disk;
-import io.bordermine.site.log.RecordId;
-import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.files.StateFile;
+import io.bordermine.site.log.format.RecordId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

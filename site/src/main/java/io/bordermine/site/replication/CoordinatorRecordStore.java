@@ -7,9 +7,9 @@ import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.SiteSettings;
-import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogBackup;
-import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.files.DiskQueue;
+import io.bordermine.site.log.files.StateFile;
 
 /**
  * What this node stores for the coordinators: their last change, with the settings, and their last

@@ -3,9 +3,9 @@ package io.bordermine.site.replication;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.epoch.Epochs;
-import io.bordermine.site.log.DiskQueue;
-import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.files.DiskQueue;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 

@@ -3,7 +3,7 @@ package io.bordermine.site.replication;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.site.CommittedLog.State;
-import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.index.LogIndex;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

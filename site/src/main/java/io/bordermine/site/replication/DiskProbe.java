@@ -1,7 +1,7 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.protocol.wire.CopyHealth;
-import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.files.StateFile;
 import java.io.IOException;
 import java.time.Duration;
 

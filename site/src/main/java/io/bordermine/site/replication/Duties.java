@@ -6,7 +6,7 @@ import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.epoch.EpochState.Duty;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.RecordId;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

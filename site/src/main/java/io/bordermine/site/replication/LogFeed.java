@@ -6,7 +6,7 @@ import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.CommittedLog.State;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.replication.wire.FollowReply;
 import io.bordermine.site.replication.wire.FollowRequest;
 import io.bordermine.site.replication.wire.Transfer;

@@ -1,9 +1,9 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.runtime.Cancellable;
-import io.bordermine.site.log.DiskQueue;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.files.DiskQueue;
+import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.partitions.WriteResult;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;

@@ -8,7 +8,7 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.site.epoch.Epochs;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.replication.wire.Exchange;
 import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;

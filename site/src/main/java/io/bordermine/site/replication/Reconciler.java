@@ -2,9 +2,9 @@ package io.bordermine.site.replication;
 
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.site.epoch.Epochs;
-import io.bordermine.site.log.LogIndex;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.wire.ReplicationReply;
 import io.bordermine.site.replication.wire.ReplicationRequest;
 import io.bordermine.site.replication.wire.Transfer;

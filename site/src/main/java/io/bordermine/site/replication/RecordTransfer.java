@@ -1,12 +1,12 @@
 package io.bordermine.site.replication;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.bordermine.site.log.LogBase;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.LogRecord;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.LogBase;
+import io.bordermine.site.log.format.LogRecord;
+import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.wire.EncodedRecord;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;

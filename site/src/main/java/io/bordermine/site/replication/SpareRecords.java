@@ -1,8 +1,8 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.protocol.wire.SiteEpoch;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;

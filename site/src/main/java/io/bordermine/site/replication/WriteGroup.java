@@ -4,7 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.site.WindowSettings;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.bordermine.site.replication;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.partitions.RepeatCheck;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;

@@ -1,6 +1,6 @@
 package io.bordermine.site.replication;
 
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.WritePlanner;
 import java.time.LocalDate;

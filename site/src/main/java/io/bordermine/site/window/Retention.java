@@ -2,8 +2,8 @@ package io.bordermine.site.window;
 
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.site.log.LogIndex;
-import io.bordermine.site.log.RetainedDate;
+import io.bordermine.site.log.index.LogIndex;
+import io.bordermine.site.log.index.RetainedDate;
 import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.RetentionPlan;

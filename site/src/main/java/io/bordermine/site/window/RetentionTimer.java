@@ -2,9 +2,9 @@ package io.bordermine.site.window;
 
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.site.log.DiskQueue;
-import io.bordermine.site.log.RetainedDate;
-import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.files.DiskQueue;
+import io.bordermine.site.log.files.StateFile;
+import io.bordermine.site.log.index.RetainedDate;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.site.TestBatches;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -8,6 +8,7 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.format.EncodedBatch;
 import java.time.LocalDate;
 import org.junit.jupiter.api.Test;
 

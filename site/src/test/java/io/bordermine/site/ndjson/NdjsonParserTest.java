@@ -13,7 +13,7 @@ import io.bordermine.counting.BasketTags;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.batch.BatchCodec;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.SimulatedSite;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.InsertOptions.Mode;

@@ -10,7 +10,7 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.StateFile;
+import io.bordermine.site.log.files.StateFile;
 import io.bordermine.site.replication.wire.StoredAssignment;
 import java.io.IOException;
 import java.util.List;

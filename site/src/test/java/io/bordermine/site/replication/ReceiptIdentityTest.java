@@ -15,7 +15,7 @@ import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.InsertOptions.Mode;

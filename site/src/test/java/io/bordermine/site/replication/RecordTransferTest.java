@@ -9,7 +9,7 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.LogStore;
-import io.bordermine.site.log.RecordId;
+import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
 import java.util.SplittableRandom;

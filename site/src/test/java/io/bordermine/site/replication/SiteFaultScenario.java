@@ -14,7 +14,7 @@ import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
 import java.time.Duration;

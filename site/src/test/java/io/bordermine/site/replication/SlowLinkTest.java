@@ -10,7 +10,7 @@ import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.partitions.WriteResult;
 import java.time.Duration;
 import java.util.List;

@@ -63,7 +63,10 @@ final class RaftModelChannel implements Connection.Handler {
     current.send(
         group.encodeMessage((peer, source) -> {
           CompletableFuture<T> reply = executeRequest(request, peer);
-          source.send(group.encodeMessage((_, _) -> Tasks.forwardResult(reply, result)));
+          source.send(
+              group.encodeMessage((_, _) ->
+                  Tasks.addCallbacks(
+                      reply, Runnable::run, result::complete, result::completeExceptionally)));
         }));
     runtime
         .loop()

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.site.batch.IdFields;
-import io.bordermine.site.log.EncodedBatch;
-import io.bordermine.site.log.LogIndex;
+import io.bordermine.site.log.format.EncodedBatch;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.log.wire.Dating;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.DayRange;

@@ -10,7 +10,7 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.site.ingestion.IngestionService;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.InsertOptions.Mode;

@@ -20,7 +20,7 @@ import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.ingestion.IngestionService;
-import io.bordermine.site.log.EncodedBatch;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;
 import io.bordermine.workload.history.Query;

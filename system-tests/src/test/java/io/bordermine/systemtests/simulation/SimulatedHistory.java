@@ -9,7 +9,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.Membership;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.site.log.RecordHeader;
+import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import io.bordermine.workload.history.CheckReport;

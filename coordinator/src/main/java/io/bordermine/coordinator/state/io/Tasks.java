@@ -73,11 +73,6 @@ public final class Tasks {
             }));
   }
 
-  /** Completes {@code target} like {@code source}. */
-  public static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
-    addCallbacks(source, Runnable::run, target::complete, target::completeExceptionally);
-  }
-
   /** Runs {@code task} periodically, and logs the first of consecutive failures. */
   public static void repeatTask(
       ScheduledExecutorService scheduler, String description, Duration interval, IoAction task) {

@@ -90,7 +90,7 @@ final class CutCertainty {
   }
 
   void recordEchoes(ClusterState state, List<CopyStatus> reports) {
-    var echoes = new SiteEchoes(state, reports);
+    var echoes = new StoredLeadershipIds(state, reports);
     if (proof == LogProof.WITNESSED) {
       proof = echoes.evaluateDisk();
       provenByEchoes = proof == LogProof.COMPLETE;
@@ -127,7 +127,7 @@ final class CutCertainty {
       change.setAwaitingEcho(proof == LogProof.WITNESSED);
     }
     if (proof == LogProof.WITNESSED && change.getEventsCount() > 0) {
-      change.addAllEchoSites(SiteEchoes.listQuorumSites(state));
+      change.addAllEchoSites(StoredLeadershipIds.listQuorumSites(state));
     }
     boolean confirming = change.getConfirmedSitesCount() > 0;
     if (confirming) {
@@ -141,7 +141,8 @@ final class CutCertainty {
           .forEach(change::addUncertainSites);
       change.setPossiblyIncomplete(true).setDoubtVersion(next.getMembership().version());
       if (!confirming && history.fencingSites().isEmpty()) {
-        change.addAllFencingSites(SiteEchoes.listQuorumSites(state.isInitialized() ? state : next));
+        change.addAllFencingSites(
+            StoredLeadershipIds.listQuorumSites(state.isInitialized() ? state : next));
       }
     }
   }

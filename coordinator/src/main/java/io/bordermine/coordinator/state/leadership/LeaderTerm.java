@@ -123,7 +123,7 @@ public final class LeaderTerm {
     }
     if (certainty.defersLeadershipId(log.getState())) {
       leadershipAnnounced = true;
-      logDoubt();
+      appendStaleMark();
       return;
     }
     loggingLeadership = true;
@@ -143,12 +143,16 @@ public final class LeaderTerm {
                 }));
   }
 
-  /** The fence counts only once an entry holds the doubt, and no request may ever append one. */
-  private void logDoubt() {
+  /**
+   * The fence counts only once an entry marks the log as possibly stale, and no request may ever
+   * append one.
+   */
+  private void appendStaleMark() {
     if (!ended && certainty.getProof() == LogProof.POSSIBLY_STALE) {
       CompletableFuture<Void> result = new CompletableFuture<>();
       submitCommand(_ -> StateChange.newBuilder(), result);
-      Tasks.addCallbacks(result, loop, _ -> {}, _ -> loop.schedule(RETRY_DELAY, this::logDoubt));
+      Tasks.addCallbacks(
+          result, loop, _ -> {}, _ -> loop.schedule(RETRY_DELAY, this::appendStaleMark));
     }
   }
 

@@ -1,0 +1,59 @@
+package io.bordermine.cli.removal;
+
+import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ErasureReply;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command {@code erase}. */
+@Command(
+    name = "erase",
+    sortOptions = false,
+    description =
+        "Removes a receipt from every date and every file of a site. No later load restores it.")
+public final class EraseCommand implements Runnable {
+  @Option(
+      names = "--site",
+      required = true,
+      paramLabel = "SITE",
+      description = "The receipt's site.")
+  private String site;
+
+  @Option(
+      names = "--receipt",
+      required = true,
+      paramLabel = "ID",
+      description = "Its id; with several fields, NAME=VALUE,NAME=VALUE.")
+  private String receiptId;
+
+  @Option(
+      names = "--dry-run",
+      description = "Print the dates that have this id, and change nothing.")
+  private boolean dryRun;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public void run() {
+    try (BordermineClient client = connection.createSiteClient(site)) {
+      ErasureReply reply = client.getLoader(site).eraseReceipt(receiptId, dryRun);
+      System.out.printf(
+          "%s: %s the receipt on %s; %d baskets %s the window%n",
+          site,
+          dryRun ? "would erase" : "erased",
+          reply.dates().stream()
+              .map(date -> Objects.toString(date, "no date"))
+              .collect(Collectors.joining(", ")),
+          reply.basketCount(),
+          dryRun ? "would leave" : "left");
+      reply
+          .offlineNodes()
+          .forEach(node ->
+              System.out.println(node + " is offline, and removes the receipt when it returns"));
+    }
+  }
+}
