@@ -35,7 +35,7 @@ final class JoinCoding {
     this.leaderSender = leaderSender;
   }
 
-  static boolean isRequested(Request request) {
+  private static boolean isRequested(Request request) {
     return request.getSlowLink() && request.getAdvance().getAcceptsJoinCoding();
   }
 

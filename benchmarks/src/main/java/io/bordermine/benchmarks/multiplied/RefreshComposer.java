@@ -46,14 +46,15 @@ record RefreshComposer(Executor executor, JoinCoding joinCoding) {
     }
     itemExcesses.values().removeIf(value -> value == 0);
     sum.clearItemExcesses().addAllItemExcesses(ItemExcessCodec.encode(itemExcesses));
+    VectorCodec.Goal goal = VectorCodec.selectGoal(request);
+    SparseVector excesses = addVectors(replies, Reply::getExcesses);
+    sum.setExcesses(VectorCodec.encode(excesses, goal));
     if (replies.size() > 1) {
-      SparseVector excesses = addVectors(replies, Reply::getExcesses);
-      sum.setExcesses(VectorCodec.encode(excesses));
       sum.setMaxExcessIncrease(Arrays.stream(excesses.values()).reduce(0, Math::max));
     }
     SparseVector counts = addVectors(replies, Reply::getCounts);
     if (!joinCoding.tryEncode(request, counts, sum)) {
-      sum.setCounts(VectorCodec.encode(counts));
+      sum.setCounts(VectorCodec.encode(counts, goal));
     }
     return sum.build();
   }

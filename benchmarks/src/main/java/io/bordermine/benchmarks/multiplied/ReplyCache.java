@@ -215,7 +215,7 @@ final class ReplyCache {
     } else if (range.getFrom().getExpiredBaskets() == expiredCount) {
       range.clearForecastId();
     }
-    return JoinCoding.isRequested(request) ? key.build() : JoinCoding.clearRequest(key.build());
+    return key.build();
   }
 
   /** Returns the keys of the single commits of a refresh, or none if it needs no sum. */
@@ -230,7 +230,8 @@ final class ReplyCache {
             positionsBySequence
                 .subMap(from.getSequence(), false, to.getSequence(), false)
                 .values());
-    if (ends.isEmpty() && !JoinCoding.isRequested(key)) {
+    // The encoding depends on the link of the clone, so even one commit is encoded again.
+    if (ends.isEmpty() && !key.getAdvance().getAcceptsJoinCoding()) {
       return List.of();
     }
     ends.add(to);
