@@ -47,6 +47,9 @@ public final class ExcessTable {
   /** For each parent, a value that none of its sums exceeds. It saturates. */
   private int[] rowBounds = {};
 
+  /** For each stripe, a value that none of its {@link #rowBounds} exceeds. */
+  private int[] stripeBounds = {};
+
   private final LongAdder slotCount = new LongAdder();
 
   /** Keeps the compiler from removing the loads of a prefetch. */
@@ -67,6 +70,7 @@ public final class ExcessTable {
   void ensureCapacity(int planSize) {
     int pageCount = pages.length;
     rowBounds = IntArrays.ensureCapacity(rowBounds, planSize);
+    stripeBounds = Arrays.copyOf(stripeBounds, (rowBounds.length >> STRIPE_BITS) + 1);
     pages = Arrays.copyOf(pages, (rowBounds.length >> ROW_BITS) + 1);
     usedSlots = Arrays.copyOf(usedSlots, pages.length);
     Arrays.fill(pages, pageCount, pages.length, EMPTY_PAGE);
@@ -81,6 +85,7 @@ public final class ExcessTable {
     copy.pages = pages.clone();
     copy.usedSlots = usedSlots.clone();
     copy.rowBounds = rowBounds.clone();
+    copy.stripeBounds = stripeBounds.clone();
     copy.slotCount.add(slotCount.sum());
     return copy;
   }
@@ -134,6 +139,8 @@ public final class ExcessTable {
     long entry = (pages[page][slot] | key) + (value << KEY_BITS);
     pages[page][slot] = entry;
     rowBounds[parent] = Math.clamp(entry >> KEY_BITS, rowBounds[parent], Integer.MAX_VALUE);
+    stripeBounds[parent >> STRIPE_BITS] =
+        Math.max(stripeBounds[parent >> STRIPE_BITS], rowBounds[parent]);
   }
 
   /** Drops the sums that have become 0, and leaves half of the slots free. */
@@ -185,11 +192,30 @@ public final class ExcessTable {
    */
   int findRowAbove(int start, int end, long minSum) {
     int limit = Math.clamp(minSum, 0, Integer.MAX_VALUE - 1);
-    int parent = start;
-    while (parent < end && rowBounds[parent] <= limit) {
-      parent++;
+    for (int parent = start; parent < end; ) {
+      int stripe = parent >> STRIPE_BITS;
+      int stripeEnd = Math.min(end, (stripe + 1) << STRIPE_BITS);
+      if (stripeBounds[stripe] > limit) {
+        for (; parent < stripeEnd; parent++) {
+          if (rowBounds[parent] > limit) {
+            return parent;
+          }
+        }
+        lowerStripeBound(stripe);
+      }
+      parent = stripeEnd;
     }
-    return parent;
+    return Math.max(start, end);
+  }
+
+  /** Whatever concurrent readers store is a bound, because they only lower the rows' bounds. */
+  private void lowerStripeBound(int stripe) {
+    int bound = 0;
+    int end = Math.min(rowBounds.length, (stripe + 1) << STRIPE_BITS);
+    for (int parent = stripe << STRIPE_BITS; parent < end; parent++) {
+      bound = Math.max(bound, rowBounds[parent]);
+    }
+    stripeBounds[stripe] = bound;
   }
 
   /**

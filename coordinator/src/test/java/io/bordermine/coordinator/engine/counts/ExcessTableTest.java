@@ -50,6 +50,37 @@ class ExcessTableTest {
     }
   }
 
+  @Test
+  void searchFindsEachRowAboveALimitWhileBoundsRiseAndFall() {
+    Random random = new Random(2);
+    int parentCount = 3001;
+    ExcessTable table = new ExcessTable();
+    table.ensureCapacity(parentCount);
+    long[] sums = new long[parentCount];
+    long[] minSums = new long[ExcessTable.PAGE_ROWS];
+    Arrays.fill(minSums, Long.MAX_VALUE);
+    for (int round = 0; round < 3000; round++) {
+      int changed = random.nextInt(parentCount / 50) * 50;
+      long sum = random.nextInt(1000);
+      table.add(
+          new SparseVector(
+              new long[] {Plan.createKey(changed, 1)}, new long[] {sum - sums[changed]}),
+          1);
+      sums[changed] = sum;
+      table.visitPage(changed, minSums, (_, _, _) -> {});
+      table = round % 100 == 0 ? table.copy() : table;
+      int start = random.nextInt(parentCount);
+      int end = random.nextInt(start, parentCount + 1);
+      long limit = random.nextInt(800, 1000);
+      assertEquals(
+          IntStream.range(start, end)
+              .filter(parent -> sums[parent] > limit)
+              .findFirst()
+              .orElse(end),
+          table.findRowAbove(start, end, limit));
+    }
+  }
+
   private static void assertSums(Map<Long, Long> expected, ExcessTable table) {
     expected.forEach((key, sum) -> assertTrue(sum <= table.getRowBound(Plan.getKeyParent(key))));
     Map<Long, Long> visited = new TreeMap<>();
