@@ -36,6 +36,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private static final int QUEUE_ENTRY_BYTES = 64;
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  // An acknowledgement costs both sides as much as a full chunk, so it waits for further chunks or
+  // for a message to travel with. The delay is a tenth of the window's least queueing target.
+  private static final int ACKNOWLEDGEMENT_DELAY_MILLIS = 5;
+  private static final int MAX_UNACKNOWLEDGED_CHUNK_COUNT = 4;
+
   // Silence is counted in ticks, so that a pause of this process does not time out its peers.
   private static final int KEEPALIVE_TICKS = 2;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
@@ -66,7 +71,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   private boolean helloSent;
   private boolean helloReceived;
+  private boolean hasUnflushedFrames;
   private int unacknowledgedChunkCount;
+  private boolean acknowledgementScheduled;
   private long nextProgressNanos = System.nanoTime();
   private int ticksSinceRead;
   private int ticksSinceWrite;
@@ -204,11 +211,29 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (unacknowledgedChunkCount >= MAX_UNACKNOWLEDGED_CHUNK_COUNT) {
+      writeAcknowledgement();
+    } else if (unacknowledgedChunkCount > 0 && !acknowledgementScheduled) {
+      acknowledgementScheduled = true;
+      context
+          .executor()
+          .schedule(
+              () -> {
+                acknowledgementScheduled = false;
+                writeAcknowledgement();
+                flushLanes();
+              },
+              ACKNOWLEDGEMENT_DELAY_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+    flushLanes();
+  }
+
+  private void writeAcknowledgement() {
     if (!closed && unacknowledgedChunkCount > 0) {
       writeFrame(FrameType.ACKNOWLEDGEMENT, Unpooled.copyInt(unacknowledgedChunkCount));
       unacknowledgedChunkCount = 0;
     }
-    flushLanes();
   }
 
   @Override
@@ -373,10 +398,15 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
           window.recordSend(length, System.nanoTime());
         }
         queuedBytes.addAndGet(-(long) length - (lane.isContinued() ? 0 : QUEUE_ENTRY_BYTES));
+        writeAcknowledgement();
         writeChunk(lane, chunk);
       }
     }
-    channel.flush();
+    // A flush passes through TLS even if nothing has been written.
+    if (hasUnflushedFrames) {
+      hasUnflushedFrames = false;
+      channel.flush();
+    }
   }
 
   private void writeChunk(Lane lane, ByteBuf chunk) {
@@ -394,6 +424,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   private void writeFrame(int header, ByteBuf payload) {
     ticksSinceWrite = 0;
+    hasUnflushedFrames = true;
     int length = payload.readableBytes();
     ByteBuf frame = channel.alloc().ioBuffer(FrameType.HEADER_BYTES + length);
     channel.write(frame.writeByte(header).writeShort(length).writeBytes(payload));
@@ -412,7 +443,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       security.takeNewerRevocations().ifPresent(list -> enqueueMessage(revocationLane, list));
       if (++ticksSinceWrite >= KEEPALIVE_TICKS) {
         writeFrame(FrameType.KEEPALIVE, Unpooled.EMPTY_BUFFER);
-        channel.flush();
+        flushLanes();
       }
     }
   }
