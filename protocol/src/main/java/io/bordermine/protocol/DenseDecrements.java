@@ -21,8 +21,8 @@ public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
   public static final int BLOCK_SIZE = 4 * BLOCK_WORDS;
   public static final int MAX_DECREMENT = 15;
 
-  /** Decompressing takes longer than adding, which only a tiny site's savings repay. */
-  private static final double MAX_COMPRESSED_RATIO = 0.2;
+  /** Decompressing takes as long as adding, which a smaller saving of the log does not repay. */
+  private static final double MAX_COMPRESSED_RATIO = 0.75;
 
   /** Returns an encoding of {@code vector} that {@link VectorCodec#decode} also reads. */
   public static ByteString encode(SparseVector vector) {
@@ -42,7 +42,7 @@ public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
     return VectorCodec.writeBytes(output -> {
       VectorFormat.NIBBLES.writePrefix(output);
       ByteFrames.writeBytes(nibbles, nibbles.length, MAX_COMPRESSED_RATIO, output);
-      output.writeBytesNoTag(VectorCodec.encode(outliers, VectorCodec.Goal.SPEED));
+      output.writeBytesNoTag(VectorCodec.encodeSparse(outliers, VectorCodec.Goal.SPEED));
     });
   }
 
@@ -56,10 +56,6 @@ public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
 
   private static int getShift(int index) {
     return index / BLOCK_WORDS % 4 * 4;
-  }
-
-  public static boolean isEncodingOf(ByteString bytes) {
-    return VectorFormat.of(bytes) == VectorFormat.NIBBLES;
   }
 
   /** Decodes {@code bytes}, or throws {@link IllegalArgumentException} if they are malformed. */
@@ -83,12 +79,7 @@ public record DenseDecrements(ShortBuffer nibbles, ByteString outliers) {
     return SparseVector.fromDense(values, 0).add(VectorCodec.decodeSparse(outliers));
   }
 
-  void visitParts(Consumer<SparseVector> consumer) {
-    visitNibbles(consumer);
-    var _ = VectorCodec.readParts(outliers, BLOCK_WORDS, consumer);
-  }
-
-  private void visitNibbles(Consumer<SparseVector> consumer) {
+  void visitNibbles(Consumer<SparseVector> consumer) {
     short[] words = new short[BLOCK_WORDS];
     long[] keys = new long[BLOCK_WORDS];
     long[] values = new long[BLOCK_WORDS];

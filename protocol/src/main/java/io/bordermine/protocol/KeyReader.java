@@ -11,6 +11,7 @@ final class KeyReader implements KeySource {
   private long previous = -1;
 
   private long[] firstKeys = {0};
+  private long[] firstColumns = {};
 
   /** The upper and the lower half of the first key of each row after row 0. */
   private record Rows(NumberReader gaps, NumberReader firstColumns) {}
@@ -50,8 +51,9 @@ final class KeyReader implements KeySource {
   private void readKeysOfOneRow(long[] keys) throws IOException {
     long key = previous;
     long signBits = 0;
+    gaps.readNumbers(keys, keys.length);
     for (int index = 0; index < keys.length; index++) {
-      long gap = gaps.readNumber();
+      long gap = keys[index];
       keys[index] = key += gap;
       signBits |= key | (gap - 1);
     }
@@ -72,11 +74,14 @@ final class KeyReader implements KeySource {
     }
     if (firstKeys.length <= rowCount) {
       firstKeys = new long[numbers.length + 1];
+      firstColumns = new long[numbers.length];
     }
+    source.gaps().readNumbers(firstKeys, (int) rowCount);
+    source.firstColumns().readNumbers(firstColumns, (int) rowCount);
     long row = Math.max(0, previous) >>> 32;
     for (int index = 0; index < rowCount; index++) {
-      row += source.gaps().readNumber() + 1;
-      firstKeys[index] = (row << 32) + source.firstColumns().readNumber();
+      row += firstKeys[index] + 1;
+      firstKeys[index] = (row << 32) + firstColumns[index];
     }
   }
 }

@@ -86,47 +86,43 @@ final class NumberReader {
   }
 
   /** Beyond {@link #length}, it returns arbitrary numbers or throws. */
-  long readNumber() {
-    return symbols.length == 0 ? readCodedNumber() : readFramedNumber();
-  }
-
-  private long readFramedNumber() {
-    int symbol = symbols[state++] & 0xff;
-    long number = restoreNumber(symbol, bitOffset);
-    bitOffset += RAW_WIDTHS[symbol];
-    return number;
-  }
-
-  private long restoreNumber(int symbol, long rawOffset) {
-    return LEADING_VALUES[symbol] | (BitStream.readWord(bytes, rawOffset) & RAW_MASKS[symbol]);
-  }
-
-  private long readCodedNumber() {
-    int transition = transitions[state];
-    int width = transition & 0xf;
-    int rawWidth = (transition >>> RAW_WIDTH_SHIFT) & 0x3f;
-    long bits = BitStream.readWord(bytes, bitOffset);
-    state = (transition >>> NEXT_STATE_SHIFT) + ((int) bits & ((1 << width) - 1));
-    long raw =
-        width + rawWidth <= BitStream.MAX_FIELD_BITS
-            ? bits >>> width
-            : BitStream.readWord(bytes, bitOffset + width);
-    bitOffset += width + rawWidth;
-    return (long) ((transition >>> LEADING_BITS_SHIFT) & 7) << rawWidth
-        | (raw & ((1L << rawWidth) - 1));
-  }
-
   void readNumbers(long[] numbers, int count) {
     if (symbols.length == 0) {
-      for (int index = 0; index < count; index++) {
-        numbers[index] = readCodedNumber();
-      }
-      return;
+      readCodedNumbers(numbers, count);
+    } else {
+      readFramedNumbers(numbers, count);
     }
+  }
+
+  /** The state is in local variables, because each number waits for the previous one's. */
+  private void readCodedNumbers(long[] numbers, int count) {
+    int current = state;
+    long offset = bitOffset;
+    for (int index = 0; index < count; index++) {
+      int transition = transitions[current];
+      int width = transition & 0xf;
+      int rawWidth = (transition >>> RAW_WIDTH_SHIFT) & 0x3f;
+      long bits = BitStream.readWord(bytes, offset);
+      current = (transition >>> NEXT_STATE_SHIFT) + ((int) bits & ((1 << width) - 1));
+      long raw =
+          width + rawWidth <= BitStream.MAX_FIELD_BITS
+              ? bits >>> width
+              : BitStream.readWord(bytes, offset + width);
+      offset += width + rawWidth;
+      numbers[index] =
+          (long) ((transition >>> LEADING_BITS_SHIFT) & 7) << rawWidth
+              | (raw & ((1L << rawWidth) - 1));
+    }
+    state = current;
+    bitOffset = offset;
+  }
+
+  private void readFramedNumbers(long[] numbers, int count) {
     long offset = bitOffset;
     for (int index = 0, start = state; index < count; index++) {
       int symbol = symbols[start + index] & 0xff;
-      numbers[index] = restoreNumber(symbol, offset);
+      numbers[index] =
+          LEADING_VALUES[symbol] | (BitStream.readWord(bytes, offset) & RAW_MASKS[symbol]);
       offset += RAW_WIDTHS[symbol];
     }
     state += count;

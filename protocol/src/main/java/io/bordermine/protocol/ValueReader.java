@@ -14,10 +14,17 @@ final class ValueReader {
   private final @Nullable NumberReader zeroRuns;
 
   private final NumberReader numbers;
-  private int remainingRunCount;
 
-  /** The zeros before the next of {@link #numbers}. */
-  private long zeroCount;
+  /** The next runs and the numbers after them, from {@link #runOffset} to {@link #runEnd}. */
+  private long[] runLengths = {};
+
+  private long[] runNumbers = {};
+  private int runOffset;
+  private int runEnd;
+  private int unreadRunCount;
+
+  /** The zeros of the current run that earlier parts have had. */
+  private long consumedZeroCount;
 
   ValueReader(CodedInputStream input, int length) throws IOException {
     signed = input.readBool();
@@ -29,8 +36,9 @@ final class ValueReader {
       throw new IOException(numbers.length + " values instead of " + expectedLength);
     }
     if (zeroRuns != null) {
-      remainingRunCount = zeroRuns.length;
-      zeroCount = readZeroRun(zeroRuns);
+      unreadRunCount = zeroRuns.length;
+      runLengths = new long[Math.min(unreadRunCount, PartBuffer.PART_SIZE)];
+      runNumbers = new long[runLengths.length];
     }
   }
 
@@ -44,15 +52,23 @@ final class ValueReader {
       return;
     }
     Arrays.fill(values, restoreValue(0));
-    long index = zeroCount;
-    for (; index < values.length; index += 1 + readZeroRun(zeroRuns)) {
-      values[(int) index] = restoreValue(numbers.readNumber());
+    long runStart = -consumedZeroCount;
+    while ((runOffset < runEnd || readRuns(zeroRuns))
+        && runStart + runLengths[runOffset] < values.length) {
+      runStart += runLengths[runOffset];
+      values[(int) runStart++] = restoreValue(runNumbers[runOffset++]);
     }
-    zeroCount = index - values.length;
+    consumedZeroCount = values.length - runStart;
   }
 
-  private long readZeroRun(NumberReader runs) {
-    return remainingRunCount-- > 0 ? runs.readNumber() : Integer.MAX_VALUE;
+  /** Returns false if no run is left. */
+  private boolean readRuns(NumberReader runs) {
+    runOffset = 0;
+    runEnd = Math.min(unreadRunCount, runLengths.length);
+    unreadRunCount -= runEnd;
+    runs.readNumbers(runLengths, runEnd);
+    numbers.readNumbers(runNumbers, runEnd);
+    return runEnd > 0;
   }
 
   private long restoreValue(long number) {

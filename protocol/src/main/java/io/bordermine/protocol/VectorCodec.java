@@ -9,14 +9,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.function.Consumer;
 
 /** Entropy-codes sparse vectors. The empty vector takes no bytes. */
 public final class VectorCodec {
   /** In the stream of key gaps, which are positive: the upper 32 bits of the key advance. */
   private static final int NEXT_ROW = 0;
 
-  private static final int PART_SIZE = 512;
   private static final int MIN_LENGTH_PER_NON_ZERO = 4;
 
   private VectorCodec() {}
@@ -25,7 +23,7 @@ public final class VectorCodec {
   public enum Goal {
     SIZE,
 
-    /** It takes 5 to 14% more bytes, and a third less time in both directions. */
+    /** It takes up to 14% more bytes, and a fifth to two thirds of the time to decode. */
     SPEED
   }
 
@@ -41,6 +39,12 @@ public final class VectorCodec {
   }
 
   public static ByteString encode(SparseVector vector, Goal goal) {
+    return goal == Goal.SPEED
+        ? ByteVectorCodec.tryEncode(vector).orElseGet(() -> encodeSparse(vector, goal))
+        : encodeSparse(vector, goal);
+  }
+
+  static ByteString encodeSparse(SparseVector vector, Goal goal) {
     if (vector.size() == 0) {
       return ByteString.EMPTY;
     }
@@ -94,6 +98,7 @@ public final class VectorCodec {
   public static SparseVector decode(ByteString bytes) {
     return switch (VectorFormat.of(bytes)) {
       case BYTE_GAPS, ENTROPY_CODED -> decodeSparse(bytes);
+      case INCREMENTS, SIGNED_BYTES -> ByteVectorCodec.decode(bytes);
       case NIBBLES -> DenseDecrements.decode(bytes).toVector();
       case BYTES -> DenseDecrements.decodeEarlierFormat(bytes);
     };
@@ -114,20 +119,25 @@ public final class VectorCodec {
   }
 
   /**
-   * Passes the elements to {@code consumer}, as vectors that fit in the first-level cache. They are
-   * in order, except a forecast's outliers. Their arrays are overwritten when it returns. Malformed
-   * bytes may fail after some parts.
+   * Passes each element once to {@code sink}. They are in order, except for the outliers of a dense
+   * form, which come last. Malformed bytes may fail after some parts.
    */
-  public static void decodeInParts(ByteString bytes, Consumer<SparseVector> consumer) {
+  public static void decodeInParts(ByteString bytes, VectorSink sink) {
     switch (VectorFormat.of(bytes)) {
-      case BYTE_GAPS, ENTROPY_CODED -> readParts(bytes, PART_SIZE, consumer);
-      case NIBBLES -> DenseDecrements.decode(bytes).visitParts(consumer);
-      case BYTES -> consumer.accept(decode(bytes));
+      case BYTE_GAPS, ENTROPY_CODED -> readParts(bytes, PartBuffer.PART_SIZE, sink);
+      case INCREMENTS, SIGNED_BYTES ->
+          readParts(ByteVectorCodec.readFrame(bytes, sink), PartBuffer.PART_SIZE, sink);
+      case NIBBLES -> {
+        DenseDecrements decrements = DenseDecrements.decode(bytes);
+        sink.addNibbles(decrements);
+        readParts(decrements.outliers(), PartBuffer.PART_SIZE, sink);
+      }
+      case BYTES -> sink.addPart(decode(bytes));
     }
   }
 
   /** Returns the last part. */
-  static SparseVector readParts(ByteString bytes, int partSize, Consumer<SparseVector> consumer) {
+  private static SparseVector readParts(ByteString bytes, int partSize, VectorSink sink) {
     if (bytes.isEmpty()) {
       return SparseVector.EMPTY;
     }
@@ -146,7 +156,7 @@ public final class VectorCodec {
             part = size == part.size() ? part : new SparseVector(new long[size], new long[size]);
             keys.readKeys(part.keys());
             values.readValues(part.values());
-            consumer.accept(part);
+            sink.addPart(part);
           }
           return part;
         });

@@ -9,6 +9,8 @@ import java.io.IOException;
 enum VectorFormat {
   BYTE_GAPS(new byte[] {0, 0, 1}),
   NIBBLES(new byte[] {0, 0, 2}),
+  INCREMENTS(new byte[] {0, 0, 3}),
+  SIGNED_BYTES(new byte[] {0, 0, 4}),
 
   /** The forecasts that release 0.4.0 has stored: a byte for each index. */
   BYTES(new byte[] {0}),

@@ -15,8 +15,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,47 @@ class CodecTest {
           IllegalArgumentException.class,
           () -> VectorCodec.decode(bytes.substring(0, bytes.size() - 1)));
     }
+  }
+
+  @Test
+  void smallValuesByPlanIndexSurviveTheByteFormats() {
+    Random random = new Random(10);
+    Set<VectorFormat> formats = EnumSet.noneOf(VectorFormat.class);
+    for (int iteration = 0; iteration < 40; iteration++) {
+      boolean isDense = iteration % 2 == 0;
+      long[] values = new long[200_000 + random.nextInt(1000)];
+      for (int index = random.nextInt(2) * 255; index < values.length; ) {
+        values[index] =
+            random.nextInt(100) == 0
+                ? random.nextInt(-300, 300)
+                : isDense ? random.nextInt(-128, 128) : Math.max(1, random.nextInt(-50, 9));
+        index +=
+            isDense
+                ? 1
+                : random.nextInt(50) == 0 ? random.nextInt(253, 513) : 1 + random.nextInt(30);
+      }
+      SparseVector expected = SparseVector.fromDense(values, 0);
+      ByteString bytes = VectorCodec.encode(expected, VectorCodec.Goal.SPEED);
+      formats.add(VectorFormat.of(bytes));
+      assertEquals(expected.size(), VectorCodec.readSize(bytes));
+      SparseVector actual = VectorCodec.decode(bytes);
+      assertArrayEquals(expected.keys(), actual.keys());
+      assertArrayEquals(expected.values(), actual.values());
+      long[] sums = new long[values.length];
+      int[] elementCount = {0};
+      VectorCodec.decodeInParts(
+          bytes,
+          part -> {
+            part.addTo(sums);
+            elementCount[0] += part.size();
+          });
+      assertArrayEquals(values, sums);
+      assertEquals(expected.size(), elementCount[0]);
+      assertThrows(
+          IllegalArgumentException.class,
+          () -> VectorCodec.decode(bytes.substring(0, bytes.size() - 1)));
+    }
+    assertEquals(Set.of(VectorFormat.INCREMENTS, VectorFormat.SIGNED_BYTES), formats);
   }
 
   @Test

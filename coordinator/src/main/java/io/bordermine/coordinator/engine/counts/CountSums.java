@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.counts;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
-import io.bordermine.protocol.DenseDecrements;
 import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
@@ -82,13 +81,7 @@ public final class CountSums {
 
   /** Adds the changes in {@code reply}, without expanding them in memory. */
   public void addEncoded(Reply reply) {
-    if (DenseDecrements.isEncodingOf(reply.getCounts())) {
-      DenseDecrements dense = DenseDecrements.decode(reply.getCounts());
-      totals.subtractNibbles(dense);
-      VectorCodec.decodeInParts(dense.outliers(), part -> totals.addVector(part, 1));
-    } else {
-      VectorCodec.decodeInParts(reply.getCounts(), part -> totals.addVector(part, 1));
-    }
+    VectorCodec.decodeInParts(reply.getCounts(), totals);
     addExcesses(reply);
   }
 
@@ -104,11 +97,15 @@ public final class CountSums {
 
   /** Applies the reply with which a site has moved from version {@code base} to {@code target}. */
   public void addAdvance(Plan tree, PlanVersion base, SiteState target, Reply reply) {
+    if (base.isEmpty() || base.size() == target.version().size()) {
+      addEncoded(reply);
+      return;
+    }
     VectorCodec.decodeInParts(
         reply.getCounts(),
         part -> {
           totals.addVector(part, 1);
-          if (!base.isEmpty() && part.keys()[part.size() - 1] >= base.size()) {
+          if (part.keys()[part.size() - 1] >= base.size()) {
             add(derivePolledExcesses(tree, base, target.basketCount(), part), -1);
           }
         });
