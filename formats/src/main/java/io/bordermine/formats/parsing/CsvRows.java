@@ -14,6 +14,7 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the CSV rows that have at least one value. */
 public final class CsvRows {
   private static final int MAX_CELL_COUNT = 1 << 20;
+  private static final int MAX_SHARED_COLUMN_COUNT = 64;
 
   private CsvRows() {}
 
@@ -73,8 +75,12 @@ public final class CsvRows {
     private List<String> cells = new ArrayList<>();
     private boolean hasValue;
 
+    /** By column, the last ASCII cell. The rows of a receipt repeat its id, site and date. */
+    private final String[] lastCells = new String[MAX_SHARED_COLUMN_COUNT];
+
     RowHandler(long firstLineNumber) {
       this.firstLineNumber = firstLineNumber;
+      Arrays.fill(lastCells, "");
     }
 
     long getLineNumber() {
@@ -83,7 +89,7 @@ public final class CsvRows {
 
     @Override
     protected void handleBegin(long startingLineNumber) {
-      cells = new ArrayList<>();
+      cells = new ArrayList<>(cells.size());
       hasValue = false;
     }
 
@@ -92,14 +98,39 @@ public final class CsvRows {
       if (index == MAX_CELL_COUNT) {
         throw new CsvParseException("the row exceeds the limit of " + MAX_CELL_COUNT + " cells");
       }
+      boolean isRepeat =
+          index < lastCells.length && hasText(lastCells[index], buffer, offset, length);
+      String cell = isRepeat ? lastCells[index] : createCell(index, buffer, offset, length);
+      cells.add(cell);
+      hasValue |= !cell.isEmpty();
+    }
+
+    /** Compares from the end, where consecutive numbers differ. */
+    private static boolean hasText(String text, char[] buffer, int offset, int length) {
+      if (text.length() != length) {
+        return false;
+      }
+      int index = length - 1;
+      while (index >= 0 && text.charAt(index) == buffer[offset + index]) {
+        index--;
+      }
+      return index < 0;
+    }
+
+    private String createCell(int index, char[] buffer, int offset, int length) {
       int characterBits = 0;
       for (int position = offset; position < offset + length; position++) {
         characterBits |= buffer[position];
       }
       String text = new String(buffer, offset, length);
-      String cell = characterBits < 0x80 ? text.trim() : CellValues.normalizeText(text);
-      cells.add(cell);
-      hasValue |= !cell.isEmpty();
+      if (characterBits >= 0x80) {
+        return CellValues.normalizeText(text);
+      }
+      String cell = text.trim();
+      if (index < lastCells.length) {
+        lastCells[index] = cell;
+      }
+      return cell;
     }
 
     @Override

@@ -47,7 +47,8 @@ public final class PrintedList {
    * @throws InputException if the brackets enclose something other than a flat list
    */
   public static @Nullable List<String> parseList(String cell) {
-    String content = "]})".indexOf(cell.charAt(cell.length() - 1)) < 0 ? null : findContent(cell);
+    char last = cell.charAt(cell.length() - 1);
+    String content = last == ']' || last == '}' || last == ')' ? findContent(cell) : null;
     if (content == null) {
       return null;
     }
