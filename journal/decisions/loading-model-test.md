@@ -15,6 +15,7 @@ A seed has 30 steps on two sites, with 4 dates and 4 ids, so most commands meet 
 | Interface | Plain HTTP, the Java client, the command line, Python; tills' writes through the three that have them |
 | Layout | CSV or Parquet, also INT96; order of rows and columns; padded, mapped and typed ids; times at both ends of a business day |
 | Baskets | Empty, identical, late, voids, returns and exchanges; sources, batch ids, spreads, undated input |
+| Hours | A load with times gives each basket one of six hours, at both ends of each rule's day, in its earliest row. A fifth of the replacements have an empty `hour` column instead. The counts of each hour are compared after a replacement and at the end. |
 | Killed client | A proxy forwards its first writes, withholds the last reply, and fails all further requests. An overwrite or append must be whole or absent. The command is then repeated. |
 | Killed node | Twice for each cluster, under the commands of all running seeds: once until spares have taken over, once with a restart |
 | Concurrent loads | Two at once; the model keeps every order that explains the replies and counts |
@@ -23,7 +24,7 @@ A seed has 30 steps on two sites, with 4 dates and 4 ids, so most commands meet 
 | Choice | Rejected |
 |---|---|
 | Java, with the command line in the test's JVM and long-lived Python workers | A process for each command costs about a second, and 2,000 seeds have 25,000 of those two interfaces |
-| 96 seeds share a cluster of real processes, each with a `cluster.json` of its two sites | A cluster for each seed: a start takes 7 to 10 s. Sites in the test's JVM cannot be killed. |
+| 48 seeds share a cluster of real processes, each with a `cluster.json` of its two sites | A cluster for each seed: a start takes 7 to 10 s. With 96, the timers of idle sites took most of the CPU time. Sites in the test's JVM cannot be killed. |
 | The proxy | SIGKILL after a random delay seldom falls between two writes of a small file |
 
 **Not predicted.** The counts that an adoption, a repeated batch id or an equal overwrite with ids or a new day rule reports; the window is still compared. If a refused command of several requests

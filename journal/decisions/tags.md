@@ -38,8 +38,7 @@ date: all values would have cost 2 KB in each of 13,000 headers with 8 full tags
 | Tags are content, but only a replacement compares `hour` (chosen) | The file repeats the till's writes, and `--replace` adds or corrects hours |
 
 An untagged basket has the hash that earlier releases stored. The receipt table keeps the hour in 5 bits of its 56-bit version, and an overwrite
-has a hash of its hours in its header. The loading model has no hours: its inserts and creates have random ones, which must not matter, and its
-replacements state an empty `hour` column.
+has a hash of its hours in its header. The [loading model](loading-model-test.md) predicts both.
 
 ## `untaggedBasketCount` and unknown values
 

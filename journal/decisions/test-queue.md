@@ -29,3 +29,22 @@ A class has the tag `slow` if it took 65 s or more in one of those runs.
   sends SIGCONT to the stopped members of a process group that becomes orphaned. Start a background run with `setsid`.
 
 **What bounds it.** `UpgradeTest` runs its cases in turn, because the stored clusters fix their ports.
+
+## The start of processes
+
+A run on a machine three times slower took 1,906 s. Nearly all of its longest jobs start real processes, each of which loads 12,000 classes or fewer and ends within a minute.
+The table has the CPU seconds of one cluster of one site, with `cluster start`, an `ingest` and a `query` of three baskets. Each row is one run on a loaded machine.
+
+| Options | Commands | Nodes | All |
+|---|---|---|---|
+| None | 8.9 | 18.3 | 27.2 |
+| The launcher's class archive | 6.2 | 16.0 | 22.2 |
+| An archive of every class that this run loads, which takes 30 s longer to create | 6.0 | 14.2 | 20.1 |
+| That, and only the first compiler | 3.7 | 8.5 | 12.2 |
+
+`bin/test` now uses the launcher's archive and the first compiler for the processes of system tests. Classes with the tag `large-data` keep the optimizing compiler, so its code is still tested in real nodes.
+The archive needs its jars at the start of the class path, and child processes inherit both.
+
+## A failure whose output is lost
+
+Only the last lines of that run survived, and they were the process logs of one of its two failures. `bin/test` now ends with each failed test's name, exception and innermost test frame.

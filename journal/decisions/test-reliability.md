@@ -27,3 +27,19 @@ Guesses that the runs did not confirm:
   seven consecutive replays, those scans all ended within the first.
 - Several tests expect complete counts from a query with the default `allowLag`, which may hold back a site that stalls for
   1.8 s. No such test failed, even at that oversubscription.
+
+## A machine three times slower
+
+Two classes failed there. One was a [bug of the coordinator](tier-memory-limits.md#encoding-a-checkpoint). The other, `ConsoleTest`, ran twelve files of browser tests as one child process, which has a timeout of
+ten minutes, and ended after 631 s. On two busy cores those files take about as long, and all pass. Each file is now its own test with that timeout, in three classes. The longest took 117 s on those cores.
+
+The output named the times of 41 classes, but not of their tests. The shares below come from runs on busy cores.
+
+| Class | Seconds there | Longest test | Timeout |
+|---|---|---|---|
+| `DisclosureTest` | 478 | 17%, so about 82 s | 180 s |
+| `OutdatedBundleTest` | 487 | 19%, so under 93 s | 240 s |
+| `RaftDamageTest`, `ReplicatedStoreTest`, `AbandonedHistoryTest` | 319, 253 and 198 | Not measured; 11, 11 and 5 tests, which mostly wait for fixed election windows | 180 s |
+
+No timeout was raised. Two assertions still compare real times, and passed there. `PagingTest` compares the least of five runs of two requests with each other.
+`OutdatedBundleTest` allows 2 s for a warm query, because its bug was a wait of 5 s.

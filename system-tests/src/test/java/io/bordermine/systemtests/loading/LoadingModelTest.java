@@ -42,6 +42,9 @@ final class LoadingModelTest {
   /** A cluster is idle for much of its start and its failover, which another one can use. */
   private static final int CLUSTER_COUNT = CORE_COUNT >= 8 ? 2 : 1;
 
+  /** The timers of idle sites cost more than the commands, so a larger cluster is slower. */
+  private static final int SEEDS_PER_CLUSTER = SeededScenario.SITE_PAIR_COUNT / 2;
+
   private static final int MAX_REPORTED_COUNT = Integer.getInteger("loading.reportCount", 3);
 
   /** It takes the writes that show a failover. */
@@ -64,7 +67,7 @@ final class LoadingModelTest {
       for (List<Integer> seeds :
           IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
               .boxed()
-              .gather(Gatherers.windowFixed(SeededScenario.SEEDS_PER_CLUSTER))
+              .gather(Gatherers.windowFixed(SEEDS_PER_CLUSTER))
               .toList()) {
         rounds.add(() -> {
           try (var cluster = new LoadingCluster(directory.resolve("cluster-" + seeds.getFirst()))) {

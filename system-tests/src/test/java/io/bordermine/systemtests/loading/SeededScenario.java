@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 /** The steps of one seed. They do not depend on the other seeds or on any outcome. */
 final class SeededScenario {
   /** This many consecutive seeds have different sites. */
-  static final int SEEDS_PER_CLUSTER = 4 * ReleaseSites.SITE_COUNT;
+  static final int SITE_PAIR_COUNT = 4 * ReleaseSites.SITE_COUNT;
 
   private static final int STEP_COUNT = 24;
   private static final List<Operation> OPERATIONS = List.of(Operation.values());
@@ -41,7 +41,7 @@ final class SeededScenario {
 
   /** The first site of every fourth seed has the log of an earlier release. */
   static List<String> listSites(int seed) {
-    int index = seed % SEEDS_PER_CLUSTER;
+    int index = seed % SITE_PAIR_COUNT;
     int firstNumber = index % 4 == 0 ? ReleaseSites.getSiteNumber(index / 4) : 100 + index;
     return List.of("site-%03d".formatted(firstNumber), "site-%03d".formatted(200 + index));
   }
