@@ -47,6 +47,9 @@ paths:
         - {$ref: "#/components/parameters/excludeCategory"}
         - {$ref: "#/components/parameters/search"}
         - {name: sort, in: query, schema: {$ref: "#/components/schemas/ItemsetSort"}}
+        - {name: packed, in: query, description: The clients' encoding of a tree, schema: {type: boolean, default: false}}
+        - {name: keep, in: query, description: This packed tree will be a base, schema: {type: boolean, default: false}}
+        - {name: base, in: query, description: The resultId of a kept tree, schema: {type: string}}
       responses:
         "200":
           description: Itemsets by descending count or estimate

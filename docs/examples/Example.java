@@ -14,10 +14,9 @@ public final class Example {
         client.insertBatch(site, "example-1", null, baskets);
       }
       ItemsetTable table =
-          client.runQueryAndDownload(
+          client.queryItemsets(
               Map.of("minSupport", "50%", "allowLag", "none"),
-              answer -> System.err.println(answer.status()),
-              answer -> client.readResult(answer.resultId()));
+              answer -> System.err.println(answer.status()));
       for (int row = 0; row < table.getRowCount(); row++) {
         System.out.println(table.getItems(row) + " " + table.counts()[row]);
       }

@@ -28,7 +28,7 @@ from bordermine.records import (
     to_snake_case,
 )
 from bordermine.spellings import check_saved_spellings, resolve_fields
-from bordermine.tables import convert_column, decode_items, expand_tree, read_stream
+from bordermine.tables import convert_column, decode_items, expand_tree, read_stream, unpack_tree
 from bordermine.transport import NodeGroup
 
 # The server is silent while it generates rules.
@@ -181,8 +181,8 @@ class Answer:
         fields = view | self._resolve_spellings(encode_options(options))
         if row_type == "itemsets" and not fields and self.base is None:
             try:
-                tree = self._fetch_stream("", {"format": "tree"})
-                return expand_tree(tree, self.basket_count)
+                tree = self._fetch_stream("", {"format": "tree", "packed": True})
+                return expand_tree(unpack_tree(tree), self.basket_count)
             except BordermineError as error:
                 # The result of a filtered query has no tree.
                 if error.code not in ("INVALID_ARGUMENT", "RESULT_TOO_LARGE"):

@@ -1,6 +1,7 @@
 """Converts downloaded Arrow streams to tables and frame columns, without a loop over the rows."""
 
 import gc
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,47 @@ def read_stream(body: bytes) -> pyarrow.Table:
     # A thread of Arrow that releases ``body`` while Python exits would abort the process.
     options = pyarrow.ipc.IpcReadOptions(use_threads=False)
     return pyarrow.ipc.open_stream(pyarrow.BufferReader(body), options=options).read_all()
+
+
+def unpack_tree(packed: pyarrow.Table) -> pyarrow.Table:
+    """Return the columns of ``format=tree`` for a tree without a base, packed or not."""
+    if "rowCount" not in packed.column_names:
+        return packed
+    row_counts = packed["rowCount"].to_pylist()
+
+    def decode_batches(name: str) -> list[NDArray[np.int64]]:
+        return list(map(_decode_planes, packed[name], row_counts))
+
+    def join_batches(batches: Iterable[NDArray[np.int64]]) -> NDArray[np.int64]:
+        return np.concatenate([np.empty(0, np.int64), *batches])
+
+    names = packed["itemNames"].combine_chunks().dictionary
+    counts = join_batches(decode_batches("countChange"))
+    columns = {
+        "parent": join_batches(map(np.cumsum, decode_batches("parentStep"))).astype(np.int32),
+        "item": pyarrow.DictionaryArray.from_arrays(join_batches(decode_batches("item")), names),
+    }
+    if "unlisted" not in packed.column_names:
+        return pyarrow.table(columns | {"count": counts})
+    return pyarrow.table(
+        columns
+        | {
+            "lowerBound": counts + join_batches(decode_batches("lowerOffset")),
+            "upperBound": counts + join_batches(decode_batches("upperOffset")),
+            "estimate": counts,
+            "listed": join_batches(decode_batches("unlisted")) == 0,
+        }
+    )
+
+
+def _decode_planes(planes: Any, row_count: int) -> NDArray[np.int64]:
+    """Combine the bytes of zigzag codes, and repeat the last value up to ``row_count``."""
+    codes = np.zeros(1, np.int64)
+    for index, plane in enumerate(planes.values):
+        codes = codes | np.frombuffer(plane.as_buffer(), np.uint8).astype(np.int64) << (8 * index)
+    return np.pad((codes >> 1) ^ -(codes & 1), (0, max(0, row_count - len(codes))), "edge")[
+        :row_count
+    ]
 
 
 def expand_tree(tree: pyarrow.Table, basket_count: int) -> pyarrow.Table:

@@ -61,6 +61,9 @@ record ArrowMessage(Message metadata, byte[] body) {
 
   ByteBuffer decompressBuffer(int bufferIndex) {
     Buffer buffer = getBatch().buffers(bufferIndex);
+    if (buffer.length() == 0) {
+      return wrapBytes(new byte[0]);
+    }
     int offset = Math.toIntExact(buffer.offset());
     byte[] bytes = new byte[Math.toIntExact(wrapBytes(body).getLong(offset))];
     Zstd.decompressByteArray(

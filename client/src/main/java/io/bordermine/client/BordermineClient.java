@@ -317,31 +317,30 @@ public final class BordermineClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs a query and downloads its whole result, much of it while the query waits for late sites.
+   * Both are repeated after {@code RESULT_EXPIRED}.
+   */
+  public ItemsetTable queryItemsets(Map<String, ?> query, Consumer<QueryAnswer> onAnswer) {
+    return repeatIfExpired(() -> {
+      try (var download = new TreeDownload<>(this, TreeParser::readTree)) {
+        return readResult(
+            runQuery(query, onAnswer.andThen(download::acceptAnswer)).resultId(), download);
+      }
+    });
+  }
+
   /** Downloads a whole result. After {@code RESULT_EXPIRED}, run the query again. */
   public ItemsetTable readResult(String resultId) {
-    return downloadWholeResult(resultId, TreeParser::parseTree, ResultParser::parseResult);
+    return readResult(resultId, new TreeDownload<>(this, TreeParser::readTree));
   }
 
-  /**
-   * Streams a whole result to {@code treeReader}, or as NDJSON to {@code ndjsonReader} if it has no
-   * tree: that of a filtered query, of a comparison, or of a release before 0.5.0.
-   */
-  public <T> T downloadWholeResult(
-      String resultId, ResponseReader<T> treeReader, ResponseReader<T> ndjsonReader) {
-    return findTree(resultId, treeReader)
-        .orElseGet(() -> downloadResult(resultId, Map.of("format", "ndjson"), ndjsonReader));
-  }
-
-  /** Returns what {@code reader} makes of a result's tree, or nothing if it has none. */
-  public <T> Optional<T> findTree(String resultId, ResponseReader<T> reader) {
-    try {
-      return Optional.of(downloadResult(resultId, Map.of("format", "tree"), reader));
-    } catch (BordermineException e) {
-      if (e.getCode() != ErrorCode.INVALID_ARGUMENT && e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
-        throw e;
-      }
-      return Optional.empty();
-    }
+  private ItemsetTable readResult(String resultId, TreeDownload<ResultTree> download) {
+    return download
+        .findTree(resultId)
+        .map(ResultTree::toTable)
+        .orElseGet(
+            () -> downloadResult(resultId, Map.of("format", "ndjson"), ResultParser::parseResult));
   }
 
   /** Streams a result, selected and formatted by {@code parameters}, to {@code reader}. */

@@ -4,38 +4,57 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdException;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.result.BytePlanes;
+import io.bordermine.core.result.RowDifferences;
+import io.bordermine.core.result.TreeAssembler;
 import io.bordermine.core.result.TreeRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Schema;
+import org.jspecify.annotations.Nullable;
 
-/** Parses a result of {@code format=tree} into the table that {@link ResultParser} would return. */
+/** Parses a result of {@code format=tree}, packed or not. */
 public final class TreeParser {
+  /** The buffers of the columns {@code itemNames} and {@code rowCount} precede the packed ones. */
+  private static final int ROW_COUNT_BUFFER = 3;
+
+  /** Those of a list of planes: its nulls and offsets, and their nulls, offsets and bytes. */
+  private static final int BUFFERS_PER_PACKED_COLUMN = 5;
+
+  private final Schema schema;
   private final List<String> columnNames;
   private final List<ArrowMessage> batches;
   private final int rowCount;
-  private final boolean hasShortItems;
 
   private TreeParser(Schema schema, List<ArrowMessage> batches) {
+    this.schema = schema;
     columnNames =
         IntStream.range(0, schema.fieldsLength())
             .mapToObj(index -> schema.fields(index).name())
             .toList();
-    hasShortItems =
-        schema.fields(getColumnIndex("item")).dictionary().indexType().bitWidth() == Short.SIZE;
     this.batches = batches;
-    rowCount = batches.stream().mapToInt(ArrowMessage::getRowCount).sum();
+    rowCount = batches.stream().mapToInt(this::getRowCount).sum();
   }
 
   /** Returns the listed itemsets by descending count or estimate. */
   public static ItemsetTable parseTree(InputStream body) throws IOException {
+    return readTree(body, null).toTable();
+  }
+
+  /** Reads a tree that was requested with the result of {@code base}, or without any. */
+  public static ResultTree readTree(InputStream body, @Nullable ResultTree base)
+      throws IOException {
     try {
       List<ArrowMessage> messages = new ArrayList<>();
       for (ArrowMessage message; (message = ArrowMessage.readMessage(body)) != null; ) {
@@ -43,12 +62,68 @@ public final class TreeParser {
       }
       // A connection is reused only after the end of its response.
       body.transferTo(OutputStream.nullOutputStream());
-      return new TreeParser(messages.get(0).getSchema(), messages.subList(2, messages.size()))
-          .readRows()
-          .toTable(readStrings(messages.get(1)));
-    } catch (IndexOutOfBoundsException | IllegalArgumentException | ZstdException e) {
+      var parser =
+          new TreeParser(messages.get(0).getSchema(), messages.subList(2, messages.size()));
+      List<String> itemNames = List.of(readStrings(messages.get(1)));
+      TreeRows rows =
+          parser.isPacked()
+              ? parser.unpackRows(itemNames, Objects.requireNonNullElse(base, ResultTree.EMPTY))
+              : parser.readRows();
+      checkIndexes(rows, itemNames.size());
+      return new ResultTree(itemNames, rows);
+    } catch (IndexOutOfBoundsException
+        | BufferUnderflowException
+        | IllegalArgumentException
+        | ArithmeticException
+        | NegativeArraySizeException
+        | ZstdException e) {
       throw new IOException("the tree is malformed: " + e.getMessage(), e);
     }
+  }
+
+  private static void checkIndexes(TreeRows rows, int itemCount) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      Objects.checkIndex(rows.parents()[row] - TreeRows.NO_PARENT, row - TreeRows.NO_PARENT);
+      Objects.checkIndex(rows.items()[row], itemCount);
+    }
+  }
+
+  private boolean isPacked() {
+    return columnNames.contains("rowCount");
+  }
+
+  private int getRowCount(ArrowMessage batch) {
+    return isPacked() ? batch.decompressBuffer(ROW_COUNT_BUFFER).getInt() : batch.getRowCount();
+  }
+
+  private TreeRows unpackRows(List<String> itemNames, ResultTree base) {
+    Map<String, Integer> itemsByName = new HashMap<>();
+    itemNames.forEach(name -> itemsByName.put(name, itemsByName.size()));
+    boolean exact = !columnNames.containsAll(RowDifferences.listColumnNames(false));
+    var assembler =
+        new TreeAssembler(
+            rowCount,
+            exact,
+            base.rows(),
+            base.itemNames().stream()
+                .mapToInt(name -> itemsByName.getOrDefault(name, -1))
+                .toArray());
+    for (ArrowMessage batch : batches) {
+      assembler.addBatch(
+          new RowDifferences(
+              getRowCount(batch),
+              IntStream.range(0, RowDifferences.listColumnNames(exact).size())
+                  .mapToObj(columnIndex -> readPlanes(batch, columnIndex))
+                  .toList()));
+    }
+    return assembler.getRows();
+  }
+
+  private static long[] readPlanes(ArrowMessage batch, int columnIndex) {
+    int firstBuffer = ROW_COUNT_BUFFER + 1 + BUFFERS_PER_PACKED_COLUMN * columnIndex;
+    int planeCount = batch.decompressBuffer(firstBuffer + 1).getInt(Integer.BYTES);
+    ByteBuffer planes = batch.decompressBuffer(firstBuffer + BUFFERS_PER_PACKED_COLUMN - 1);
+    return BytePlanes.decodeValues(planes, planeCount, planes.limit() / Math.max(1, planeCount));
   }
 
   private static String[] readStrings(ArrowMessage dictionary) {
@@ -65,6 +140,8 @@ public final class TreeParser {
 
   private TreeRows readRows() {
     boolean exact = columnNames.contains("count");
+    boolean hasShortItems =
+        schema.fields(getColumnIndex("item")).dictionary().indexType().bitWidth() == Short.SIZE;
     BitSet unlistedRows = new BitSet();
     if (!exact) {
       readColumn(

@@ -9,7 +9,6 @@ import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
-import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
 import java.util.Arrays;
@@ -87,12 +86,6 @@ public interface QueryEngine {
 
     /** Receives each change of a query's stage, and its progress a few times a second. */
     default void onProgress(Progress progress) {}
-
-    /**
-     * Receives what an exact answer will list unless a late site arrives first, so that its
-     * delivery can be prepared. Its cut may never be published, so no client may see it.
-     */
-    default void onLikelyListing(ItemsetListing listing) {}
 
     /**
      * Receives, as often as a query's progress, the unreachable sites without which a watch has not

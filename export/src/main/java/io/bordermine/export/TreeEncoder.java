@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the messages of {@link OutputFormat#TREE}: the schema, the items, and the batches. */
-public record TreeEncoder(boolean exact, int itemCount, long unlistedUpperBound) {
+public record TreeEncoder(boolean exact, int itemCount) {
   private boolean hasShortItems() {
     return itemCount <= Short.MAX_VALUE;
   }
@@ -42,7 +42,6 @@ public record TreeEncoder(boolean exact, int itemCount, long unlistedUpperBound)
     return dictionary.encodeDictionaryMessage();
   }
 
-  /** An unlisted row gets only what the answer states: a count up to {@code unlistedUpperBound}. */
   public byte[] encodeBatch(TreeRows rows) {
     var batch = new RecordBatchBuilder(rows.getRowCount());
     batch.addInts(rows.parents());
@@ -55,23 +54,12 @@ public record TreeEncoder(boolean exact, int itemCount, long unlistedUpperBound)
     if (bounds == null) {
       batch.addLongs(rows.counts());
     } else {
-      BitSet unlistedRows = rows.unlistedRows();
-      batch.addLongColumns(
-          List.of(
-              replaceValues(bounds.lower(), unlistedRows, 0),
-              replaceValues(bounds.upper(), unlistedRows, unlistedUpperBound),
-              replaceValues(rows.counts(), unlistedRows, 0)));
+      batch.addLongColumns(List.of(bounds.lower(), bounds.upper(), rows.counts()));
       BitSet listedRows = new BitSet();
       listedRows.set(0, rows.getRowCount());
-      listedRows.andNot(unlistedRows);
+      listedRows.andNot(rows.unlistedRows());
       batch.addBooleans(listedRows);
     }
     return batch.encodeMessage();
-  }
-
-  private static long[] replaceValues(long[] values, BitSet rows, long replacement) {
-    long[] replaced = rows.isEmpty() ? values : values.clone();
-    rows.stream().forEach(row -> replaced[row] = replacement);
-    return replaced;
   }
 }

@@ -6,6 +6,8 @@ import io.bordermine.cli.options.OutputOptions.ResultWriter;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.QueryAnswer;
+import io.bordermine.client.ResultTree;
+import io.bordermine.client.TreeDownload;
 import io.bordermine.client.TreeParser;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -92,6 +95,7 @@ final class ResultExport {
   private CommandSpec spec;
 
   private @Nullable QueryAnswer lastAnswer;
+  private @Nullable TreeDownload<ResultTree> treeDownload;
 
   /** Whether the last printed summary says "exact". */
   private boolean reportedExact;
@@ -211,7 +215,12 @@ final class ResultExport {
     if (savedName == null && (type == RowType.ITEMSETS || type == RowType.RULES)) {
 
       fields.put("stopWhenConverged", stopWhenConverged);
-      return client.runQuery(fields, this::reportAnswer).resultId();
+      Consumer<QueryAnswer> onAnswer = this::reportAnswer;
+      if (mayExpandTree(type, downloadFields)) {
+        treeDownload = new TreeDownload<>(client, TreeParser::readTree);
+        onAnswer = onAnswer.andThen(treeDownload::acceptAnswer);
+      }
+      return client.runQuery(fields, onAnswer).resultId();
     }
     Validation.checkArgument(
         !stopWhenConverged && !approximateAllowed,
@@ -325,7 +334,7 @@ final class ResultExport {
         && output.getFormat() != OutputFormat.TREE
         && !parameters.containsKey("sort")
         && !parameters.containsKey("order")) {
-      Optional<ResultWriter> expanded = downloadTree(client, resultId, allParameters);
+      Optional<ResultWriter> expanded = downloadTree(resultId);
       if (expanded.isPresent()) {
         return expanded.get();
       }
@@ -346,19 +355,26 @@ final class ResultExport {
     return downloadFile(client, path, allParameters);
   }
 
-  /** Sorts and formats a large whole result here, unless {@code parameters} need the server. */
-  private Optional<ResultWriter> downloadTree(
-      BordermineClient client, String resultId, Map<String, Object> parameters) {
+  /** Returns whether the whole result is written, and no parameter needs the server. */
+  private boolean mayExpandTree(RowType type, Map<String, Object> parameters) {
+    return type == RowType.ITEMSETS
+        && limit == null
+        && output.getFormat() != OutputFormat.TREE
+        && !output.isTerminalTable()
+        && !output.hasMetadata()
+        && parameters.values().stream().allMatch(Boolean.FALSE::equals);
+  }
+
+  /** Sorts and formats a large whole result here. */
+  private Optional<ResultWriter> downloadTree(String resultId) {
     QueryAnswer answer = lastAnswer;
-    boolean hasOptions =
-        parameters.entrySet().stream()
-            .anyMatch(field ->
-                !field.getKey().equals("format") && !Boolean.FALSE.equals(field.getValue()));
-    if (hasOptions || answer == null || answer.itemsetCount() < MIN_TREE_ROW_COUNT) {
+    if (treeDownload == null || answer == null || answer.itemsetCount() < MIN_TREE_ROW_COUNT) {
       return Optional.empty();
     }
-    return client
-        .findTree(resultId, TreeParser::parseTree)
+    Optional<ResultTree> tree = treeDownload.findTree(resultId);
+    // The heap need not hold the base while the rows are expanded.
+    treeDownload.close();
+    return tree.map(ResultTree::toTable)
         .map(table -> {
           ItemsetTable ranked =
               new FrequentItemsets(table, answer.basketCount(), answer.minCount())

@@ -170,10 +170,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
         query.timeout(),
         listener::onError,
         listener::onProgress,
-        (sources, request) -> {
-          request.setLikelyListingListener(listener::onLikelyListing);
-          return new QueryExecution(sources, request, query, listener::onAnswer);
-        });
+        (sources, request) -> new QueryExecution(sources, request, query, listener::onAnswer));
   }
 
   @Override

@@ -6,8 +6,10 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
+import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.core.result.TreeBase;
 import io.bordermine.core.result.Widening;
-import io.bordermine.export.TreeEncoder;
+import io.bordermine.export.PackedTreeEncoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -46,7 +48,7 @@ public final class DeliveryWarmUp {
         .execute(DeliveryWarmUp::deliverResults);
   }
 
-  private static void deliverResults() {
+  static void deliverResults() {
     SplittableRandom random = new SplittableRandom(1);
     Plan plan = createPlan(random);
     var writer = new SharedNdjsonWriter(0);
@@ -54,7 +56,8 @@ public final class DeliveryWarmUp {
       long[] counts = random.longs(plan.size(), 1, MAX_COUNT).toArray();
       counts[Plan.ROOT] = MAX_COUNT;
       for (int index = 1; index < counts.length; index++) {
-        counts[index] = Math.min(counts[index], counts[plan.getParent(index)]);
+        long itemCount = counts[plan.findChild(Plan.ROOT, plan.getItem(index))];
+        counts[index] = Math.min(counts[index], Math.min(itemCount, counts[plan.getParent(index)]));
       }
       boolean exact = repeat % 2 == 0;
       var snapshot = new CountSnapshot(plan, counts, counts, exact ? counts : counts.clone());
@@ -76,8 +79,10 @@ public final class DeliveryWarmUp {
         var rows =
             new ResultRows(
                 sorted.getItemNames(), prefix, List.of(), exact, Widening.NONE, new Disclosure(2));
-        new TreeEncoder(exact, ITEM_COUNT, 0)
-            .encodeBatch(requireNonNull(rows.findSnapshotTree()).readBatch(0));
+        ItemsetTree tree = requireNonNull(rows.findSnapshotTree(0));
+        TreeBase base = tree.createBase();
+        PackedTreeEncoder.encodeBatch(tree.readDifferences(0, null, base));
+        PackedTreeEncoder.encodeBatch(tree.readDifferences(0, base, null));
         writer.writeRows(
             rows.getPage(0, Integer.MAX_VALUE, Runnable::run),
             true,

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** What one client may see: no count or bound below {@code minDisclosedCount}. */
 public record Disclosure(long minDisclosedCount) {
@@ -58,7 +59,10 @@ public record Disclosure(long minDisclosedCount) {
   /** Widens the small bounds of an approximate table. The order of its estimates is kept. */
   public ItemsetTable maskTable(ItemsetTable table) {
     ItemsetTable.Bounds bounds = table.bounds();
-    if (bounds == null || equals(UNRESTRICTED)) {
+    if (bounds == null
+        || equals(UNRESTRICTED)
+        || Stream.of(bounds.lower(), bounds.upper(), table.counts())
+            .noneMatch(this::hasSmallCount)) {
       return table;
     }
     return new ItemsetTable(
@@ -69,5 +73,13 @@ public record Disclosure(long minDisclosedCount) {
         new ItemsetTable.Bounds(
             Arrays.stream(bounds.lower()).map(this::maskLowerBound).toArray(),
             Arrays.stream(bounds.upper()).map(this::maskUpperBound).toArray()));
+  }
+
+  private boolean hasSmallCount(long[] counts) {
+    long signs = 0;
+    for (long count : counts) {
+      signs |= count - minDisclosedCount;
+    }
+    return signs < 0;
   }
 }

@@ -1,8 +1,7 @@
 package io.bordermine.coordinator.results;
 
 import com.github.luben.zstd.Zstd;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
+import io.bordermine.core.result.BytePlanes;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,8 +9,7 @@ import java.util.BitSet;
 
 /**
  * Signed values for some of {@link #LENGTH} consecutive plan indexes. It is encoded as a bitmap,
- * and for each column as the first bytes of all values, then the second bytes, and so on. Unlike
- * varints, that needs no branch, and the high bytes compress to almost nothing.
+ * and {@link BytePlanes} for each column.
  *
  * @param indexes ascending and not empty
  */
@@ -37,19 +35,9 @@ record PackedChunk(int[] indexes, long[][] columns) {
   }
 
   private static void writeColumn(long[] values, ByteArrayOutputStream output) {
-    long usedBits = 0;
-    for (long value : values) {
-      usedBits |= CodedOutputStream.encodeZigZag64(value);
-    }
-    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(usedBits), Byte.SIZE);
-    output.write(width);
-    byte[] plane = new byte[values.length];
-    for (int shift = 0; shift < width * Byte.SIZE; shift += Byte.SIZE) {
-      for (int row = 0; row < values.length; row++) {
-        plane[row] = (byte) (CodedOutputStream.encodeZigZag64(values[row]) >>> shift);
-      }
-      output.writeBytes(plane);
-    }
+    byte[][] planes = BytePlanes.encodeValues(values);
+    output.write(planes.length);
+    Arrays.stream(planes).forEach(output::writeBytes);
   }
 
   static PackedChunk decodeChunk(byte[] block) {
@@ -58,15 +46,8 @@ record PackedChunk(int[] indexes, long[][] columns) {
     byte[] bitmap = new byte[BITMAP_BYTES];
     input.get(bitmap);
     int[] indexes = BitSet.valueOf(bitmap).stream().map(offset -> start + offset).toArray();
-    long[][] columns = new long[input.get()][indexes.length];
-    for (long[] values : columns) {
-      for (int shift = 0, width = input.get(); shift < width * Byte.SIZE; shift += Byte.SIZE) {
-        for (int row = 0; row < values.length; row++) {
-          values[row] |= Byte.toUnsignedLong(input.get()) << shift;
-        }
-      }
-      Arrays.setAll(values, row -> CodedInputStream.decodeZigZag64(values[row]));
-    }
+    long[][] columns = new long[input.get()][];
+    Arrays.setAll(columns, _ -> BytePlanes.decodeValues(input, input.get(), indexes.length));
     return new PackedChunk(indexes, columns);
   }
 }

@@ -75,9 +75,11 @@ public record ResultRows(
   }
 
   /** Returns the tree of all rows, if they can still be read from their snapshot. */
-  public @Nullable ItemsetTree findSnapshotTree() {
+  public @Nullable ItemsetTree findSnapshotTree(long unlistedUpperBound) {
     ItemsetListing listing = prefix == null ? null : prefix.findListing(exact);
-    return listing == null ? null : new SnapshotTree(listing, this::adjustCounts);
+    return listing == null
+        ? null
+        : new SnapshotTree(listing, unlistedUpperBound, this::adjustCounts);
   }
 
   /** Reads {@code rows} in the given order, and decodes only the blocks that have one. */

@@ -4,9 +4,9 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import com.github.benmanes.caffeine.cache.Scheduler;
-import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
-import io.bordermine.core.result.SnapshotTree;
+import io.bordermine.core.result.TreeBase;
+import io.bordermine.export.PackedTreeEncoder;
 import io.bordermine.export.TreeEncoder;
 import io.bordermine.export.arrow.ArrowMessages;
 import java.io.IOException;
@@ -14,11 +14,12 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,33 +34,22 @@ public final class SharedTreeWriter {
   /** A tree is useful only while its cut is current. */
   private static final Duration LIFETIME = Duration.ofSeconds(10);
 
-  /** A smaller tree is encoded in a few milliseconds. */
-  private static final int MIN_PREPARED_ROW_COUNT = 100_000;
+  /** A tree that only {@code clientId} has received, so that no other can use it as a base. */
+  private record BaseId(String clientId, String resultId) {}
 
-  /** {@code rows} is equal for equal trees. */
-  private record Key(Object rows, boolean exact, int rowCount, long unlistedUpperBound) {
-    static Key ofSnapshot(long snapshotId, long minCount, int rowCount) {
-      return new Key(List.of(snapshotId, minCount), true, rowCount, 0);
-    }
-
-    static Key ofResult(Result result) {
-      ResultRows rows = result.rows();
-      SortedSnapshot.Prefix prefix = rows.prefix();
-      return rows.exact() && prefix != null && prefix.extraIndexes().isEmpty()
-          ? ofSnapshot(prefix.snapshot().snapshotId, prefix.minEstimate(), prefix.rowCount())
-          : new Key(
-              rows,
-              rows.exact(),
-              rows.getRowCount(),
-              rows.exact() ? 0 : result.unlistedUpperBound());
+  /** The parts are the messages after the schema. */
+  private record EncodedTree(
+      int itemCount,
+      int byteCount,
+      List<CompletableFuture<byte[]>> parts,
+      @Nullable TreeBase base) {
+    boolean isComplete() {
+      return parts.stream().allMatch(part -> part.state() == Future.State.SUCCESS);
     }
   }
 
-  /** The parts are the messages after the schema. */
-  private record EncodedTree(TreeEncoder encoder, List<CompletableFuture<byte[]>> parts) {}
-
   private final long cacheBytes;
-  private final AsyncCache<Key, EncodedTree> trees;
+  private final AsyncCache<Object, EncodedTree> trees;
 
   public SharedTreeWriter(long cacheBytes) {
     this.cacheBytes = cacheBytes;
@@ -67,102 +57,112 @@ public final class SharedTreeWriter {
         Caffeine.newBuilder()
             .maximumWeight(cacheBytes)
             .executor(Runnable::run)
-            .weigher((Key key, EncodedTree _) ->
-                Math.clamp(estimateBytes(key.rowCount(), key.exact()), 0, Integer.MAX_VALUE))
+            .weigher((Object _, EncodedTree tree) -> tree.byteCount())
             .expireAfterWrite(LIFETIME)
             .scheduler(Scheduler.systemScheduler())
             .buildAsync();
   }
 
   /** Estimates the heap that a download holds while its client does not read. */
-  public static long estimateBytes(ResultRows rows) {
-    return estimateBytes(rows.getRowCount(), rows.exact());
-  }
-
-  private static long estimateBytes(int rowCount, boolean exact) {
-    return OVERHEAD_BYTES + rowCount * (exact ? BYTES_PER_EXACT_ROW : BYTES_PER_APPROXIMATE_ROW);
-  }
-
-  /** Starts to encode an exact {@code listing}, for the downloads of a result with its rows. */
-  public void prepareTree(ItemsetListing listing, Executor executor) {
-    int rowCount = listing.countRows();
-    if (rowCount < MIN_PREPARED_ROW_COUNT || estimateBytes(rowCount, true) > cacheBytes / 2) {
-      return;
-    }
-    Key key = Key.ofSnapshot(listing.snapshot().getId(), listing.minEstimate(), rowCount);
-    var created = new CompletableFuture<EncodedTree>();
-    // This runs in a turn, so it must not wait for a download that needs one.
-    if (putIfAbsent(key, created) == null) {
-      var _ =
-          completeTree(
-              created, () -> new SnapshotTree(listing, UnaryOperator.identity()), key, executor);
-    }
+  public static int estimateBytes(ResultRows rows, TreeOptions options) {
+    long bytesPerRow =
+        (rows.exact() || options.packed() ? BYTES_PER_EXACT_ROW : BYTES_PER_APPROXIMATE_ROW)
+            + (options.keep() ? Integer.BYTES : 0);
+    return Math.clamp(OVERHEAD_BYTES + bytesPerRow * rows.getRowCount(), 0, Integer.MAX_VALUE);
   }
 
   /** Calls {@code builder}, on this thread, unless another download has encoded the same rows. */
   public void writeTree(
       Result result,
+      TreeOptions options,
       Supplier<ItemsetTree> builder,
-      @Nullable String metadata,
-      Executor executor,
+      ResultStore.Owner owner,
       OutputStream output)
       throws IOException {
-    Key key = Key.ofResult(result);
-    var created = new CompletableFuture<EncodedTree>();
-    var existing = putIfAbsent(key, created);
-    // The failure of another download may concern only its client.
-    EncodedTree tree = existing == null ? null : existing.join();
-    if (tree == null) {
-      tree = completeTree(created, builder, key, executor);
+    TreeBase base = findBase(owner.clientId(), options.baseResultId());
+    Supplier<EncodedTree> encoder =
+        () -> startEncoding(builder.get(), result.rows(), options, base, owner.executor());
+    int byteCount = estimateBytes(result.rows(), options);
+    EncodedTree tree;
+    if (options.keep()) {
+      tree = shareTree(new BaseId(owner.clientId(), options.resultId()), byteCount, encoder);
+    } else if (base == null) {
+      tree = shareTree(List.of(identifyRows(result), options.packed()), byteCount, encoder);
+    } else {
+      tree = encoder.get();
     }
-    output.write(tree.encoder().encodeSchema(metadata));
+    boolean exact = result.rows().exact();
+    output.write(
+        options.packed()
+            ? PackedTreeEncoder.encodeSchema(exact, options.metadata())
+            : new TreeEncoder(exact, tree.itemCount()).encodeSchema(options.metadata()));
     for (CompletableFuture<byte[]> part : tree.parts()) {
       output.write(part.join());
     }
     ArrowMessages.writeEndOfStream(output);
   }
 
-  /** Evicts the oldest trees first, because a full Caffeine cache would reject the new one. */
-  private @Nullable CompletableFuture<EncodedTree> putIfAbsent(
-      Key key, CompletableFuture<EncodedTree> created) {
-    if (!trees.asMap().containsKey(key)) {
-      Policy<Key, EncodedTree> policy = trees.synchronous().policy();
-      long excessBytes =
-          policy.eviction().orElseThrow().weightedSize().orElseThrow()
-              + estimateBytes(key.rowCount(), key.exact())
-              - cacheBytes;
-      while (excessBytes > 0) {
-        Set<Key> oldest = policy.expireAfterWrite().orElseThrow().oldest(1).keySet();
-        if (oldest.isEmpty()) {
-          break;
-        }
-        Key evicted = oldest.iterator().next();
-        trees.synchronous().invalidate(evicted);
-        excessBytes -= estimateBytes(evicted.rowCount(), evicted.exact());
-      }
-    }
-    return trees.asMap().putIfAbsent(key, created);
+  /** Returns equal objects for equal trees. */
+  private static Object identifyRows(Result result) {
+    ResultRows rows = result.rows();
+    SortedSnapshot.Prefix prefix = rows.prefix();
+    return rows.exact() && prefix != null && prefix.extraIndexes().isEmpty()
+        ? List.of(prefix.snapshot().snapshotId, prefix.minEstimate())
+        : List.of(rows, rows.exact() ? 0 : result.unlistedUpperBound());
   }
 
-  private static EncodedTree completeTree(
-      CompletableFuture<EncodedTree> future,
-      Supplier<ItemsetTree> builder,
-      Key key,
-      Executor executor) {
-    EncodedTree tree = null;
+  private @Nullable TreeBase findBase(String clientId, @Nullable String resultId) {
+    EncodedTree tree =
+        resultId == null ? null : trees.synchronous().getIfPresent(new BaseId(clientId, resultId));
+    return tree != null && tree.isComplete() ? tree.base() : null;
+  }
+
+  private EncodedTree shareTree(Object key, int byteCount, Supplier<EncodedTree> encoder) {
+    if (!trees.asMap().containsKey(key)) {
+      evictOldestTrees(byteCount);
+    }
+    var created = new CompletableFuture<EncodedTree>();
+    var existing = trees.asMap().putIfAbsent(key, created);
+    // The failure of another download may concern only its client.
+    EncodedTree tree = existing == null ? null : existing.join();
     try {
-      tree = startEncoding(builder.get(), key, executor);
+      tree = tree == null ? encoder.get() : tree;
       return tree;
     } finally {
       // The cache removes a future that completes with null.
-      future.complete(tree);
+      created.complete(tree);
+    }
+  }
+
+  /** A full Caffeine cache would reject the new tree instead. */
+  private void evictOldestTrees(int addedBytes) {
+    Policy<Object, EncodedTree> policy = trees.synchronous().policy();
+    long excessBytes =
+        policy.eviction().orElseThrow().weightedSize().orElseThrow() + addedBytes - cacheBytes;
+    while (excessBytes > 0) {
+      Map<Object, EncodedTree> oldest = policy.expireAfterWrite().orElseThrow().oldest(1);
+      if (oldest.isEmpty()) {
+        break;
+      }
+      trees.synchronous().invalidateAll(oldest.keySet());
+      excessBytes -= oldest.values().iterator().next().byteCount();
     }
   }
 
   /** Each batch starts after an earlier one, so that a large tree does not fill the queue. */
-  private static EncodedTree startEncoding(ItemsetTree tree, Key key, Executor executor) {
+  private static EncodedTree startEncoding(
+      ItemsetTree tree,
+      ResultRows rows,
+      TreeOptions options,
+      @Nullable TreeBase base,
+      Executor executor) {
     String[] itemNames = tree.getItemNames();
-    var encoder = new TreeEncoder(key.exact(), itemNames.length, key.unlistedUpperBound());
+    TreeBase ownBase = options.keep() ? tree.createBase() : null;
+    IntFunction<byte[]> encoder =
+        options.packed()
+            ? index -> PackedTreeEncoder.encodeBatch(tree.readDifferences(index, base, ownBase))
+            : index ->
+                new TreeEncoder(rows.exact(), itemNames.length).encodeBatch(tree.readBatch(index));
     List<CompletableFuture<byte[]>> parts = new ArrayList<>();
     parts.add(CompletableFuture.completedFuture(TreeEncoder.encodeItems(itemNames)));
     for (int index = 0; index < tree.getBatchCount(); index++) {
@@ -170,8 +170,8 @@ public final class SharedTreeWriter {
       parts.add(
           parts
               .get(Math.max(0, parts.size() - Pipeline.WINDOW_SIZE))
-              .thenApplyAsync(_ -> encoder.encodeBatch(tree.readBatch(batchIndex)), executor));
+              .thenApplyAsync(_ -> encoder.apply(batchIndex), executor));
     }
-    return new EncodedTree(encoder, parts);
+    return new EncodedTree(itemNames.length, estimateBytes(rows, options), parts, ownBase);
   }
 }

@@ -8,7 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.ClientSettings;
 import io.bordermine.client.ResultParser;
+import io.bordermine.client.ResultTree;
+import io.bordermine.client.TreeDownload;
 import io.bordermine.client.TreeParser;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.plan.Plan;
@@ -22,15 +26,20 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code format=tree}, as the Java client reads it, with NDJSON. */
@@ -94,7 +103,39 @@ final class TreeResultTest {
   }
 
   private ItemsetTable readTree(String path) throws Exception {
-    return TreeParser.parseTree(new ByteArrayInputStream(api.readBytes(path + "?format=tree")));
+    ItemsetTable plain = parseTree(api.readBytes(path + "?format=tree"), null).toTable();
+    ItemsetTable packed = parseTree(readPacked(path, ""), null).toTable();
+    assertSameTable(plain, packed);
+    assertArrayEquals(plain.getIntervals().lower(), packed.getIntervals().lower());
+    assertArrayEquals(plain.getIntervals().upper(), packed.getIntervals().upper());
+    return plain;
+  }
+
+  private byte[] readPacked(String path, String parameters) throws Exception {
+    return api.readBytes(path + "?format=tree&packed=true" + parameters);
+  }
+
+  private static ResultTree parseTree(byte[] body, @Nullable ResultTree base) throws IOException {
+    return TreeParser.readTree(new ByteArrayInputStream(body), base);
+  }
+
+  private static String formatBase(String path) {
+    return "&base=" + path.substring("/v1/results/".length());
+  }
+
+  /**
+   * Estimates are not monotone, so listed rows have unlisted ancestors. Negative ones are hidden.
+   */
+  private ItemsetListing createWideListing(Plan plan, int changedBasketCount) {
+    long[] estimates = random.longs(plan.size(), -1, 60).toArray();
+    var snapshot =
+        new CountSnapshot(
+            plan,
+            estimates,
+            Arrays.stream(estimates).map(estimate -> estimate / 3).toArray(),
+            Arrays.stream(estimates).map(estimate -> estimate + 1).toArray());
+    return new ItemsetListing(snapshot, 9, snapshot.selectIndexes(2, 3), false)
+        .widen(changedBasketCount, changedBasketCount, BASKET_COUNT);
   }
 
   private ItemsetTable readNdjson(String path) throws Exception {
@@ -148,18 +189,7 @@ final class TreeResultTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void approximateTreeIsWidenedAndMaskedForEachToken(int changedBasketCount) throws Exception {
-    // Estimates are not monotone, so listed rows have unlisted ancestors. Negative ones are hidden.
-    long[] estimates = random.longs(PLAN.size(), -1, 60).toArray();
-    var snapshot =
-        new CountSnapshot(
-            PLAN,
-            estimates,
-            Arrays.stream(estimates).map(estimate -> estimate / 3).toArray(),
-            Arrays.stream(estimates).map(estimate -> estimate + 1).toArray());
-    ItemsetListing listing =
-        new ItemsetListing(snapshot, 9, snapshot.selectIndexes(2, 3), false)
-            .widen(changedBasketCount, changedBasketCount, BASKET_COUNT);
-    String path = createResult(listing, "");
+    String path = createResult(createWideListing(PLAN, changedBasketCount), "");
     for (String source : List.of(path, saveResult(path))) {
       for (Token.Role role : List.of(Token.Role.ADMINISTRATOR, Token.Role.ANALYST)) {
         api.role = role;
@@ -195,25 +225,94 @@ final class TreeResultTest {
     assertSameTable(readNdjson(path), readTree(path));
   }
 
-  @Test
-  void likelyListingIsServedOnlyIfTheAnswerHasIt() throws Exception {
-    var likely = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 5);
-    long[] laterCounts = likely.snapshot().getColumns().getFirst().clone();
-    Arrays.setAll(laterCounts, index -> laterCounts[index] + 1);
-    var later = ItemsetListing.ofExact(new CountSnapshot(PLAN, laterCounts), 5);
-    var higher = ItemsetListing.ofExact(likely.snapshot(), 1000);
-    // Only a client that has downloaded a tree gets one prepared.
-    assertEquals(higher.countRows(), readTree(createResult(higher, "")).getRowCount());
-    for (ItemsetListing listing : List.of(later, higher, likely)) {
-      api.onSubmit =
-          listener -> {
-            listener.onLikelyListing(likely);
-            listener.onAnswer(createAnswer(listing, BASKET_COUNT, false));
-          };
-      var lines = parseLines(api.sendRequest("POST", "/v1/queries", "{'minCount': 5}"));
-      String path = "/v1/results/" + lines.getLast().get("resultId").asString();
-      assertSameTable(readNdjson(path), readTree(path));
+  /** The highest counts exceed 31 bits, and the thresholds add or remove rows and items. */
+  @ParameterizedTest
+  @CsvSource({"1000, 1000", "5, 1000000000", "1000000000, 5", "5, 6000000000", "6000000000, 5"})
+  void differencesGiveTheRowsAndOrderOfNdjson(long baseMinCount, long minCount) throws Exception {
+    long[] counts = createMonotoneCounts();
+    var earlier = ItemsetListing.ofExact(new CountSnapshot(PLAN, counts), baseMinCount);
+    String basePath = createResult(earlier.widen(0, 9, BASKET_COUNT), "");
+    ResultTree base = parseTree(readPacked(basePath, "&keep=true"), null);
+    long[] laterCounts =
+        Arrays.stream(counts)
+            .map(count -> count + Long.SIZE - Long.numberOfLeadingZeros(count))
+            .toArray();
+    String path =
+        createResult(ItemsetListing.ofExact(new CountSnapshot(PLAN, laterCounts), minCount), "");
+
+    byte[] differences = readPacked(path, formatBase(basePath));
+
+    assertSameTable(readNdjson(path), parseTree(differences, base).toTable());
+    if (baseMinCount == minCount) {
+      assertTrue(differences.length < readPacked(path, "").length / 3, "" + differences.length);
+      assertThrows(IOException.class, () -> parseTree(differences, null));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void differencesAreMaskedAndFollowThePlan(boolean isSamePlan) throws Exception {
+    String basePath = createResult(createWideListing(PLAN, 3), "");
+    var delta = new PlanDelta(0, List.of("new"), new long[0], new int[0]);
+    String path =
+        createResult(createWideListing((isSamePlan ? PLAN : Plan.EMPTY).extend(delta), 1), "");
+    for (Token.Role role : List.of(Token.Role.ADMINISTRATOR, Token.Role.ANALYST)) {
+      api.role = role;
+      List<String> expected = formatSortedRows(readNdjson(path));
+      // The other token's base is not used.
+      byte[] whole = readPacked(path, formatBase(basePath));
+      assertEquals(expected, formatSortedRows(parseTree(whole, null).toTable()));
+      ResultTree base = parseTree(readPacked(basePath, "&keep=true"), null);
+      byte[] differences = readPacked(path, formatBase(basePath));
+      assertEquals(expected, formatSortedRows(parseTree(differences, base).toTable()));
+      assertEquals(!isSamePlan, Arrays.equals(whole, differences));
+    }
+  }
+
+  @Test
+  void clientFetchesTheApproximateResultWhileItWaits(@TempDir Path directory) throws Exception {
+    long[] counts = createMonotoneCounts();
+    var earlier = ItemsetListing.ofExact(new CountSnapshot(PLAN, counts), 5);
+    long[] laterCounts = Arrays.stream(counts).map(count -> count + 1).toArray();
+    var later = ItemsetListing.ofExact(new CountSnapshot(PLAN, laterCounts), 5);
+    var open = new ApiFixture(directory, QueryApi.Limits.createDefault());
+    open.onSubmit =
+        listener ->
+            listener.onAnswer(createAnswer(earlier.widen(0, 9, BASKET_COUNT), BASKET_COUNT, false));
+    List<Integer> bodyLengths = new CopyOnWriteArrayList<>();
+    TreeDownload.Reader<ResultTree> reader =
+        (body, base) -> {
+          byte[] bytes = body.readAllBytes();
+          bodyLengths.add(bytes.length);
+          if (base == null) {
+            open.listeners.getLast().onAnswer(createAnswer(later, BASKET_COUNT, false));
+          }
+          return parseTree(bytes, base);
+        };
+    var settings = new ClientSettings(List.of(open.getUrl()), Map.of(), null, null, Duration.ZERO);
+    try (open;
+        var client = new BordermineClient(settings);
+        var download = new TreeDownload<>(client, reader, 1000, Duration.ZERO)) {
+      String resultId = client.runQuery(Map.of("minCount", 5), download::acceptAnswer).resultId();
+
+      assertSameTable(later.toTable(), download.findTree(resultId).orElseThrow().toTable());
+    }
+    assertEquals(2, bodyLengths.size());
+    assertTrue(bodyLengths.getLast() < bodyLengths.getFirst() / 5, bodyLengths.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format=tree&keep=true",
+        "format=tree&base=a",
+        "format=tree&packed=true&keep=true&base=a",
+        "format=arrow&packed=true"
+      })
+  void refusesContradictoryParameters(String parameters) throws Exception {
+    api.role = Token.Role.ADMINISTRATOR;
+    assertEquals(
+        400, api.sendGet(api.createResult(createAnswer(3, true)) + "?" + parameters).statusCode());
   }
 
   @Test
@@ -236,10 +335,11 @@ final class TreeResultTest {
     }
   }
 
-  @Test
-  void parserRefusesATruncatedOrForeignBody() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void parserRefusesATruncatedOrForeignBody(boolean packed) throws Exception {
     var listing = ItemsetListing.ofExact(new CountSnapshot(PLAN, createMonotoneCounts()), 1 << 26);
-    byte[] tree = api.readBytes(createResult(listing, "") + "?format=tree");
+    byte[] tree = api.readBytes(createResult(listing, "") + "?format=tree&packed=" + packed);
     for (int length = 0; length < tree.length; length++) {
       var input = new ByteArrayInputStream(tree, 0, length);
       assertThrows(IOException.class, () -> TreeParser.parseTree(input));

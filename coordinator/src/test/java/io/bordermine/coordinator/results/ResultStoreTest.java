@@ -18,6 +18,7 @@ import io.bordermine.core.result.ItemsetTree;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,15 +140,23 @@ class ResultStoreTest {
   }
 
   @Test
-  void downloadEncodesNothingOfAPreparedTree() throws IOException {
+  void secondDownloadEncodesNothing() throws IOException {
     // The cache holds three trees, so it is full of those that have been read.
     var writer = new SharedTreeWriter(16L * ITEM_COUNT);
     for (int cut = 0; cut < 8; cut++) {
       ItemsetListing listing = createListing(random.longs(plan.size(), 1, 1 << 20).toArray(), true);
-      writer.prepareTree(listing, Runnable::run);
+      var options = new TreeOptions("r" + cut, true, false, null, null);
       var output = new ByteArrayOutputStream();
       try (var lease = addResult(cut, listing)) {
-        writer.writeTree(lease.getResult(), Assertions::fail, null, _ -> Assertions.fail(), output);
+        Result result = lease.getResult();
+        writer.writeTree(
+            result,
+            options,
+            () -> requireNonNull(result.rows().findSnapshotTree(0)),
+            new ResultStore.Owner("first", Runnable::run),
+            OutputStream.nullOutputStream());
+        var owner = new ResultStore.Owner("second", _ -> Assertions.fail());
+        writer.writeTree(result, options, Assertions::fail, owner, output);
       }
       ItemsetTable table = TreeParser.parseTree(new ByteArrayInputStream(output.toByteArray()));
       Assertions.assertArrayEquals(listing.toTable().counts(), table.counts());
@@ -155,7 +164,7 @@ class ResultStoreTest {
   }
 
   private static int computeTreeHash(ResultStore.Lease lease) {
-    ItemsetTree tree = requireNonNull(lease.getResult().rows().findSnapshotTree());
+    ItemsetTree tree = requireNonNull(lease.getResult().rows().findSnapshotTree(0));
     return IntStream.range(0, tree.getBatchCount())
         .mapToObj(index -> computeHash(tree.readBatch(index).toTable(tree.getItemNames())))
         .toList()
@@ -168,6 +177,12 @@ class ResultStoreTest {
       assertEquals(listing.countRows(), lease.getResult().rows().readTable().getRowCount());
     }
     return store.getResidentBytes();
+  }
+
+  /** An exception there would halt the coordinator. */
+  @Test
+  void warmUpDeliversItsResults() {
+    Assertions.assertDoesNotThrow(DeliveryWarmUp::deliverResults);
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class TableTree implements ItemsetTree {
   /** The rows of {@link #table}, followed by their unlisted subsets. */
   private final ItemsetTable closure;
 
+  private final long unlistedUpperBound;
   private final int[] subsetRows;
   private final int[] treeRowsByTableRow;
   private final int[] itemIndexes;
@@ -30,7 +31,8 @@ public final class TableTree implements ItemsetTree {
   private final IntArrayList items = new IntArrayList();
 
   /** An exact table of {@code itemsets} must have all subsets of its rows. */
-  public TableTree(FrequentItemsets itemsets) {
+  public TableTree(FrequentItemsets itemsets, long unlistedUpperBound) {
+    this.unlistedUpperBound = unlistedUpperBound;
     table = itemsets.getTable();
     FrequentItemsets closed = itemsets.getSubsetClosure();
     closure = closed.getTable();
@@ -91,14 +93,15 @@ public final class TableTree implements ItemsetTree {
     }
     ItemsetTable.Bounds bounds = table.bounds();
     return new TreeRows(
-        Arrays.copyOfRange(parents.elements(), start, end),
-        Arrays.copyOfRange(items.elements(), start, end),
-        ItemsetSelection.gatherValues(table.counts(), rows),
-        bounds == null
-            ? null
-            : new ItemsetTable.Bounds(
-                ItemsetSelection.gatherValues(bounds.lower(), rows),
-                ItemsetSelection.gatherValues(bounds.upper(), rows)),
-        unlistedRows);
+            Arrays.copyOfRange(parents.elements(), start, end),
+            Arrays.copyOfRange(items.elements(), start, end),
+            ItemsetSelection.gatherValues(table.counts(), rows),
+            bounds == null
+                ? null
+                : new ItemsetTable.Bounds(
+                    ItemsetSelection.gatherValues(bounds.lower(), rows),
+                    ItemsetSelection.gatherValues(bounds.upper(), rows)),
+            unlistedRows)
+        .hideUnlistedRows(unlistedUpperBound);
   }
 }

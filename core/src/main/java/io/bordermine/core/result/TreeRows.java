@@ -23,8 +23,30 @@ public record TreeRows(
     BitSet unlistedRows) {
   public static final int NO_PARENT = -1;
 
+  public static final TreeRows EMPTY =
+      new TreeRows(new int[0], new int[0], new long[0], null, new BitSet());
+
   public int getRowCount() {
     return parents.length;
+  }
+
+  /** Gives each unlisted row only what the answer states: a count up to {@code upperBound}. */
+  public TreeRows hideUnlistedRows(long upperBound) {
+    return bounds == null || unlistedRows.isEmpty()
+        ? this
+        : new TreeRows(
+            parents,
+            items,
+            replaceUnlisted(counts, 0),
+            new ItemsetTable.Bounds(
+                replaceUnlisted(bounds.lower(), 0), replaceUnlisted(bounds.upper(), upperBound)),
+            unlistedRows);
+  }
+
+  private long[] replaceUnlisted(long[] values, long replacement) {
+    long[] replaced = values.clone();
+    unlistedRows.stream().forEach(row -> replaced[row] = replacement);
+    return replaced;
   }
 
   /** Returns the listed rows of a whole tree by descending count. Ties keep their order. */

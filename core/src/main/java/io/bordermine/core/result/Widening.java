@@ -10,20 +10,23 @@ public record Widening(long expiredBaskets, long insertedBaskets, long basketCou
 
   /** Returns {@code table} with wider bounds. Without bounds, its counts are taken as exact. */
   public ItemsetTable widenTable(ItemsetTable table) {
-    ItemsetTable.Bounds bounds = table.bounds();
-    long[] estimates = table.counts().clone();
-    long[] lower = (bounds == null ? estimates : bounds.lower()).clone();
-    long[] upper = (bounds == null ? estimates : bounds.upper()).clone();
-    for (int row = 0; row < estimates.length; row++) {
-      estimates[row] = Math.min(basketCount, estimates[row]);
-      lower[row] = Math.max(0, lower[row] - expiredBaskets);
-      upper[row] = Math.min(basketCount, upper[row] + insertedBaskets);
-    }
+    ItemsetTable.Bounds bounds = table.getIntervals();
+    long[] estimates = addClamped(table.counts(), 0, Long.MIN_VALUE, basketCount);
+    long[] lower = addClamped(bounds.lower(), -expiredBaskets, 0, Long.MAX_VALUE);
+    long[] upper = addClamped(bounds.upper(), insertedBaskets, Long.MIN_VALUE, basketCount);
     return new ItemsetTable(
         table.itemNames(),
         table.offsets(),
         table.items(),
         estimates,
         new ItemsetTable.Bounds(lower, upper));
+  }
+
+  private static long[] addClamped(long[] values, long change, long minimum, long maximum) {
+    long[] sums = new long[values.length];
+    for (int row = 0; row < values.length; row++) {
+      sums[row] = Math.min(maximum, Math.max(minimum, values[row] + change));
+    }
+    return sums;
   }
 }

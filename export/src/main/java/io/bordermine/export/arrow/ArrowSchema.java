@@ -25,6 +25,8 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
     INT32,
     INT64,
     DOUBLE,
+    BINARY,
+    BINARY_LIST,
     STRING,
     STRING_LIST,
     /** Indexes into the stream's dictionary of strings. */
@@ -65,9 +67,10 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
           case DOUBLE ->
               new TypeTable(
                   Type.FloatingPoint, FloatingPoint.createFloatingPoint(builder, Precision.DOUBLE));
+          case BINARY -> new TypeTable(Type.Binary, addEmptyTable(builder));
           case STRING, DICTIONARY_INT16, DICTIONARY_INT32 ->
               new TypeTable(Type.Utf8, addEmptyTable(builder));
-          case STRING_LIST -> new TypeTable(Type.List, addEmptyTable(builder));
+          case BINARY_LIST, STRING_LIST -> new TypeTable(Type.List, addEmptyTable(builder));
         };
     int dictionary =
         switch (column.type()) {
@@ -76,9 +79,13 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
           default -> 0;
         };
     int[] children =
-        column.type() == ColumnType.STRING_LIST
-            ? new int[] {addField(builder, new NamedType("element", ColumnType.STRING))}
-            : new int[0];
+        switch (column.type()) {
+          case BINARY_LIST ->
+              new int[] {addField(builder, new NamedType("element", ColumnType.BINARY))};
+          case STRING_LIST ->
+              new int[] {addField(builder, new NamedType("element", ColumnType.STRING))};
+          default -> new int[0];
+        };
     return Field.createField(
         builder,
         builder.createString(column.name()),

@@ -61,8 +61,8 @@ public final class RecordBatchBuilder {
   public void addLongs(long[] values) {
     addNode(rowCount);
     addBuffer(
-        encodeBytes(Long.BYTES * values.length, bytes -> bytes.asLongBuffer().put(values)),
-        COUNT_HASH_LOG);
+        COUNT_HASH_LOG,
+        encodeBytes(Long.BYTES * values.length, bytes -> bytes.asLongBuffer().put(values)));
   }
 
   /** Adds several columns, of which equal ones refer to the same bytes of the body. */
@@ -88,16 +88,32 @@ public final class RecordBatchBuilder {
         encodeBytes(Double.BYTES * values.length, bytes -> bytes.asDoubleBuffer().put(values)));
   }
 
+  /**
+   * Adds the only row of a column of lists. Each of its {@code elements} gets a Zstandard frame,
+   * and so its own entropy code.
+   */
+  public void addBinaryList(byte[][] elements) {
+    addNode(1);
+    addIntBuffer(new int[] {0, elements.length});
+    addOffsets(elements);
+    addBuffer(COUNT_HASH_LOG, elements);
+  }
+
   /** Takes UTF-8. */
   public void addStrings(byte[][] values) {
+    int length = addOffsets(values);
+    addBuffer(encodeBytes(length, bytes -> Arrays.stream(values).forEach(bytes::put)));
+  }
+
+  /** Returns the total length of {@code values}. */
+  private int addOffsets(byte[][] values) {
     addNode(values.length);
     int[] offsets = new int[values.length + 1];
     for (int index = 0; index < values.length; index++) {
       offsets[index + 1] = Math.addExact(offsets[index], values[index].length);
     }
     addIntBuffer(offsets);
-    addBuffer(
-        encodeBytes(offsets[values.length], bytes -> Arrays.stream(values).forEach(bytes::put)));
+    return offsets[values.length];
   }
 
   /** Row {@code r} has the elements from {@code offsets[r]} to before {@code offsets[r + 1]}. */
@@ -132,17 +148,27 @@ public final class RecordBatchBuilder {
   }
 
   private void addBuffer(byte[] bytes) {
-    addBuffer(bytes, DEFAULT_HASH_LOG);
+    addBuffer(DEFAULT_HASH_LOG, bytes);
   }
 
   /** A compressed buffer starts with its uncompressed length. */
-  private void addBuffer(byte[] bytes, int hashLog) {
-    byte[] frame;
+  private void addBuffer(int hashLog, byte[]... sources) {
+    if (sources.length == 0) {
+      buffers.add(new Extent(bodyLength, 0));
+      return;
+    }
+    List<byte[]> frames;
     try (var compressor = new ZstdCompressCtx()) {
-      frame = compressor.setLevel(COMPRESSION_LEVEL).setHashLog(hashLog).compress(bytes);
+      compressor.setLevel(COMPRESSION_LEVEL).setHashLog(hashLog);
+      frames = Arrays.stream(sources).map(compressor::compress).toList();
     }
     byte[] part =
-        encodeBytes(Long.BYTES + frame.length, buffer -> buffer.putLong(bytes.length).put(frame));
+        encodeBytes(
+            Long.BYTES + frames.stream().mapToInt(frame -> frame.length).sum(),
+            buffer -> {
+              buffer.putLong(Arrays.stream(sources).mapToInt(source -> source.length).sum());
+              frames.forEach(buffer::put);
+            });
     buffers.add(new Extent(bodyLength, part.length));
     body.add(part);
     bodyLength += ArrowMessages.alignLength(part.length);

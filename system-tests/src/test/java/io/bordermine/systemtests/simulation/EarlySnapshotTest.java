@@ -1,13 +1,11 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.Threshold;
-import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
 import java.util.List;
@@ -40,9 +38,6 @@ class EarlySnapshotTest extends SimulatedClusterTest {
     assertTrue(waitMillis >= 1800 && waitMillis <= 1815, waitMillis + " ms");
     assertEquals(List.of("site-000"), query.getExactAnswer().laggingSites());
     assertEquals(101, query.getCounts().get("tea"));
-    ItemsetListing listing = query.getExactAnswer().listing();
-    assertSame(listing.snapshot(), query.likelyListings.getLast().snapshot());
-    assertEquals(listing.minEstimate(), query.likelyListings.getLast().minEstimate());
   }
 
   @Test

@@ -14,7 +14,6 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
-import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.runtime.Cancellable;
@@ -259,7 +258,6 @@ final class RecordingClient {
 
   /** What one query or watch has received. */
   final class AnswerStream implements QueryEngine.Listener {
-    final List<ItemsetListing> likelyListings = new ArrayList<>();
     final QueryEngine.Query request;
     final List<Answer> answers = new ArrayList<>();
     @Nullable BordermineException error;
@@ -317,11 +315,6 @@ final class RecordingClient {
           .collect(
               Collectors.toMap(
                   row -> String.join(" ", table.getItems(row)), row -> table.counts()[row]));
-    }
-
-    @Override
-    public void onLikelyListing(ItemsetListing listing) {
-      likelyListings.add(listing);
     }
 
     @Override

@@ -3,15 +3,18 @@ package io.bordermine.workload.replay;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.client.QueryAnswer;
-import io.bordermine.client.ResponseReader;
+import io.bordermine.client.TreeDownload;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.workload.history.ReceivedAnswer;
 import io.bordermine.workload.replay.ResultSpool.Chunk;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
@@ -84,14 +87,14 @@ final class Analyst implements AutoCloseable {
     String phase = phaseName.get();
     repeated = false;
     long sentNanos = System.nanoTime();
-    List<Chunk> body = null;
+    List<List<Chunk>> body = null;
     String error = null;
-    try {
+    try (var _ = recorder.download) {
       body =
           client.runQueryAndDownload(
               fields,
               line -> recorder.addAnswer(line, line.isExact() || (outage && line.converged())),
-              recorder::downloadResult);
+              line -> recorder.downloadResult(line, recorder.download));
     } catch (BordermineException e) {
       boolean expected =
           request.label().equals(Request.MISTYPED) && e.getCode() == ErrorCode.RESULT_TOO_LARGE;
@@ -122,6 +125,7 @@ final class Analyst implements AutoCloseable {
 
   /** The answers of one query. */
   private final class AnswerRecorder {
+    final TreeDownload<List<List<Chunk>>> download;
     private final boolean retain;
     private final boolean prefersTree;
     private final List<CompletableFuture<ReceivedAnswer>> answers = new ArrayList<>();
@@ -131,11 +135,22 @@ final class Analyst implements AutoCloseable {
     AnswerRecorder(boolean retain, boolean prefersTree) {
       this.retain = retain;
       this.prefersTree = prefersTree;
+      download = new TreeDownload<>(client, this::readBody);
+    }
+
+    /** Returns the body of {@code base}, if there is one, followed by this one. */
+    private List<List<Chunk>> readBody(InputStream body, @Nullable List<List<Chunk>> base)
+        throws IOException {
+      List<Chunk> chunks = retain ? spool.readBody(body) : spool.discardBody(body);
+      return base == null ? List.of(chunks) : List.of(base.getFirst(), chunks);
     }
 
     void addAnswer(QueryAnswer line, boolean last) {
       ReceivedAnswer answer =
           new ReceivedAnswer(System.nanoTime(), retain ? line : removeItemsets(line), null);
+      if (prefersTree) {
+        download.acceptAnswer(line);
+      }
       if (streamEnded) {
         repeated = true;
       }
@@ -169,11 +184,13 @@ final class Analyst implements AutoCloseable {
           line.sitesWithoutBaskets());
     }
 
-    List<Chunk> downloadResult(QueryAnswer line) {
-      ResponseReader<List<Chunk>> reader = retain ? spool::readBody : spool::discardBody;
-      return prefersTree
-          ? client.downloadWholeResult(line.resultId(), reader, reader)
-          : client.downloadResult(line.resultId(), Map.of("format", "ndjson"), reader);
+    List<List<Chunk>> downloadResult(QueryAnswer line, TreeDownload<List<List<Chunk>>> tree) {
+      return Optional.of(line.resultId())
+          .filter(_ -> prefersTree)
+          .flatMap(tree::findTree)
+          .orElseGet(() ->
+              client.downloadResult(
+                  line.resultId(), Map.of("format", "ndjson"), body -> readBody(body, null)));
     }
 
     private ReceivedAnswer downloadEarlierAnswer(ReceivedAnswer answer) {
@@ -181,7 +198,8 @@ final class Analyst implements AutoCloseable {
       // One download at a time, like an analyst.
       synchronized (this) {
         try {
-          return attachResult(answer, downloadResult(answer.line()));
+          return attachResult(
+              answer, downloadResult(answer.line(), new TreeDownload<>(client, this::readBody)));
         } catch (BordermineException e) {
           // The report counts this answer as partially checked.
           return answer;
@@ -189,12 +207,12 @@ final class Analyst implements AutoCloseable {
       }
     }
 
-    private ReceivedAnswer attachResult(ReceivedAnswer answer, List<Chunk> body) {
+    private ReceivedAnswer attachResult(ReceivedAnswer answer, List<List<Chunk>> body) {
       return new ReceivedAnswer(
           answer.receivedNanos(), answer.line(), spool.storeResult(answer.line().resultId(), body));
     }
 
-    List<ReceivedAnswer> collectAnswers(@Nullable List<Chunk> lastBody) {
+    List<ReceivedAnswer> collectAnswers(@Nullable List<List<Chunk>> lastBody) {
       completed.countDown();
       List<ReceivedAnswer> collected =
           new ArrayList<>(answers.stream().map(CompletableFuture::join).toList());

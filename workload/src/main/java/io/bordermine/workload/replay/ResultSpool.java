@@ -3,6 +3,7 @@ package io.bordermine.workload.replay;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.bordermine.client.ResultParser;
+import io.bordermine.client.ResultTree;
 import io.bordermine.client.TreeParser;
 import io.bordermine.core.ItemsetTable;
 import java.io.BufferedInputStream;
@@ -63,8 +64,15 @@ final class ResultSpool {
     return Objects.requireNonNullElseGet(freeChunks.poll(), () -> new byte[CHUNK_BYTES]);
   }
 
-  /** Stores a body unless an equal download of the same result is stored, and recycles it. */
-  Supplier<ItemsetTable> storeResult(String resultId, List<Chunk> chunks) {
+  /** Stores the body of a result, which may follow that of its base. */
+  Supplier<ItemsetTable> storeResult(String resultId, List<List<Chunk>> bodies) {
+    List<CompletableFuture<Path>> stored =
+        bodies.stream().map(chunks -> storeBody(resultId, chunks)).toList();
+    return () -> readFiles(stored.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Stores a body unless an equal download for the same result is stored, and recycles it. */
+  private CompletableFuture<Path> storeBody(String resultId, List<Chunk> chunks) {
     CRC32C checksum = new CRC32C();
     chunks.forEach(chunk -> checksum.update(chunk.bytes(), 0, chunk.length()));
     CompletableFuture<Path> created = new CompletableFuture<>();
@@ -74,7 +82,7 @@ final class ResultSpool {
       created.completeAsync(() -> writeFile(chunks), Runnable::run).join();
     }
     recycleBody(chunks);
-    return () -> readFile(Objects.requireNonNullElse(existing, created).join());
+    return Objects.requireNonNullElse(existing, created);
   }
 
   private void recycleBody(List<Chunk> chunks) {
@@ -97,14 +105,21 @@ final class ResultSpool {
     }
   }
 
-  private static ItemsetTable readFile(Path file) {
-    try (var input = new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file)))) {
-      input.mark(1);
-      boolean isTree = input.read() == FIRST_TREE_BYTE;
-      input.reset();
-      return isTree ? TreeParser.parseTree(input) : ResultParser.parseResult(input);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static ItemsetTable readFiles(List<Path> files) {
+    ResultTree tree = null;
+    for (Path file : files) {
+      try (var input = new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file)))) {
+        input.mark(1);
+        boolean isTree = input.read() == FIRST_TREE_BYTE;
+        input.reset();
+        if (!isTree) {
+          return ResultParser.parseResult(input);
+        }
+        tree = TreeParser.readTree(input, tree);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
+    return Objects.requireNonNull(tree).toTable();
   }
 }

@@ -13,6 +13,7 @@ import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.coordinator.results.SharedNdjsonWriter;
 import io.bordermine.coordinator.results.SharedTreeWriter;
+import io.bordermine.coordinator.results.TreeOptions;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
@@ -79,10 +80,6 @@ public final class ResultWorkspace {
   private final SharedNdjsonWriter ndjsonWriter;
   private final SharedTreeWriter treeWriter;
 
-  /** The clients that have lately downloaded a tree, and will probably do so again. */
-  private final Cache<String, Boolean> treeClients =
-      Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofMinutes(10)).build();
-
   private final FairScheduler blockScheduler;
   private final FairScheduler analysisScheduler;
 
@@ -129,17 +126,6 @@ public final class ResultWorkspace {
   private static long estimateBytes(int rowCount, boolean exact, long bytesPerRow) {
     // The constant covers the objects around an empty table.
     return (rowCount + 16L) * (exact ? 1 : 2) * bytesPerRow;
-  }
-
-  /**
-   * Starts to encode the tree of an exact {@code listing} that the client will probably download,
-   * unless its tasks are queued. Does not block.
-   */
-  public void prepareTree(String clientId, ItemsetListing listing) {
-    if (treeClients.getIfPresent(clientId) != null && blockScheduler.getBacklog(clientId) == 0) {
-      Executor executor = blockScheduler.getExecutor(clientId);
-      executor.execute(() -> treeWriter.prepareTree(listing, executor));
-    }
   }
 
   public Session openSession(ClientConnection connection) {
@@ -198,19 +184,22 @@ public final class ResultWorkspace {
     }
 
     /** Writes all rows of {@code result}, which has neither a view nor a base. */
-    public void writeTree(Result result, @Nullable String metadata, OutputStream output)
+    public void writeTree(Result result, TreeOptions options, OutputStream output)
         throws IOException {
       BacklogLimit.DOWNLOADS.awaitAdmission(this::getBacklog, result.rows()::getRowCount, () -> {});
-      reserveBytes(SharedTreeWriter.estimateBytes(result.rows()));
-      treeClients.put(connection.getClientId(), true);
-      treeWriter.writeTree(result, () -> buildTree(result), metadata, getExecutor(), output);
+      reserveBytes(SharedTreeWriter.estimateBytes(result.rows(), options));
+      treeWriter.writeTree(result, options, () -> buildTree(result), getOwner(), output);
     }
 
     private ItemsetTree buildTree(Result result) {
       return blockScheduler
           .runInTurn(
-              connection.getClientId(), () -> Optional.ofNullable(result.rows().findSnapshotTree()))
-          .orElseGet(() -> analyzeResult(result, 0, all -> new TableTree(all.getSource())));
+              connection.getClientId(),
+              () ->
+                  Optional.ofNullable(result.rows().findSnapshotTree(result.unlistedUpperBound())))
+          .orElseGet(() ->
+              analyzeResult(
+                  result, 0, all -> new TableTree(all.getSource(), result.unlistedUpperBound())));
     }
 
     /** Without filters, an appendable format is read block by block and needs no reservation. */

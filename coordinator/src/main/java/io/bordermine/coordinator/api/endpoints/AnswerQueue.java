@@ -7,7 +7,6 @@ import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -31,16 +30,9 @@ final class AnswerQueue implements QueryEngine.Listener {
   private final boolean acceptsProvenSets;
 
   private final Consumer<Progress> onProgress;
-  private final Consumer<ItemsetListing> onLikelyListing;
 
   /** Creates the queue of a query. */
   AnswerQueue(StageTimer stages) {
-    this(stages, _ -> {});
-  }
-
-  /** {@code onLikelyListing} runs on the engine's event loop, and must not block. */
-  AnswerQueue(StageTimer stages, Consumer<ItemsetListing> onLikelyListing) {
-    this.onLikelyListing = onLikelyListing;
     this.acceptsProvenSets = false;
     this.onProgress = stages::recordProgress;
   }
@@ -49,17 +41,11 @@ final class AnswerQueue implements QueryEngine.Listener {
   AnswerQueue(boolean acceptsProvenSets) {
     this.acceptsProvenSets = acceptsProvenSets;
     this.onProgress = _ -> {};
-    this.onLikelyListing = _ -> {};
   }
 
   @Override
   public void onProgress(Progress progress) {
     onProgress.accept(progress);
-  }
-
-  @Override
-  public void onLikelyListing(ItemsetListing listing) {
-    onLikelyListing.accept(listing);
   }
 
   @Override

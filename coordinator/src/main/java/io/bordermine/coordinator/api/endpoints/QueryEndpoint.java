@@ -19,7 +19,6 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.TopKSearch;
-import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.server.LatencyTimers;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +48,6 @@ public final class QueryEndpoint {
   private static final long TOP_K_SPARE_RATIO = 2;
 
   private static final int MIN_TOP_K_ROWS = 2000;
-
-  /** Each late site that arrives outdates a prepared tree, whose encoding delays the others. */
-  private static final int MAX_PREPARED_TREES = 2;
 
   private final ApiServices services;
   private final String coordinatorId;
@@ -119,7 +114,6 @@ public final class QueryEndpoint {
   /** One query. */
   private final class Execution {
     private final long startNanos = System.nanoTime();
-    private final AtomicInteger preparedTreeCount = new AtomicInteger();
     private final StageTimer stages = new StageTimer();
     private final Context context;
     private final ClientConnection connection;
@@ -267,7 +261,7 @@ public final class QueryEndpoint {
                   ? request.timeout()
                   : Duration.ofMillis(remainingMillis),
               disclosure);
-      AnswerQueue answers = new AnswerQueue(stages, this::prepareTree);
+      AnswerQueue answers = new AnswerQueue(stages);
       Cancellable running =
           lastQuery == null
               ? services.engine().submitQuery(query, answers)
@@ -286,12 +280,6 @@ public final class QueryEndpoint {
         }
       } finally {
         running.cancel();
-      }
-    }
-
-    private void prepareTree(ItemsetListing listing) {
-      if (request.view().keepsAll() && preparedTreeCount.incrementAndGet() <= MAX_PREPARED_TREES) {
-        services.workspace().prepareTree(connection.getClientId(), listing);
       }
     }
 

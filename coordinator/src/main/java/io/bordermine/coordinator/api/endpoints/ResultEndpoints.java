@@ -12,6 +12,7 @@ import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.TreeOptions;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
@@ -50,7 +51,7 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
 
   /** The parameters of a download that neither select nor order its rows. */
   private static final List<String> OUTPUT_PARAMETERS =
-      List.of("format", "metadata", "names", "exactOnly", "timeoutMs");
+      List.of("format", "metadata", "names", "exactOnly", "timeoutMs", "packed", "keep", "base");
 
   private static final String RESULT_ID_ATTRIBUTE = "resultId";
 
@@ -114,18 +115,22 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
               parameters,
               PageRequest.readSort(parameters, download.isComparison()),
               download.getCatalog());
+      TreeOptions treeOptions =
+          request.format() == OutputFormat.TREE ? download.readTreeOptions() : null;
       parameters.rejectUnknownNames();
       ResultWorkspace.Session session = download.session;
       Result result = download.getResult();
       ObjectNode description = download.findDescription();
-      if (request.format() == OutputFormat.TREE) {
+      if (treeOptions != null) {
         if (!request.selectsWholeTree(result) || download.hasSubstitutes()) {
           throw OutputFormat.createTreeError();
         }
         int rowCount = result.rows().getRowCount();
         context.header("X-Total-Count", Integer.toString(rowCount));
         session.writeTree(
-            result, formatMetadata(description, rowCount), openResponse(context, request.format()));
+            result,
+            treeOptions.withMetadata(formatMetadata(description, rowCount)),
+            openResponse(context, request.format()));
         return;
       }
       ResultWorkspace.Page page = session.browsePage(result, request);
@@ -239,6 +244,15 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
               context.attribute(RESULT_ID_ATTRIBUTE), () -> context.pathParam("resultId"));
       lease = saved.findResult(resultId, ClientConnection.of(context));
       session = services.workspace().openSession(ClientConnection.of(context));
+    }
+
+    TreeOptions readTreeOptions() {
+      return new TreeOptions(
+          resultId,
+          parameters.getBoolean("packed"),
+          parameters.getBoolean("keep"),
+          parameters.findText("base").orElse(null),
+          null);
     }
 
     boolean isComparison() {

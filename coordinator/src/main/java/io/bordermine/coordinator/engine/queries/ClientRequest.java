@@ -2,7 +2,6 @@ package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.Progress;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.Cancellable;
 import java.time.Duration;
 import java.util.function.BiFunction;
@@ -21,9 +20,6 @@ public final class ClientRequest implements Cancellable {
   /** Confined to the event loop. */
   @Nullable SentApproximation lastApproximation;
 
-  /** Confined to the event loop. */
-  Consumer<ItemsetListing> onLikelyListing = _ -> {};
-
   public ClientRequest(
       long startNanos,
       Duration timeout,
@@ -39,10 +35,6 @@ public final class ClientRequest implements Cancellable {
 
   public Execution createExecution(QuerySources sources) {
     return executionFactory.apply(sources, this);
-  }
-
-  public void setLikelyListingListener(Consumer<ItemsetListing> listener) {
-    onLikelyListing = listener;
   }
 
   Duration getTimeout() {

@@ -6,7 +6,6 @@ import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.Cut;
-import io.bordermine.core.result.ItemsetListing;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -93,10 +92,6 @@ final class EarlySnapshot {
               && minimumCut.equals(query.getMinimumCut())) {
             query.publishCutEarly(basis.cut(), basis.cutTimeMillis());
             minimumCut = basis.cut();
-            if (lag.permitsExact() && basis.isExact()) {
-              query.request.onLikelyListing.accept(
-                  ItemsetListing.ofExact(basis.snapshot().getCounts(), basis.minCount()));
-            }
           }
         });
   }
