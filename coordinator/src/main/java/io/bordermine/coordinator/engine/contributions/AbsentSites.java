@@ -16,11 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +41,6 @@ public final class AbsentSites {
 
   /** Caches {@link AbsentCohorts#canBound}, which reads a bit for each itemset. */
   private final Map<Step, Boolean> boundableSteps = new HashMap<>();
-
-  private @Nullable PreparedBounds prepared;
 
   /**
    * Identifies a vector's content, however it is stored. A borrowed one is not in the tier's sums,
@@ -82,10 +78,6 @@ public final class AbsentSites {
     this.context = context;
     this.vectors = vectors;
     this.counts = counts;
-  }
-
-  void setPreparedBounds(@Nullable PreparedBounds bounds) {
-    prepared = bounds;
   }
 
   /**
@@ -158,9 +150,6 @@ public final class AbsentSites {
 
   private CompletableFuture<AbsentBounds> startComputation(
       PlanVersion version, Map<Key, Contribution> absent) {
-    if (prepared != null && prepared.inputs().equals(describeInputs(version, absent.keySet()))) {
-      return CompletableFuture.completedFuture(prepared.bounds());
-    }
     context.metrics().absentBoundComputations().increment(absent.isEmpty() ? 0 : 1);
     decoders.keySet().removeIf(key -> !isCurrent(key));
     int firstIndex =
@@ -203,15 +192,6 @@ public final class AbsentSites {
     absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));
     context.continueWith(result, _ -> {}, _ -> {});
     return result;
-  }
-
-  private static PreparedBounds.Inputs describeInputs(PlanVersion version, Set<Key> keys) {
-    return new PreparedBounds.Inputs(
-        version,
-        keys.stream()
-            .map(key ->
-                new PreparedBounds.SiteKey(key.site().getName(), key.state(), key.borrowed()))
-            .collect(Collectors.toSet()));
   }
 
   public static long computeMaxDecodedCount(long memoryBytes, int planSize) {

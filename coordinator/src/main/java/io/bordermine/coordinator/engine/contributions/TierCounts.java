@@ -416,12 +416,6 @@ public final class TierCounts {
     context.loop().schedule(ADOPTED_REPORT_LIFETIME, () -> decodedReports = Map.of());
   }
 
-  /** Uses a follower's {@code bounds} if the first reads of a term have their inputs. */
-  public void adoptBounds(PreparedBounds bounds) {
-    absentSites.setPreparedBounds(bounds);
-    context.loop().schedule(ADOPTED_REPORT_LIFETIME, () -> absentSites.setPreparedBounds(null));
-  }
-
   /** Returns a task that decodes the vector of {@code contribution}. Any thread may start it. */
   public Supplier<CompletableFuture<SiteReport>> createReportReader(Contribution contribution) {
     SiteReport decoded = decodedReports.get(contribution.vector());

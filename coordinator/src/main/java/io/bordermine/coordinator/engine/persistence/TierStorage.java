@@ -117,7 +117,6 @@ public final class TierStorage {
             settled,
             CompletableFuture.completedFuture(replayed.getSums()));
     counts.adoptReports(tier.getAbsentReports());
-    tier.getAbsentBounds().ifPresent(counts::adoptBounds);
     for (LoggedContribution logged : tier.getContributions()) {
       if (replayed.includes(logged.stored())) {
         restoreContribution(counts, replayed, logged);

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.standby;
 
-import io.bordermine.coordinator.engine.context.EngineTuning;
-import io.bordermine.coordinator.engine.contributions.PreparedBounds;
 import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.standby.ReplayedSums.Change;
@@ -23,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -45,7 +42,6 @@ public final class StandbyTier {
   private final ReplyLog log;
   private final long id;
   private final StandbyReports reports;
-  private final StandbyBounds bounds;
   private final ReplayBudget budget;
 
   /** Completes when the sums have first been computed, or have been given up. */
@@ -85,11 +81,9 @@ public final class StandbyTier {
   private boolean taken;
   private volatile boolean closed;
 
-  StandbyTier(
-      NodeRuntime runtime, ReplyLog log, long id, EngineTuning tuning, ReplayBudget budget) {
+  StandbyTier(NodeRuntime runtime, ReplyLog log, long id, long memoryBytes, ReplayBudget budget) {
     this.budget = budget;
-    reports = new StandbyReports(runtime, tuning.memoryBytes());
-    bounds = new StandbyBounds(runtime, tuning.largePlanSize());
+    reports = new StandbyReports(runtime, memoryBytes);
     this.runtime = runtime;
     this.log = log;
     this.id = id;
@@ -117,10 +111,6 @@ public final class StandbyTier {
 
   public Map<SiteVector, SiteReport> getAbsentReports() {
     return reports.getReports(getContributions());
-  }
-
-  public Optional<PreparedBounds> getAbsentBounds() {
-    return bounds.getBounds();
   }
 
   /** Returns, for each site, the copy that has replied last. */
@@ -291,9 +281,7 @@ public final class StandbyTier {
     if (updating || closed || !hasManifest()) {
       return;
     }
-    boolean areBoundsDue = false;
     if (!taken && !planChanged && sums != null && sums.state() == Future.State.SUCCESS) {
-      areBoundsDue = bounds.isCheckDue(sums.resultNow());
       reports.updateIfDue(sums.resultNow(), getContributions());
     }
     if (planFailure != null) {
@@ -302,13 +290,6 @@ public final class StandbyTier {
       }
     } else if (sums == null) {
       computeSums();
-    } else if (areBoundsDue) {
-      List<Change> changes = List.copyOf(pending);
-      var boundsUpdate = bounds.createUpdate(getContributions(), getAbsentReports());
-      startUpdate(
-          sums,
-          replayed -> replayed.applyChanges(changes).thenCompose(_ -> boundsUpdate.apply(replayed)),
-          _ -> {});
     } else if (planChanged || !pending.isEmpty() || sums.state() != Future.State.SUCCESS) {
       List<Change> changes = List.copyOf(pending);
       CompletableFuture<ReplayedSums> base = planChanged ? loadPlans(sums, changes) : sums;

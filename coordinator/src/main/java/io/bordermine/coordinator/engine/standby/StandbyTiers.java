@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.standby;
 
-import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.protocol.wire.LogRecord;
@@ -20,14 +19,14 @@ public final class StandbyTiers implements LogReplicator.Listener {
 
   private final NodeRuntime runtime;
   private final LogReplicator replicator;
-  private final EngineTuning tuning;
+  private final long memoryBytes;
   private final ReplayBudget budget;
   private Replay replay = new Replay();
   private boolean leading;
 
-  public StandbyTiers(NodeRuntime runtime, LogReplicator replicator, EngineTuning tuning) {
-    this.tuning = tuning;
-    budget = new ReplayBudget(runtime, tuning.memoryBytes());
+  public StandbyTiers(NodeRuntime runtime, LogReplicator replicator, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+    budget = new ReplayBudget(runtime, memoryBytes);
     this.runtime = runtime;
     this.replicator = replicator;
   }
@@ -150,7 +149,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
         StandbyTier tier =
             tiers.computeIfAbsent(
                 header.getTierId(),
-                id -> new StandbyTier(runtime, replicator.getLog(), id, tuning, budget));
+                id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes, budget));
         if (header.getTier().hasManifest() && !tier.hasManifest()) {
           tiers.values().stream()
               .filter(other -> other.resembles(header.getTier().getManifest()))
