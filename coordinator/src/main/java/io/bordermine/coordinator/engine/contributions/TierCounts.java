@@ -49,12 +49,15 @@ public final class TierCounts {
   private static final int MAX_FLUSHED_REPLY_COUNT = 8;
 
   /**
-   * Behind a backlog of replies, snapshots are queued this far apart, which is about 20 times their
-   * CPU time. A query that waited for the previous snapshot would wait for the backlog twice.
+   * Behind a backlog of replies, the second snapshot is queued after this time, about 20 times its
+   * CPU time. A query that waited for the first would wait for the backlog twice. The interval
+   * doubles for each further one: a snapshot stops the additions, so on busy cores a constant rate
+   * makes a backlog of its own.
    */
   private static final long SNAPSHOT_INTERVAL_NANOS_PER_ITEMSET = 40;
 
   private static final Duration MIN_SNAPSHOT_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_INTERVAL_EXPONENT = 5;
 
   private static final Duration MAX_RECENT_SNAPSHOT_AGE = Duration.ofSeconds(3);
 
@@ -88,6 +91,7 @@ public final class TierCounts {
 
   private @Nullable TierSnapshot lastSnapshot;
   private long lastSnapshotNanos;
+  private int queuedSnapshotCount;
 
   public TierCounts(
       EngineContext context,
@@ -478,7 +482,9 @@ public final class TierCounts {
       context
           .loop()
           .schedule(
-              MIN_SNAPSHOT_INTERVAL.plusNanos(SNAPSHOT_INTERVAL_NANOS_PER_ITEMSET * planSize),
+              MIN_SNAPSHOT_INTERVAL
+                  .plusNanos(SNAPSHOT_INTERVAL_NANOS_PER_ITEMSET * planSize)
+                  .multipliedBy(1L << Math.min(queuedSnapshotCount++, MAX_INTERVAL_EXPONENT)),
               () -> turn.complete(true));
       long takenStructure = structureRevision;
       context
@@ -486,6 +492,7 @@ public final class TierCounts {
           .whenComplete(
               snapshot,
               taken -> {
+                queuedSnapshotCount--;
                 lastSnapshot = takenStructure == structureRevision ? taken : null;
                 lastSnapshotNanos = context.nanoTime();
               },
