@@ -23,6 +23,12 @@ final class ApproximationSender {
   /** Without any tier, the first answer waits this long for a current cut. */
   private static final Duration EMPTY_ANSWER_DELAY = Duration.ofMillis(250);
 
+  /**
+   * The first answer waits this long for a new leader's tiers. Each further tier would bring
+   * another answer at the same cut, which needs a copy of that tier's plan and intervals.
+   */
+  private static final Duration RESTORATION_DELAY = Duration.ofSeconds(2);
+
   private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final QueryExecution execution;
@@ -71,7 +77,10 @@ final class ApproximationSender {
 
   /** Sends an approximate answer if the best tier or the unreachable sites have changed. */
   void sendIfChanged(List<Tier> serving) {
-    if (approximating || context.nanoTime() < nextCheckNanos) {
+    if (approximating
+        || context.nanoTime() < nextCheckNanos
+        || !(sources.tiers().isRestored()
+            || context.hasElapsed(execution.startNanos, RESTORATION_DELAY))) {
       return;
     }
     Demand demand = execution.getCurrentDemand();

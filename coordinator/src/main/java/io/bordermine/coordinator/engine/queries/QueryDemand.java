@@ -73,6 +73,10 @@ final class QueryDemand {
    * Declares a demand that no tier serves, once the positions and the build's sources are known.
    */
   void declareIfReady() {
+    if (!tiers.isRestored()) {
+      // The demand would make the tier that then serves it plan a step.
+      return;
+    }
     setDeclared(
         (isDeclared() && demand.basketCount().isPresent())
             || ((query.isPastSlowSiteDelay() || query.haveReachableSitesAnswered())
