@@ -62,7 +62,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
     this.settings = settings;
     this.store = store;
     this.replicator = replicator;
-    this.standby = new StandbyTiers(runtime, replicator, settings.tuning().memoryBytes());
+    this.standby = new StandbyTiers(runtime, replicator, settings.tuning());
     this.metrics = EngineMetrics.register(registry);
     this.children = new ChildRegistry(runtime, this::findAnnouncement);
     children.setReportExchange(store::exchangeCommitReports);

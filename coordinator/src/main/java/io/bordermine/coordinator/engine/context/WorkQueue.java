@@ -21,7 +21,7 @@ public final class WorkQueue {
 
   private record Task(int planSize, long number, Runnable action) {}
 
-  WorkQueue(Executor workers, int threadCount, int largePlanSize) {
+  public WorkQueue(Executor workers, int threadCount, int largePlanSize) {
     this.workers = workers;
     this.threadCount = threadCount;
     this.largePlanSize = largePlanSize;

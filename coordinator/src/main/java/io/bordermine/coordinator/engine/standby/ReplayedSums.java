@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.standby;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.context.WorkQueue;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
@@ -36,7 +37,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * A tier's plan and sums, computed from the reply log on the workers, which outrank merges.
+ * A tier's plan and sums, computed from the reply log on the workers, the smallest plan first.
  * Operations must not overlap, and a failed one leaves the sums undefined.
  */
 public final class ReplayedSums {
@@ -51,6 +52,7 @@ public final class ReplayedSums {
 
   private final NodeRuntime runtime;
   private final ReplyLog log;
+  private final WorkQueue work;
   private final Executor workers;
   private final DecodingQueue queue;
   private final CountSums sums;
@@ -58,7 +60,7 @@ public final class ReplayedSums {
   private final Map<Long, PlanVersion> versions = new ConcurrentHashMap<>();
   private final Map<Chunk, SharedPlan> otherPlans = new ConcurrentHashMap<>();
   private final Set<String> lostSites = ConcurrentHashMap.newKeySet();
-  private SharedPlan plan = SharedPlan.EMPTY;
+  private volatile SharedPlan plan = SharedPlan.EMPTY;
   private SiteVector loadedChain = SiteVector.EMPTY;
 
   /** A change of the sums, which the record at {@code offset} has caused. Changes commute. */
@@ -96,13 +98,19 @@ public final class ReplayedSums {
   }
 
   /** {@code sizeCheck} is that of {@link CountSums#setSizeCheck}. */
-  ReplayedSums(NodeRuntime runtime, ReplyLog log, DecodingQueue queue, LongConsumer sizeCheck) {
-    this(runtime, log, queue, new CountSums(1), sizeCheck);
+  ReplayedSums(
+      NodeRuntime runtime,
+      ReplyLog log,
+      WorkQueue work,
+      DecodingQueue queue,
+      LongConsumer sizeCheck) {
+    this(runtime, log, work, queue, new CountSums(1), sizeCheck);
   }
 
   private ReplayedSums(
       NodeRuntime runtime,
       ReplyLog log,
+      WorkQueue work,
       DecodingQueue queue,
       CountSums sums,
       LongConsumer sizeCheck) {
@@ -112,12 +120,13 @@ public final class ReplayedSums {
     this.runtime = runtime;
     this.log = log;
     this.sums = sums;
-    workers = runtime.workers();
+    this.work = work;
+    workers = task -> work.submitTask(plan.getPlan().size(), task);
     versions.put(PlanVersion.EMPTY.id(), PlanVersion.EMPTY);
   }
 
   ReplayedSums copy(LongConsumer copySizeCheck) {
-    ReplayedSums copy = new ReplayedSums(runtime, log, queue, sums.copy(), copySizeCheck);
+    ReplayedSums copy = new ReplayedSums(runtime, log, work, queue, sums.copy(), copySizeCheck);
     copy.versions.putAll(versions);
     copy.otherPlans.putAll(otherPlans);
     copy.lostSites.addAll(lostSites);

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.standby;
 
+import io.bordermine.coordinator.engine.context.WorkQueue;
 import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.standby.ReplayedSums.Change;
@@ -43,6 +44,7 @@ public final class StandbyTier {
   private final long id;
   private final StandbyReports reports;
   private final ReplayBudget budget;
+  private final WorkQueue work;
 
   /** Completes when the sums have first been computed, or have been given up. */
   final CompletableFuture<Void> firstReplay = new CompletableFuture<>();
@@ -81,7 +83,14 @@ public final class StandbyTier {
   private boolean taken;
   private volatile boolean closed;
 
-  StandbyTier(NodeRuntime runtime, ReplyLog log, long id, long memoryBytes, ReplayBudget budget) {
+  StandbyTier(
+      NodeRuntime runtime,
+      ReplyLog log,
+      long id,
+      long memoryBytes,
+      ReplayBudget budget,
+      WorkQueue work) {
+    this.work = work;
     this.budget = budget;
     reports = new StandbyReports(runtime, memoryBytes);
     this.runtime = runtime;
@@ -307,7 +316,7 @@ public final class StandbyTier {
     CompletableFuture<ReplayedSums> empty =
         loadPlans(
             CompletableFuture.completedFuture(
-                new ReplayedSums(runtime, log, budget.decodingQueue, this::reserveBytes)),
+                new ReplayedSums(runtime, log, work, budget.decodingQueue, this::reserveBytes)),
             changes);
     if (start == null) {
       List<LoggedContribution> summed =

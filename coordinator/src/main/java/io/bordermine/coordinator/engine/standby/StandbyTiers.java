@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.standby;
 
+import io.bordermine.coordinator.engine.context.EngineTuning;
+import io.bordermine.coordinator.engine.context.WorkQueue;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
 import io.bordermine.protocol.wire.LogRecord;
@@ -21,11 +23,13 @@ public final class StandbyTiers implements LogReplicator.Listener {
   private final LogReplicator replicator;
   private final long memoryBytes;
   private final ReplayBudget budget;
+  private final WorkQueue work;
   private Replay replay = new Replay();
   private boolean leading;
 
-  public StandbyTiers(NodeRuntime runtime, LogReplicator replicator, long memoryBytes) {
-    this.memoryBytes = memoryBytes;
+  public StandbyTiers(NodeRuntime runtime, LogReplicator replicator, EngineTuning tuning) {
+    memoryBytes = tuning.memoryBytes();
+    work = new WorkQueue(runtime.workers(), runtime.parallelism(), tuning.largePlanSize());
     budget = new ReplayBudget(runtime, memoryBytes);
     this.runtime = runtime;
     this.replicator = replicator;
@@ -149,7 +153,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
         StandbyTier tier =
             tiers.computeIfAbsent(
                 header.getTierId(),
-                id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes, budget));
+                id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes, budget, work));
         if (header.getTier().hasManifest() && !tier.hasManifest()) {
           tiers.values().stream()
               .filter(other -> other.resembles(header.getTier().getManifest()))
