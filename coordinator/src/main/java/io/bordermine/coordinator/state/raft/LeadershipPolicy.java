@@ -5,6 +5,7 @@ import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.RaftPosition;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -12,8 +13,8 @@ import java.util.TreeMap;
  * decision affects safety. Thread-safe, without I/O or a clock.
  */
 public final class LeadershipPolicy {
-  /** Tolerates a collection pause of 1 s between two polls. */
-  private static final Duration MAX_LEADER_SILENCE = Duration.ofMillis(1100);
+  /** After a needless suspicion, all peers keep their longest timeout for this time. */
+  private static final Duration FALSE_ALARM_PERIOD = Duration.ofHours(1);
 
   /** Silence is also counted in replies of the other peer, so that a local pause is not silence. */
   private static final int MIN_SILENT_POLL_COUNT = 5;
@@ -37,8 +38,11 @@ public final class LeadershipPolicy {
   private final Map<String, PeerState> peers = new TreeMap<>();
   private int reachableSiteCount;
   private int syncMillis;
+  private OptionalLong falseAlarmNanos = OptionalLong.empty();
 
   private static final class PeerState {
+    final SilenceTimeout timeout = new SilenceTimeout();
+    boolean leading;
     long replyNanos;
     int silentPollCount;
     // When the peer last reached no more sites than this leader, and under a tenth more.
@@ -73,6 +77,7 @@ public final class LeadershipPolicy {
 
   public synchronized void recordStatus(String peerId, PeerStatus status, long nowNanos) {
     boolean continuous = peers.containsKey(peerId) && !isSilent(peerId, nowNanos);
+    adaptTimeout(peerId, status.getLeader().equals(peerId), nowNanos);
     peers
         .values()
         .forEach(other ->
@@ -97,6 +102,25 @@ public final class LeadershipPolicy {
         || -advantage > status.getReachableSiteCount() / 10) {
       peer.noFasterDiskNanos = nowNanos;
     }
+  }
+
+  private void adaptTimeout(String peerId, boolean leading, long nowNanos) {
+    PeerState peer = peers.get(peerId);
+    if (peer == null) {
+      return;
+    }
+    long intervalNanos = nowNanos - peer.replyNanos;
+    if (isSilent(peerId, nowNanos) && peer.timeout.isFalseAlarm(intervalNanos)) {
+      falseAlarmNanos = OptionalLong.of(nowNanos);
+    }
+    peer.timeout.recordInterval(intervalNanos);
+    // A follower's intervals say nothing about its pauses under a leader's load.
+    if (leading != peer.leading
+        || (falseAlarmNanos.isPresent()
+            && nowNanos - falseAlarmNanos.getAsLong() < FALSE_ALARM_PERIOD.toNanos())) {
+      peer.timeout.reset();
+    }
+    peer.leading = leading;
   }
 
   private static boolean isMuchSlower(long syncMillis, long otherSyncMillis) {
@@ -143,6 +167,6 @@ public final class LeadershipPolicy {
     PeerState peer = peers.get(peerId);
     return peer != null
         && peer.silentPollCount >= MIN_SILENT_POLL_COUNT
-        && nowNanos - peer.replyNanos > MAX_LEADER_SILENCE.toNanos();
+        && peer.timeout.isExceeded(nowNanos - peer.replyNanos);
   }
 }

@@ -10,6 +10,7 @@ import io.bordermine.coordinator.state.wire.RaftPosition;
 import java.time.Duration;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,8 @@ class LeadershipPolicyTest {
   private static final RaftPosition POSITION = RaftPosition.getDefaultInstance();
   private static final PeerStatus SUSPECTING =
       PeerStatus.newBuilder().setLeader("c").setLeaderSilent(true).build();
+
+  private static final PeerStatus LEADING = PeerStatus.newBuilder().setLeader("c").build();
 
   private final LeadershipPolicy policy = new LeadershipPolicy("a");
 
@@ -38,6 +41,49 @@ class LeadershipPolicyTest {
     assertFalse(
         pollFollower(
             SUSPECTING.toBuilder().setPosition(LogPositions.createPosition(1, 1, 1)).build(), 14));
+  }
+
+  /**
+   * Each event is a count of regular polls, or a pause of the leader in polls if it is negative.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "600, 9",
+    "1300, 6",
+    "1300 -3 1, 9",
+    "1300 -3 700, 6",
+    "1300 -7 1300, 12",
+    "1300 -7 38000, 6",
+    "1300 -50 1, 12",
+    "1300 -50 1300, 6"
+  })
+  void silenceTimeoutFollowsTheLeadersPauses(String events, int expectedPollCount) {
+    int poll = 0;
+    for (int count : Stream.of(events.split(" ")).map(Integer::parseInt).toList()) {
+      for (int end = poll + Math.abs(count); poll < end; ) {
+        pollFollower(SUSPECTING, ++poll);
+        if (count > 0) {
+          policy.recordStatus("c", LEADING, poll * POLL_NANOS);
+        }
+      }
+    }
+    assertEquals(expectedPollCount, countPollsUntilElection(poll));
+  }
+
+  @Test
+  void newLeaderGetsTheLongestTimeout() {
+    for (int poll = 0; poll < 1300; poll++) {
+      policy.recordStatus("c", PeerStatus.getDefaultInstance(), poll * POLL_NANOS);
+    }
+    policy.recordStatus("c", LEADING, 1300 * POLL_NANOS);
+    assertEquals(12, countPollsUntilElection(1300));
+  }
+
+  private int countPollsUntilElection(int lastPoll) {
+    return IntStream.range(1, 100)
+        .filter(count -> pollFollower(SUSPECTING, lastPoll + count))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
