@@ -54,6 +54,11 @@ final class Clone {
     boolean connected = !conditions.offSites().contains(name);
     copies.getFirst().setConnected(connected && !conditions.deadPrimarySite().equals(name));
     copies.getLast().setConnected(connected);
+    // Every fourth site loses its primary, and as many their replica. The clones need the
+    // originals.
+    boolean losesCopy = conditions.machinesLost() && !isOriginal();
+    copies.getFirst().setSilent(losesCopy && Chain.parseSiteId(name) % 4 == 1);
+    copies.getLast().setSilent(losesCopy && Chain.parseSiteId(name) % 4 == 3);
     paused = conditions.pausedSites().contains(name);
     List<Runnable> actions = List.copyOf(deferredActions);
     deferredActions.clear();

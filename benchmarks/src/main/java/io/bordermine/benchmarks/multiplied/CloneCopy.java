@@ -38,6 +38,7 @@ final class CloneCopy implements Uplink.Listener {
   private Uplink.@Nullable Link leaderLink;
   private long recordedSentBytes;
   private long knownEpochId;
+  private boolean silent;
 
   CloneCopy(Clone clone, int copyIndex, String node, NodeRuntime runtime, Uplink.Parents parents) {
     this.clone = clone;
@@ -55,10 +56,25 @@ final class CloneCopy implements Uplink.Listener {
     } else if (!connected && uplink != null) {
       uplink.close();
       uplink = null;
-      attempts.values().forEach(Attempt::cancel);
-      attempts.clear();
-      longPolls.clear();
+      dropRequests();
     }
+  }
+
+  /** A silent copy has lost power. Its connections close only when the power returns. */
+  void setSilent(boolean isSilent) {
+    if (isSilent) {
+      dropRequests();
+    } else if (silent && uplink != null) {
+      setConnected(false);
+      setConnected(true);
+    }
+    silent = isSilent;
+  }
+
+  private void dropRequests() {
+    attempts.values().forEach(Attempt::cancel);
+    attempts.clear();
+    longPolls.clear();
   }
 
   void announceCommit() {
@@ -84,7 +100,7 @@ final class CloneCopy implements Uplink.Listener {
       recordedSentBytes = sentBytes;
     }
     CopyStatus real = clone.realSite.findStatus(copyIndex);
-    if (real == null) {
+    if (real == null || silent) {
       return Heartbeat.getDefaultInstance();
     }
     CopyStatus.Builder status =
@@ -115,7 +131,9 @@ final class CloneCopy implements Uplink.Listener {
   @Override
   public void onMessage(Uplink.Link link, DownstreamMessage message) {
     clone.realSite.usage.recordReceivedBytes(message.getSerializedSize());
-    clone.runWhenResumed(() -> handleMessage(link, message));
+    if (!silent) {
+      clone.runWhenResumed(() -> handleMessage(link, message));
+    }
   }
 
   private void handleMessage(Uplink.Link link, DownstreamMessage message) {

@@ -11,6 +11,7 @@ import java.util.Set;
  * @param pausedSites these handle no message, and send no reply
  * @param deadPrimarySite the site whose primary is disconnected, or ""
  * @param frozenProcess the id of the coordinator that its host should pause, or ""
+ * @param machinesLost whether one copy of every second site is silent, with open connections
  */
 public record Conditions(
     String phase,
@@ -18,27 +19,38 @@ public record Conditions(
     Set<String> offSites,
     Set<String> pausedSites,
     String deadPrimarySite,
-    String frozenProcess) {
+    String frozenProcess,
+    boolean machinesLost) {
   static final String PATH = "/conditions";
-  static final Conditions NONE = new Conditions("none", 0, Set.of(), Set.of(), "", "");
+  static final Conditions NONE = new Conditions("none", 0, Set.of(), Set.of(), "", "", false);
 
   Conditions withPhase(String name, long millis) {
-    return new Conditions(name, millis, offSites, pausedSites, deadPrimarySite, frozenProcess);
+    return new Conditions(
+        name, millis, offSites, pausedSites, deadPrimarySite, frozenProcess, machinesLost);
   }
 
   Conditions withOffSites(Set<String> sites) {
-    return new Conditions(phase, spreadMillis, sites, pausedSites, deadPrimarySite, frozenProcess);
+    return new Conditions(
+        phase, spreadMillis, sites, pausedSites, deadPrimarySite, frozenProcess, machinesLost);
   }
 
   Conditions withPausedSites(Set<String> sites) {
-    return new Conditions(phase, spreadMillis, offSites, sites, deadPrimarySite, frozenProcess);
+    return new Conditions(
+        phase, spreadMillis, offSites, sites, deadPrimarySite, frozenProcess, machinesLost);
   }
 
   Conditions withDeadPrimary(String site) {
-    return new Conditions(phase, spreadMillis, offSites, pausedSites, site, frozenProcess);
+    return new Conditions(
+        phase, spreadMillis, offSites, pausedSites, site, frozenProcess, machinesLost);
   }
 
   Conditions withFrozenProcess(String id) {
-    return new Conditions(phase, spreadMillis, offSites, pausedSites, deadPrimarySite, id);
+    return new Conditions(
+        phase, spreadMillis, offSites, pausedSites, deadPrimarySite, id, machinesLost);
+  }
+
+  Conditions withMachinesLost(boolean lost) {
+    return new Conditions(
+        phase, spreadMillis, offSites, pausedSites, deadPrimarySite, frozenProcess, lost);
   }
 }

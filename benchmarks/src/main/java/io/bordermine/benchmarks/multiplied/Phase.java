@@ -23,6 +23,8 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
     LAUNCH,
     /** The leader is paused from the fifth second on. */
     FROZEN_LEADER,
+    /** A quarter of the site machines lose power in the fifth second. Each site keeps a copy. */
+    LOST_MACHINES,
     /** The events of {@code replay --workload day}. */
     DAY_EVENTS,
     /** A commit has one second of baskets at five times the average rate. */
@@ -47,6 +49,12 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
           new Phase("tills", 100, 600, 40, EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.TILLS)),
           new Phase("day", 576, 150, 40, EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.DAY_EVENTS)),
           new Phase("backlog", 30, 30, 40, EnumSet.of(Trait.OUTAGE, Trait.BACKLOG)),
+          new Phase(
+              "lost-machines",
+              65,
+              150,
+              40,
+              EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.LOST_MACHINES)),
           new Phase("launch", 90, 150, 40, LAUNCH),
           new Phase("launch-slow", 60, 20, 40, LAUNCH),
           new Phase(

@@ -119,6 +119,7 @@ final class PhaseRunner implements AutoCloseable {
       // A download or a count request at the paused leader would wait for minutes.
       multiplier.updateConditions(current -> current.withFrozenProcess(""));
       analysts.stopQueries(0);
+      multiplier.updateConditions(current -> current.withMachinesLost(false));
       stop.countDown();
       Tasks.joinTask(writes);
       spreadEndNanos =
@@ -149,6 +150,9 @@ final class PhaseRunner implements AutoCloseable {
     } else if (phase.hasTrait(Trait.FROZEN_LEADER)) {
       Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
       freezeLeader();
+    } else if (phase.hasTrait(Trait.LOST_MACHINES)) {
+      Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
+      multiplier.updateConditions(current -> current.withMachinesLost(true));
     } else if (phase.hasTrait(Trait.BACKLOG)) {
       Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
       return measureReturn();
