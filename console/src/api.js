@@ -1,6 +1,6 @@
 /** The HTTP client. docs/query-api.md and docs/scopes.md describe the replies. */
 import { ApiError, hasErrorCode } from "./errors.js";
-import { getLeader, locateLeader } from "./leader.js";
+import { getLeader, locateLeader, monitorReply } from "./leader.js";
 import { getToken, promptForToken, recordAcceptedToken } from "./sign-in.js";
 
 /**
@@ -46,7 +46,7 @@ export async function sendRequest(path, options, readResponse) {
       throw new ApiError({ code: "RESULT_EXPIRED", message: `${ownerUrl} no longer leads` });
     }
     try {
-      const response = await fetch(leader.url + path, {
+      const reply = fetch(leader.url + path, {
         method,
         headers: {
           ...(body && { "Content-Type": "application/json" }),
@@ -57,6 +57,7 @@ export async function sendRequest(path, options, readResponse) {
         redirect: "error",
         signal: AbortSignal.any([signal, leader.signal]),
       });
+      const response = await monitorReply(reply);
       if (!response.ok) throw await ApiError.fromResponse(response);
       if (token && !options.token) recordAcceptedToken();
       const value = await readResponse(response);
@@ -79,13 +80,15 @@ export async function sendRequest(path, options, readResponse) {
 
 /** @param {string} path @param {RequestOptions} options */
 export function fetchJson(path, options) {
-  return sendRequest(path, options, (response) => response.json());
+  return sendRequest(path, options, (response) => monitorReply(response.json()));
 }
 
 /** @param {string} path @param {RequestOptions} options */
 export function fetchRows(path, options) {
   return sendRequest(path, options, async (response) => ({
-    rows: (await response.text()).split("\n").flatMap((line) => (line ? [JSON.parse(line)] : [])),
+    rows: (await monitorReply(response.text()))
+      .split("\n")
+      .flatMap((line) => (line ? [JSON.parse(line)] : [])),
     totalCount: Number(response.headers.get("X-Total-Count")),
   }));
 }
@@ -100,7 +103,7 @@ export async function* readStream(response) {
     .getReader();
   for (let remainder = ""; ;) {
     const timer = setTimeout(() => reader.cancel(), STREAM_IDLE_TIMEOUT_MS);
-    const chunk = await reader.read().finally(() => clearTimeout(timer));
+    const chunk = await monitorReply(reader.read()).finally(() => clearTimeout(timer));
     if (chunk.done) return;
     const lines = (remainder + chunk.value).split("\n");
     remainder = lines.pop() ?? "";

@@ -3,6 +3,7 @@ import { getDisplayedStatus } from "./answer-summary.js";
 import { sendRequest } from "./api.js";
 import { directory, refreshDirectory } from "./directory.js";
 import { createElement, getElement } from "./dom.js";
+import { monitorReply } from "./leader.js";
 import { createTaskRunner } from "./notice.js";
 import { getResultPath, getRowParameters } from "./result-rows.js";
 import { getValue } from "./state.js";
@@ -36,7 +37,7 @@ async function exportResult({ session, selection }, format, signal) {
       getResultPath(answer, view),
       options,
       async (response) => ({
-        blob: await response.blob(),
+        blob: await monitorReply(response.blob()),
         // The rules of an exact answer may be intervals.
         status: response.headers.get("X-Result-Status") ?? getDisplayedStatus(answer),
       }),

@@ -1,5 +1,10 @@
 /** Tracks the leading coordinator, to which the page sends every request. */
+import { sleep } from "./api.js";
 import { probeCoordinator } from "./coordinator-probe.js";
+
+const ELECTION_POLL_INTERVAL_MS = 100;
+/** Above the interval of a stream's heartbeats. */
+const EXPECTED_SILENCE_MS = 550;
 
 /** Dispatches `change` when the leader is lost, found or replaced. */
 export const leaderEvents = new EventTarget();
@@ -35,16 +40,25 @@ async function findLeaderUrl() {
   const usesAlias = ![location.origin, pageOrigin].includes(
     new URL(coordinatorUrls[pageId]).origin,
   );
+  const urls = Object.values({ ...coordinatorUrls, [pageId]: location.origin });
+  const firstProbes = urls.map(probeCoordinator);
+  // A silent coordinator may be a leader that the others are about to replace.
+  let awaitsSilentOne = true;
+  Promise.allSettled(firstProbes).then(() => (awaitsSilentOne = false));
   return Promise.any(
-    Object.values({ ...coordinatorUrls, [pageId]: location.origin }).map(async (url) => {
-      const { id, leaderId } = await probeCoordinator(url);
-      if (id === leaderId) return new URL(url).origin;
-      // Other coordinators refuse the requests of a page with an unknown origin.
-      if (usesAlias && leaderId)
-        location.replace(`${coordinatorUrls[leaderId]}/${location.search}${location.hash}`);
-      throw new Error(`${url} does not lead`);
+    urls.map(async (url, index) => {
+      for (let probe = firstProbes[index]; ; probe = probeCoordinator(url)) {
+        const { id, leaderId } = await probe;
+        if (id === leaderId) return new URL(url).origin;
+        // Other coordinators refuse the requests of a page with an unknown origin.
+        const leaves = usesAlias && leaderId;
+        if (leaves)
+          location.replace(`${coordinatorUrls[leaderId]}/${location.search}${location.hash}`);
+        if (leaves || !awaitsSilentOne) throw new Error(`${url} does not lead`);
+        await sleep(ELECTION_POLL_INTERVAL_MS);
+      }
     }),
-  );
+  ).finally(() => (awaitsSilentOne = false));
 }
 
 /** @param {string} url @param {boolean} connected */
@@ -65,4 +79,10 @@ export function locateLeader() {
     () => setLeader(leader.url, false),
   );
   return pendingSearch;
+}
+
+/** Searches for a successor while `reply` is overdue. @template T @param {Promise<T>} reply */
+export function monitorReply(reply) {
+  const timer = setInterval(locateLeader, EXPECTED_SILENCE_MS);
+  return reply.finally(() => clearInterval(timer));
 }

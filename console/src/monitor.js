@@ -1,4 +1,4 @@
-/** Polls the cluster. A poll without a reply starts the search for a new leader, for all requests. */
+/** Polls the cluster. */
 import { fetchJson, sleep } from "./api.js";
 import { refreshDirectory, updateDirectory } from "./directory.js";
 import { getElement } from "./dom.js";
@@ -9,7 +9,6 @@ import { createTaskRunner } from "./notice.js";
 
 const POLL_INTERVAL_MS = 2000;
 const POLL_TIMEOUT_MS = 10_000;
-const PROBE_INTERVAL_MS = 1000;
 
 /** Dispatches `status` after each reply. */
 export const monitorEvents = new EventTarget();
@@ -31,11 +30,9 @@ async function refreshStatus(signal) {
 }
 
 async function pollCluster() {
-  const timer = setInterval(locateLeader, PROBE_INTERVAL_MS);
   await runTask(
     async (signal) => void (await Promise.all([refreshStatus(signal), refreshDirectory(signal)])),
   );
-  clearInterval(timer);
 }
 
 async function repeatPolls() {
