@@ -91,7 +91,7 @@ public final class NodeProcess {
             metrics,
             () -> addCauses(endpoints.notReadyReason().get(), network, credentials));
     try (var _ = new HttpServer(options, endpoints.routes())) {
-      if (process.role() == Role.SITE) {
+      if (process.role() != Role.AGGREGATOR) {
         ProcessExecutors.prioritizeRequestThreads();
       }
       LoggerFactory.getLogger(NodeProcess.class).info("{} serves {}", processId, process.url());

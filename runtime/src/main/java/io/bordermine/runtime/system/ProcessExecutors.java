@@ -27,7 +27,7 @@ public final class ProcessExecutors implements AutoCloseable {
   private static final int COMPUTATION_NICENESS = 5;
 
   /** Keeps a background thread at a fifth of the CPU share of a computing thread. */
-  private static final int ADDITIONAL_BACKGROUND_NICENESS = 2;
+  private static final int PRIORITIZED_BACKGROUND_NICENESS = 12;
 
   private static final Duration REQUEST_TIME_SLICE = Duration.ofNanos(500_000);
 
@@ -64,7 +64,7 @@ public final class ProcessExecutors implements AutoCloseable {
 
   /**
    * Makes both worker pools, the optimizing compiler and concurrent marking yield to the threads
-   * that acknowledge writes and answer probes. Call it once in a process. See
+   * that acknowledge writes, and that send and answer probes. Call it once in a process. See
    * journal/decisions/acknowledgement-latency.md.
    */
   public static void prioritizeRequestThreads() throws IOException {
@@ -72,7 +72,7 @@ public final class ProcessExecutors implements AutoCloseable {
       increaseNiceness(thread, COMPUTATION_NICENESS);
     }
     for (int thread : findThreads("background-")) {
-      increaseNiceness(thread, ADDITIONAL_BACKGROUND_NICENESS);
+      increaseNiceness(thread, PRIORITIZED_BACKGROUND_NICENESS);
     }
     for (int thread : findThreads("http", "loop-", "disk-", "network-", "VM Thread", "GC Thread")) {
       ThreadScheduling.setTimeSlice(thread, REQUEST_TIME_SLICE);
@@ -102,6 +102,12 @@ public final class ProcessExecutors implements AutoCloseable {
     // A thread that a background task started on demand would inherit its niceness.
     pool.prestartAllCoreThreads();
     return pool;
+  }
+
+  /** Returns a factory of daemon threads with the CPU share of a computing thread. */
+  public static ThreadFactory createComputationThreadFactory(String namePrefix) {
+    ThreadFactory factory = createThreadFactory(namePrefix);
+    return task -> factory.newThread(() -> runAtComputationPriority(task));
   }
 
   /** Runs the body of a new thread with the CPU share of a computing thread. */

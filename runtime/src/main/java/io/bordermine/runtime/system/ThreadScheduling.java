@@ -56,11 +56,14 @@ final class ThreadScheduling {
     }
   }
 
-  /** Each unit of {@code increment} leaves the thread 80% of its weight. */
+  /**
+   * Adds {@code increment} to the niceness of the process, whatever the thread has inherited. Each
+   * unit leaves the thread 80% of its weight.
+   */
   static void increaseNiceness(int threadId, int increment) {
     if (SUPPORTED) {
       var descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
-      int niceness = getNiceness(threadId) + increment;
+      int niceness = getNiceness((int) ProcessHandle.current().pid()) + increment;
       callFunction(findFunction("setpriority", descriptor), PRIO_PROCESS, threadId, niceness);
     }
   }

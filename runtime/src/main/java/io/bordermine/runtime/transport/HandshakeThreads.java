@@ -22,11 +22,8 @@ final class HandshakeThreads implements AutoCloseable {
   HandshakeThreads(int threadCount, int maxQueuedTaskCount) {
     this.maxQueuedTaskCount =
         Math.min(maxQueuedTaskCount, MAX_QUEUED_TASKS_PER_THREAD * threadCount);
-    ThreadFactory factory = createFactory("handshake-");
     otherThreads =
-        createPool(
-            threadCount,
-            task -> factory.newThread(() -> ProcessExecutors.runAtComputationPriority(task)));
+        createPool(threadCount, ProcessExecutors.createComputationThreadFactory("handshake-"));
   }
 
   private static ThreadFactory createFactory(String name) {

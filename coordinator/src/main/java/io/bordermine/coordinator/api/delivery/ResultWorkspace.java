@@ -29,6 +29,7 @@ import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.TableTree;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.runtime.system.ProcessExecutors;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -104,7 +105,7 @@ public final class ResultWorkspace {
     treeWriter = new SharedTreeWriter(memoryBytes / 24);
     int coreCount = Runtime.getRuntime().availableProcessors();
     Executor threads =
-        Executors.newCachedThreadPool(Thread.ofPlatform().name("result-", 0).daemon().factory());
+        Executors.newCachedThreadPool(ProcessExecutors.createComputationThreadFactory("result-"));
     // The engine's event loop and consensus keep a core.
     blockScheduler = new FairScheduler(Math.max(2, coreCount - 1), threads);
     analysisScheduler = new FairScheduler(Math.max(1, coreCount / 2), threads);
