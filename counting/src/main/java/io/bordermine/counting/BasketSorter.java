@@ -12,18 +12,29 @@ final class BasketSorter {
   /** The rank of each code, or -1 for an item that the search does not need. */
   private final int[] ranks;
 
+  /** By rank, -1 for an item that keeps its basket and 0 for the others; empty to keep all. */
+  private final int[] requiredMasks;
+
   private int[] entries = new int[0];
   private int[] basketStarts = new int[0];
   private int basketCount;
 
   BasketSorter(int[] ranks) {
+    this(ranks, new int[0]);
+  }
+
+  BasketSorter(int[] ranks, int[] requiredMasks) {
     this.ranks = ranks;
+    this.requiredMasks = requiredMasks;
   }
 
   /** Reads the baskets of {@code page}, and returns the number of their needed entries. */
   int selectPage(Segment.Page page) {
     entries = buffer.readPage(page);
     int size = Entries.mapEntries(entries, page.entryCount(), ranks);
+    if (requiredMasks.length > 0) {
+      size = Entries.retainBaskets(entries, size, requiredMasks);
+    }
     basketStarts = IntArrays.grow(basketStarts, entries.length, 0);
     basketCount = PRIMITIVES.findSeparators(entries, size, basketStarts);
     return size;

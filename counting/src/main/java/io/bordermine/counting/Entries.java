@@ -38,4 +38,23 @@ final class Entries {
     }
     return Primitives.getInstance().removeNegatives(entries, size);
   }
+
+  /**
+   * Drops the baskets without an item whose element of {@code masks} is -1, and returns the new
+   * size. All other elements are 0.
+   */
+  static int retainBaskets(int[] entries, int size, int[] masks) {
+    int end = 0;
+    int retainedEnd = 0;
+    int retainedMask = 0;
+    for (int index = 0; index < size; index++) {
+      int entry = entries[index];
+      int separatorMask = getSeparatorMask(entry);
+      end += (retainedEnd - end) & separatorMask;
+      entries[end++] = entry;
+      retainedMask = (retainedMask & ~separatorMask) | masks[entry];
+      retainedEnd += (end - retainedEnd) & retainedMask;
+    }
+    return retainedEnd;
+  }
 }

@@ -109,8 +109,7 @@ final class Scan implements ItemsetSource {
       PairScan.countPairs(pages, items, ranks, guides.getFirst(), context);
       return guides;
     }
-    ProjectionStore[] stores =
-        new StoreLoader(pages, ranks, items.getRankLimit(), context).loadStores();
+    ProjectionStore[] stores = new StoreLoader(pages, ranks, items, context).loadStores();
     AtomicInteger threadCount = new AtomicInteger();
     try {
       for (ProjectionSearch<G> search :

@@ -11,13 +11,15 @@ final class StoreLoader {
 
   private final List<List<Segment.Page>> partitions = new ArrayList<>();
   private final int[] ranks;
+  private final int[] visitedMasks;
   private final int rankCount;
   private final ScanContext context;
 
   /** Takes the rank of each dictionary code, or -1 for an item that the search does not need. */
-  StoreLoader(List<Segment.Page> pages, int[] ranks, int rankCount, ScanContext context) {
+  StoreLoader(List<Segment.Page> pages, int[] ranks, Extensions items, ScanContext context) {
     this.ranks = ranks;
-    this.rankCount = rankCount;
+    this.visitedMasks = items.createVisitedMasks();
+    this.rankCount = items.getRankLimit();
     this.context = context;
     long threadSize =
         Math.max(Segment.countEntries(pages) / context.parallelism() + 1, MIN_PARTITION_SIZE);
@@ -40,7 +42,7 @@ final class StoreLoader {
   }
 
   private ProjectionStore loadStore(List<Segment.Page> pages) {
-    BasketSorter sorter = new BasketSorter(ranks);
+    BasketSorter sorter = new BasketSorter(ranks, visitedMasks);
     long expectedSize = estimateSize(pages, sorter);
     // Threads hold several ranks at a time.
     long reserve = expectedSize / (context.parallelism() > 1 ? 12 : 32);

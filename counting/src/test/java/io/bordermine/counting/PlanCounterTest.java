@@ -69,6 +69,8 @@ class PlanCounterTest {
           collector);
       assertCandidates(baskets, plan, keys, 0, collector.getCandidates());
 
+      assertSubtree(baskets, counter, plan, round, context);
+
       int[] indexes =
           random.ints(random.nextInt(1 << random.nextInt(9)), 0, plan.size()).distinct().toArray();
       // A counter shares its last step, so each call differs from the previous in one argument.
@@ -132,6 +134,24 @@ class PlanCounterTest {
                 (long) baskets.dictionary.findCode(untracked),
                 mapped.countItemset(Set.of(untracked)))),
         counts.untrackedItems());
+  }
+
+  /** Counts the rows below one item, for which a scan drops the baskets without that item. */
+  private static void assertSubtree(
+      TestBaskets baskets, PlanCounter counter, Plan plan, int reverseRank, ScanContext context) {
+    BitSet rows = new BitSet();
+    int item = plan.getItemNames().size() - 1 - reverseRank;
+    for (int index = 1; index < plan.size(); index++) {
+      int parent = plan.getParent(index);
+      rows.set(index, parent == Plan.ROOT ? plan.getItem(index) == item : rows.get(parent));
+    }
+    CandidateCollector collector = new CandidateCollector(0);
+    counter.countRows(rows::get, baskets.segments, collector, context);
+    List<Long> keys =
+        listCandidates(Plan.EMPTY, plan).stream()
+            .filter(key -> rows.get(Plan.getKeyParent(key)))
+            .toList();
+    assertCandidates(baskets, plan, keys, 0, collector.getCandidates());
   }
 
   /** Checks the method that {@link PlanCounter#countAdded} selects, and the search. */

@@ -12,6 +12,7 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.workload.generator.BatchKey;
+import io.bordermine.workload.generator.BatchKey.Kind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -90,6 +92,7 @@ public final class TierBenchmark implements Callable<Integer> {
       measureRefreshes("refresh", 31, log::insertBatch, site);
       measureRefreshes(
           "refresh of 10 baskets", smallCommitCount, key -> log.insertBaskets(key, 10), site);
+      measureEvents(site, log);
       runSteps(GROWTH, tasks, site);
       site.restartSite();
       site.listVersions().forEach(version -> printReply("restart", site.prepareVersion(version)));
@@ -136,6 +139,21 @@ public final class TierBenchmark implements Callable<Integer> {
       printReply("median " + name, tier.get(tier.size() / 2));
     }
     System.out.printf("  background: %.2f ms for each%n", backgroundMillis / commitCount);
+  }
+
+  /** Inserts a file of one day's size, and then the batches of a flash sale. */
+  private static void measureEvents(SiteDriver site, GeneratedLog log) {
+    measureEvent(new BatchKey(Kind.FILE, 0, WINDOW_INTERVALS, DAY_INTERVALS), site, log);
+    for (int index = 0; index < BatchKey.EVENT_INTERVALS; index++) {
+      measureEvent(new BatchKey(Kind.SALE, 0, WINDOW_INTERVALS + index, 1), site, log);
+    }
+  }
+
+  private static void measureEvent(BatchKey key, SiteDriver site, GeneratedLog log) {
+    log.readBatch(log.insertBatch(key));
+    String name = key.kind().name().toLowerCase(Locale.ROOT);
+    site.listVersions().forEach(version -> printReply(name, site.refreshVersion(version, 0)));
+    System.out.printf("  background: %.0f ms; %s%n", site.runMaintenance(), site.describeState());
   }
 
   private static void measureExpiries(SiteDriver site, GeneratedLog log) {

@@ -19,7 +19,7 @@ final class Surge {
   private static final int MIN_QUOTA_RATIO = 2;
 
   /** How many baskets a scan discards in the time that an update takes for one occurrence. */
-  private static final int BASKETS_PER_OCCURRENCE = 8;
+  private static final int BASKETS_PER_OCCURRENCE = 64;
 
   private Surge() {}
 
