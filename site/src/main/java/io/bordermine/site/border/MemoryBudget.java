@@ -157,8 +157,14 @@ final class MemoryBudget {
   }
 
   private long getEntryLimit(BorderCounts counts, long chargedBytes) {
+    // A watermark at the quota saves few bytes, and makes every refresh scan the window.
+    boolean hasLastMargin =
+        counts.getWatermark() > 0 && getNextWatermark(counts) == counts.getQuota();
     long freeBytes =
-        Math.clamp(budgetBytes - budgetedBytes + chargedBytes, budgetBytes / 8, budgetBytes);
+        Math.clamp(
+            budgetBytes - budgetedBytes + chargedBytes,
+            budgetBytes / (hasLastMargin ? 2 : 8),
+            budgetBytes);
     if (counts.getWatermark() == 0 && counts.getQuota() < MIN_QUOTA_FOR_BOUNDS) {
       return Math.min(freeBytes / SMALL_QUOTA_BYTES_PER_ENTRY, tuning.maxExplicitCandidates());
     }
