@@ -1,5 +1,6 @@
 package io.bordermine.benchmarks.multiplied;
 
+import io.bordermine.protocol.ReplyOrder;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and their replies as opaque. Confined to the real site's event loop.
  */
 final class CloneCopy implements Uplink.Listener {
-  // As at a real site, these decide the lane of a reply and how long its repeats are ignored.
-  private static final int MIN_BULK_BYTES = 8 << 10;
+  // As at a real site, these decide how long the repeats of a request are ignored.
   private static final int LARGE_REPLY_BYTES = 64 << 10;
   private static final long TRANSIT_NANOS_PER_BYTE = 8_000;
 
@@ -267,11 +267,7 @@ final class CloneCopy implements Uplink.Listener {
         message.getRefusalBuilder().setRequestId(request.getId()).setSite(clone.name);
       }
       int byteCount = outcome.getSerializedSize();
-      if (byteCount >= MIN_BULK_BYTES || request.getBackground()) {
-        link.sendBulk(message.build(), selectPriority(byteCount));
-      } else {
-        link.send(message.build());
-      }
+      ReplyOrder.sendReply(link, request, message.build());
       if (byteCount < LARGE_REPLY_BYTES) {
         attempts.remove(request.getId());
       } else {
@@ -281,12 +277,6 @@ final class CloneCopy implements Uplink.Listener {
                 Duration.ofSeconds(1).plusNanos(byteCount * TRANSIT_NANOS_PER_BYTE),
                 () -> attempts.remove(request.getId(), this));
       }
-    }
-
-    /** Orders replies by class, and within it shorter ones first. */
-    private int selectPriority(int byteCount) {
-      int classPriority = request.getBackground() ? 6 : request.getCold() ? 4 : 0;
-      return classPriority + (byteCount < LARGE_REPLY_BYTES * 4 ? 0 : 1);
     }
   }
 }

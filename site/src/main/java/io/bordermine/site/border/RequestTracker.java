@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.ReplyOrder;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.Position;
 import io.bordermine.protocol.wire.Refusal;
@@ -18,8 +19,6 @@ import java.util.function.Function;
 
 /** Sends the outcome of each request, and drops redundant repeats. Confined to the event loop. */
 final class RequestTracker {
-  /** A shorter reply delays a probe by at most 30 ms on the slowest link. */
-  private static final int MIN_BULK_BYTES = 8 << 10;
 
   private static final int LARGE_REPLY_BYTES = 64 << 10;
 
@@ -130,11 +129,7 @@ final class RequestTracker {
       sentReplies.put(
           new Key(request), new SentReply(link, runtime.loop().nanoTime() + transitNanos));
     }
-    if (byteCount >= MIN_BULK_BYTES || (request.getBackground() && !request.hasProbe())) {
-      link.sendBulk(message, WorkClass.classifyRequest(request).getUplinkPriority(byteCount));
-    } else {
-      link.send(message);
-    }
+    ReplyOrder.sendReply(link, request, message);
   }
 
   void sendRefusal(Uplink.Link link, Request request, RefusalException refusal) {

@@ -1,5 +1,6 @@
 package io.bordermine.site.border;
 
+import io.bordermine.protocol.ReplyOrder;
 import io.bordermine.protocol.wire.Request;
 
 /** The scheduling classes, most urgent first. Writes and probes run on threads of their own. */
@@ -16,17 +17,6 @@ enum WorkClass {
     if (request.getBackground()) {
       return BACKGROUND;
     }
-    return request.getCold() || request.hasLookup() || request.hasSample() ? COLD : WARM;
-  }
-
-  /** Returns the priority of a bulk reply: by class, and within it shorter replies first. */
-  int getUplinkPriority(int byteCount) {
-    int sizeClass =
-        byteCount < 32 << 10 ? 0 : byteCount < 256 << 10 ? 1 : byteCount < 1 << 20 ? 2 : 3;
-    return switch (this) {
-      case WARM -> sizeClass;
-      case COLD -> 4 + sizeClass / 2;
-      case BACKGROUND, STANDBY -> 6 + sizeClass / 2;
-    };
+    return ReplyOrder.isCold(request) ? COLD : WARM;
   }
 }

@@ -10,9 +10,12 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -56,8 +59,73 @@ class LateSitesTest extends SimulatedClusterTest {
     insertAtEverySite("20x " + createBundle(16) + " / 10x rye");
     client.queryCounts("20%");
     runSeconds(5);
-    Set<String> lateHosts =
-        cluster.sites.subList(0, LATE_SITE_COUNT).stream()
+    dropRequests(LATE_SITE_COUNT, Request::hasAdvance);
+    client.insertBatch(LATE_SITE_COUNT, "600x oil");
+    long startNanos = waitForIncrease(POLLS);
+    long waitMillis = Duration.ofNanos(waitForIncrease(COMPUTATIONS) - startNanos).toMillis();
+
+    // The step's timeout is 3 s, and each late site adds 400 ns for each of 65,536 itemsets.
+    assertTrue(waitMillis >= 3865 && waitMillis < 4500, "bounds after " + waitMillis + " ms");
+  }
+
+  @Test
+  void stepOfAWarmQueryWaitsForALateSiteNoLongerThanTheQuery() {
+    startCluster(40);
+    insertAtEverySite("20x tea jam / 10x rye");
+    client.queryCounts("20%");
+    cluster.sites.get(1).nodes().forEach(node -> node.machine.losePower());
+    runSeconds(11);
+    dropRequests(1, Request::hasAdvance);
+    client.insertBatch(2, "600x oil");
+    long startNanos = cluster.simulation.getNanoTime();
+    Answer answer =
+        client
+            .runUntilConverged(
+                Threshold.parseSupport("20%"), QueryEngine.Scope.ALL, SimulatedCluster.TIMEOUT)
+            .answers
+            .getLast();
+    long waitMillis = Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos).toMillis();
+
+    assertTrue(answer.converged() && answer.unlistedUpperBound() < answer.minCount());
+    assertTrue(waitMillis >= 1800 && waitMillis < 4500, "converged after " + waitMillis + " ms");
+  }
+
+  /** In the warm class, its long replies would precede those of all other tiers. */
+  @Test
+  void queryPromotesTheRefreshesOfAnIdleDeepTierOnlyToTheColdClass() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(2)
+            .withEngine(
+                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withTuning(SimulatedTuning.createEngineTuning(2, 1 << 20))));
+    insertAtEverySite("200x " + createBundle(8) + " / 100x rye");
+    client.queryCounts("20%");
+    runSeconds(15);
+    // The long poll that follows this commit is a background request.
+    insertAtEverySite("1x rye");
+    runSeconds(1);
+    cluster
+        .sites
+        .getFirst()
+        .nodes()
+        .forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMillis(500)));
+    client.insertBatch(0, "10x rye");
+    List<Request> requests = new ArrayList<>();
+    dropRequests(1, request -> request.hasAdvance() && !requests.add(request));
+    client.queryCounts("20%");
+
+    assertEquals(
+        Set.of(true),
+        requests.stream()
+            .filter(request -> !request.getBackground())
+            .map(Request::getCold)
+            .collect(Collectors.toSet()));
+  }
+
+  /** Drops the selected requests to the first {@code siteCount} sites. */
+  private void dropRequests(int siteCount, Predicate<Request> filter) {
+    Set<String> hosts =
+        cluster.sites.subList(0, siteCount).stream()
             .flatMap(site -> site.nodes().stream())
             .map(node -> node.machine.getHost())
             .collect(Collectors.toSet());
@@ -66,16 +134,10 @@ class LateSitesTest extends SimulatedClusterTest {
         .getNetwork()
         .setDropFilter(message ->
             message.service().equals(Uplink.SERVICE)
-                && lateHosts.contains(message.target())
-                && assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
-                    .getRequest()
-                    .hasAdvance());
-    client.insertBatch(LATE_SITE_COUNT, "600x oil");
-    long startNanos = waitForIncrease(POLLS);
-    long waitMillis = Duration.ofNanos(waitForIncrease(COMPUTATIONS) - startNanos).toMillis();
-
-    // The step's timeout is 3 s, and each late site adds 400 ns for each of 65,536 itemsets.
-    assertTrue(waitMillis >= 3865 && waitMillis < 4500, "bounds after " + waitMillis + " ms");
+                && hosts.contains(message.target())
+                && filter.test(
+                    assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
+                        .getRequest()));
   }
 
   @Test

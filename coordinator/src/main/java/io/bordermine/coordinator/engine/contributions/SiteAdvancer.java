@@ -302,8 +302,9 @@ public final class SiteAdvancer {
       refreshPriority = newRefreshPriority;
       for (Advance advance :
           Stream.concat(advances.values().stream(), longPolls.values().stream()).toList()) {
-        if ((advance.isRefresh() ? refreshPriority : stepPriority) != Priority.BACKGROUND) {
-          advance.call().prioritize();
+        Priority priority = advance.isRefresh() ? refreshPriority : stepPriority;
+        if (priority != Priority.BACKGROUND) {
+          advance.call().prioritize(priority == Priority.COLD);
         }
       }
     }

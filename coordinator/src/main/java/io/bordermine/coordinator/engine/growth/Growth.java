@@ -196,7 +196,7 @@ public final class Growth {
     if (priority != Priority.BACKGROUND) {
       switch (phase) {
         case Predicting predicting -> predicting.speculation().prioritize();
-        case Preparing preparing -> preparing.call().prioritize();
+        case Preparing preparing -> preparing.call().prioritize(priority == Priority.COLD);
         default -> {}
       }
     }
@@ -468,7 +468,7 @@ public final class Growth {
       predicting.speculation().dropUnreachableSites();
     }
 
-    if (phase instanceof Preparing preparing && preparing.barrier().isPassed()) {
+    if (phase instanceof Preparing preparing && preparing.barrier().isPassed(priority)) {
       // One dense part of the plan must not make all later steps small.
       maxExpansions = Math.min(MAX_EXPANSIONS, STEP_RATIO * maxExpansions);
       timer.endStage("all prepared");
@@ -476,7 +476,7 @@ public final class Growth {
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing
-        && advancing.barrier().isPassed()
+        && advancing.barrier().isPassed(priority)
         && counts.prepareNewestBounds()) {
       advancing.preparation().ifPresent(Call::cancel);
       logStep();

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.growth;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.Priority;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import java.util.ArrayList;
@@ -14,6 +15,12 @@ final class SoftBarrier {
   /** The slowest link takes about three times as long as a fast one for a large step. */
   private static final int MAX_DELAY_RATIO = 4;
 
+  /** A step that delays warm queries is small, so no link needs much longer than another. */
+  private static final int MAX_WARM_DELAY_RATIO = 2;
+
+  /** Such a step has the least timeout divided by this. */
+  private static final int WARM_TIMEOUT_DIVISOR = 3;
+
   /** While one site is known to be awaited, the others are visited this rarely. */
   private static final long SCAN_INTERVAL_NANOS_PER_SITE = 50_000;
 
@@ -25,7 +32,9 @@ final class SoftBarrier {
   private final List<Site> remainingSites;
   private long arrivedBaskets;
   private long nextScanNanos;
-  private OptionalLong deadlineNanos = OptionalLong.empty();
+
+  /** The time until the sites with half of the baskets had arrived. */
+  private OptionalLong medianNanos = OptionalLong.empty();
 
   /**
    * A site that is not pending at some call of {@link #isPassed} is no longer waited for. {@code
@@ -47,7 +56,8 @@ final class SoftBarrier {
     this.remainingSites = new ArrayList<>(sites);
   }
 
-  boolean isPassed() {
+  /** With {@link Priority#WARM}, late sites get about as long as a query gives them. */
+  boolean isPassed(Priority priority) {
     if (context.nanoTime() - nextScanNanos < 0
         && remainingSites.stream()
             .anyMatch(site -> isPending.test(site) && !site.isUnreachable())) {
@@ -60,16 +70,21 @@ final class SoftBarrier {
     });
     List<Site> awaited = remainingSites.stream().filter(site -> !site.isUnreachable()).toList();
     long now = context.nanoTime();
-    if (deadlineNanos.isEmpty() && SiteDirectory.countVerifiedBaskets(awaited) < arrivedBaskets) {
+    if (medianNanos.isEmpty() && SiteDirectory.countVerifiedBaskets(awaited) < arrivedBaskets) {
       onMajority.run();
-      deadlineNanos =
-          OptionalLong.of(
-              startNanos
-                  + MAX_DELAY_RATIO * (now - startNanos)
-                  + context.tuning().minStepTimeout().toNanos());
+      medianNanos = OptionalLong.of(now - startNanos);
     }
     nextScanNanos = now + SCAN_INTERVAL_NANOS_PER_SITE * remainingSites.size();
     return awaited.isEmpty()
-        || now - awaited.size() * delayPerSiteNanos > deadlineNanos.orElse(Long.MAX_VALUE);
+        || (medianNanos.isPresent()
+            && now - startNanos
+                > computeTimeoutNanos(priority) + awaited.size() * delayPerSiteNanos);
+  }
+
+  private long computeTimeoutNanos(Priority priority) {
+    long minNanos = context.tuning().minStepTimeout().toNanos();
+    return priority == Priority.WARM
+        ? MAX_WARM_DELAY_RATIO * medianNanos.getAsLong() + minNanos / WARM_TIMEOUT_DIVISOR
+        : MAX_DELAY_RATIO * medianNanos.getAsLong() + minNanos;
   }
 }

@@ -233,7 +233,7 @@ public final class Speculation {
 
   public void prioritize() {
     background = false;
-    round.getCall().prioritize();
+    round.getCall().prioritize(/* isCold= */ true);
   }
 
   public void cancel() {

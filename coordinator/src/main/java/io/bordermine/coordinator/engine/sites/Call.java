@@ -151,10 +151,10 @@ public final class Call {
     start();
   }
 
-  /** Repeats a background request as a foreground one, which raises its priority at the sites. */
-  public void prioritize() {
-    if (request.getBackground()) {
-      request = request.toBuilder().setBackground(false).build();
+  /** Repeats the request in a foreground class, if that raises its priority at the sites. */
+  public void prioritize(boolean isCold) {
+    if (request.getBackground() || (request.getCold() && !isCold)) {
+      request = request.toBuilder().setBackground(false).setCold(isCold).build();
       outgoing = new OutgoingRequest(request);
       pendingSites.values().forEach(pending -> pending.askedCopy = null);
     }

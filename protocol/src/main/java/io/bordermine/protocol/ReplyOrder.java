@@ -1,0 +1,50 @@
+package io.bordermine.protocol;
+
+import io.bordermine.protocol.wire.Request;
+import io.bordermine.protocol.wire.UpstreamMessage;
+
+/** The order in which a site's replies share its uplink. */
+public final class ReplyOrder {
+  /** A shorter reply delays a probe by at most 30 ms on the slowest link. */
+  private static final int MIN_BULK_BYTES = 8 << 10;
+
+  private static final int SHORT_BYTES = 32 << 10;
+
+  /** From this size on, a reply takes the slowest link over a second. */
+  private static final int LONG_BYTES = 256 << 10;
+
+  private ReplyOrder() {}
+
+  /** Sends {@code reply}, the answer to {@code request}, in its turn. */
+  public static void sendReply(Uplink.Link link, Request request, UpstreamMessage reply) {
+    int byteCount = reply.getSerializedSize();
+    if (byteCount >= MIN_BULK_BYTES || (request.getBackground() && !request.hasProbe())) {
+      link.sendBulk(reply, selectPriority(request, byteCount));
+    } else {
+      link.send(reply);
+    }
+  }
+
+  /**
+   * Orders by class, and within it shorter replies first. A cold reply precedes the long warm ones
+   * if it is short or does not recur, because no answer can do without a site's step.
+   */
+  static int selectPriority(Request request, int byteCount) {
+    boolean isLong = byteCount >= LONG_BYTES;
+    if (request.getBackground()) {
+      return isLong ? 7 : 6;
+    }
+    if (!isCold(request)) {
+      return isLong ? 3 : byteCount < SHORT_BYTES ? 0 : 1;
+    }
+    boolean isRefresh =
+        request.hasAdvance()
+            && request.getAdvance().getBaseVersion() == request.getAdvance().getPlanVersion();
+    return isLong ? 5 : isRefresh && byteCount >= SHORT_BYTES ? 4 : 2;
+  }
+
+  /** Returns whether a foreground {@code request} yields to the work of warm queries. */
+  public static boolean isCold(Request request) {
+    return request.getCold() || request.hasLookup() || request.hasSample();
+  }
+}
