@@ -40,6 +40,29 @@ class BulkGrowthTest extends SimulatedClusterTest {
     runSeconds(20);
   }
 
+  /** A trend would take its first baskets for a rate, and all sites would count a needless step. */
+  @Test
+  void itemOfAnAddedSiteIsNotPolledEarly() {
+    startCluster(9);
+    insertAtEverySite("10000x tea");
+    client.insertBatch(8, "280x kelp");
+    var site = cluster.sites.get(8);
+    var membership = cluster.getLeader().getMembership();
+    client.history.startAbsence(site);
+    cluster.simulation.waitFor(membership.retireSite(site.id()), SimulatedCluster.TIMEOUT);
+    for (int second = 0; second < 30; second++) {
+      if (second == 15) {
+        cluster.simulation.waitFor(
+            membership.addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
+        client.history.endAbsence(site);
+      }
+      client.insertBatch(0, "1x tea");
+      client.queryCounts("1%");
+      runSeconds(1);
+    }
+    assertEquals(1, cluster.sumCounter("bordermine.polled.itemsets"));
+  }
+
   @Test
   void growthWaitsForARefreshInProgressAndSendsNoBatchTwice() {
     long refreshCount = cluster.sumCounter(REFRESHES);

@@ -41,6 +41,7 @@ final class DeferredExcesses {
   private long maxIncrease;
   private long byteCount;
   private boolean isAdding;
+  private long increaseLimit = Long.MAX_VALUE;
 
   private record Changes(ByteString excesses, long maxIncrease) {}
 
@@ -59,6 +60,9 @@ final class DeferredExcesses {
         || byteCount + excesses.size() > context.tuning().memoryBytes() / MAX_MEMORY_DIVISOR) {
       return reply;
     }
+    if (reply.getMaxExcessIncrease() > Math.max(0, increaseLimit - maxIncrease)) {
+      return reply;
+    }
     pending.add(new Changes(excesses, reply.getMaxExcessIncrease()));
     maxIncrease += reply.getMaxExcessIncrease();
     byteCount += excesses.size();
@@ -70,6 +74,11 @@ final class DeferredExcesses {
   /** Returns by how much a candidate's excess may exceed its sum after the queued additions. */
   long getMaxIncrease() {
     return maxIncrease;
+  }
+
+  /** Later replies are added at once if they would lift {@link #getMaxIncrease} above this. */
+  void setIncreaseLimit(long limit) {
+    increaseLimit = limit;
   }
 
   int getReplyCount() {

@@ -159,6 +159,11 @@ public final class TierCounts {
     deferredExcesses.flushReplies();
   }
 
+  /** Limits by how much deferred excesses may raise the untracked bound. */
+  public void limitDeferredIncrease(long limit) {
+    deferredExcesses.setIncreaseLimit(limit);
+  }
+
   /** Returns whether {@link #copySums} would delay the tier's queries. */
   public boolean hasManyDeferredExcesses() {
     return deferredExcesses.getReplyCount() > MAX_FLUSHED_REPLY_COUNT;

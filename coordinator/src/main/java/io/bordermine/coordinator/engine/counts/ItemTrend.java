@@ -37,6 +37,7 @@ public final class ItemTrend {
   /**
    * The supports at one time.
    *
+   * @param siteCount the sites whose baskets are counted
    * @param tracked by item id
    * @param named the caps of the untracked items that some site names
    * @param quota the cap of all other items
@@ -45,6 +46,7 @@ public final class ItemTrend {
       long timeNanos,
       double basketCount,
       long insertedCount,
+      long siteCount,
       double[] tracked,
       Map<String, Double> named,
       double quota) {
@@ -99,6 +101,9 @@ public final class ItemTrend {
             timeNanos,
             basketCount,
             layout.countInsertedBaskets(),
+            layout.cut().positions().values().stream()
+                .filter(position -> position.sequence() > 0)
+                .count(),
             tracked,
             named,
             layout.getPresentQuotaSum() / basketCount);
@@ -202,7 +207,9 @@ public final class ItemTrend {
     return Math.max(1, (to.timeNanos() - from.timeNanos()) / 1e9);
   }
 
+  /** A site's first baskets arrive at once, and with them the items that only it sells. */
   private static boolean isBulkLoad(Sample from, Sample to) {
-    return Math.abs(to.basketCount() / from.basketCount() - 1) > MAX_WINDOW_CHANGE;
+    return to.siteCount() != from.siteCount()
+        || Math.abs(to.basketCount() / from.basketCount() - 1) > MAX_WINDOW_CHANGE;
   }
 }

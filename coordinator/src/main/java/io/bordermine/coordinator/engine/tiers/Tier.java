@@ -372,12 +372,28 @@ public final class Tier implements PersistentTier {
 
   /** After an expiry, a deep tier's refresh takes a site's core and uplink for many seconds. */
   private Priority selectRefreshPriority() {
-    boolean isDeep =
-        counts.getSettled().size() / DEEP_SIZE_RATIO > context.tuning().largePlanSize();
-    if (isDeep && !usage.wasUsedWithin(RECENT_USE)) {
+    if (isDeep() && !usage.wasUsedWithin(RECENT_USE)) {
       return Priority.BACKGROUND;
     }
-    return isDeep || !counts.getSpace().equals(SearchSpace.DEFAULT) ? Priority.COLD : Priority.WARM;
+    return isDeep() || !counts.getSpace().equals(SearchSpace.DEFAULT)
+        ? Priority.COLD
+        : Priority.WARM;
+  }
+
+  private boolean isDeep() {
+    return counts.getSettled().size() / DEEP_SIZE_RATIO > context.tuning().largePlanSize();
+  }
+
+  /**
+   * Keeps the margin of deferred excesses from lifting the bound to the support, where queries
+   * would wait for all of them. Few queries are at the support of a deep tier, whose changes cost
+   * far more.
+   */
+  private void recordStatistics(TierStatistics current) {
+    statistics = current;
+    double freeSupport = support / TierView.SUPPORT_TOLERANCE - current.pollableSupport();
+    counts.limitDeferredIncrease(
+        isDeep() ? Long.MAX_VALUE : (long) (freeSupport * current.curve().getBasketCount()));
   }
 
   /** Returns what the tier lacks, and cannot get now, of the cut that an answer would name. */
@@ -409,7 +425,7 @@ public final class Tier implements PersistentTier {
           computeAbsentChanges(published),
           getTrend(),
           computed -> {
-            statistics = computed;
+            recordStatistics(computed);
             if (freshSizeRatio == 0) {
               freshSizeRatio = computed.computeSizeRatio(support);
             }
@@ -428,7 +444,7 @@ public final class Tier implements PersistentTier {
   private final class GrowthListener implements Growth.Listener {
     @Override
     public void onDecision(StepPlanner.Decision decision, TierStatistics current) {
-      statistics = current;
+      recordStatistics(current);
       if (!(decision instanceof StepPlanner.Step)) {
         steps = new StepSequence();
       }
