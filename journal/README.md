@@ -93,6 +93,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Heap limits for a step and for the replay of stored tiers](decisions/tier-memory-limits.md)
 - [Independent tiers, and freshness apart from counting](decisions/tiers-and-probes.md)
 - [The node transport](decisions/transport.md)
+- [Probing both copies of a distant site](decisions/probe-hedging.md)
 - [Counts by group, and trends](decisions/trends.md)
 - [Answering after a coordinator restart while a site is off](decisions/uncertain-sites.md)
 - [One Zstandard frame from shared parts](decisions/zstd-frames.md)
@@ -116,6 +117,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The cost of a 10-minute batch with receipt ids](measurements/small-batch-cost.md)
 - [600 small sites for 30 minutes](measurements/soak-600-sites.md)
 - [Traffic baselines: Count Distribution and FDM](measurements/traffic-baselines.md)
+- [Where the time goes in the real day](measurements/waits.md)
 - [Why the system needs several machines](measurements/why-a-cluster.md)
 
 [measurements/data](measurements/data) holds the reports of the runs.

@@ -24,6 +24,7 @@ public final class SimulatedNetwork {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
   private static final Connection.Peer UNRESTRICTED_PEER =
       new Connection.Peer() {
         @Override
@@ -44,6 +45,7 @@ public final class SimulatedNetwork {
   private final Map<String, String> hostsByName = new HashMap<>();
   private final Map<String, Long> releaseTimes = new HashMap<>();
   private final Map<Link, Long> bytesPerSecondByLink = new HashMap<>();
+  private final Map<Link, WideAreaPath> pathsByLink = new HashMap<>();
   private final List<Consumer<Message>> taps = new ArrayList<>();
   private Predicate<Message> dropFilter = _ -> false;
   private Duration minDelay = Duration.ofMillis(1);
@@ -56,6 +58,8 @@ public final class SimulatedNetwork {
   public record Message(String source, String target, String service, byte[] payload) {}
 
   private record Link(String source, String target) {}
+
+  private record WideAreaPath(Duration roundTrip, double packetLossRate) {}
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -98,6 +102,17 @@ public final class SimulatedNetwork {
   /** Delays each message from {@code source} to {@code target} by its size over this rate. */
   public void limitBandwidth(String source, String target, long bytesPerSecond) {
     bytesPerSecondByLink.put(new Link(source, target), bytesPerSecond);
+  }
+
+  /**
+   * Adds {@code roundTrip} between two hosts. As in TCP, a lost packet arrives after a
+   * retransmission timeout, and delays the later messages of its connection.
+   */
+  public void setWideAreaPath(
+      String firstHost, String secondHost, Duration roundTrip, double packetLossRate) {
+    var path = new WideAreaPath(roundTrip, packetLossRate);
+    pathsByLink.put(new Link(firstHost, secondHost), path);
+    pathsByLink.put(new Link(secondHost, firstHost), path);
   }
 
   /**
@@ -213,6 +228,16 @@ public final class SimulatedNetwork {
         + simulation.drawDelayNanos(jitter);
   }
 
+  private long drawPathDelayNanos(String source, String target) {
+    WideAreaPath path = pathsByLink.isEmpty() ? null : pathsByLink.get(new Link(source, target));
+    if (path == null) {
+      return 0;
+    }
+    Duration timeout = path.roundTrip().plus(MIN_RETRANSMISSION_TIMEOUT);
+    return path.roundTrip().toNanos() / 2
+        + (drawFault(path.packetLossRate()) ? timeout.toNanos() : 0);
+  }
+
   /** One side of a connection. */
   private final class Endpoint implements Connection {
     final SimulatedProcess process;
@@ -293,7 +318,11 @@ public final class SimulatedNetwork {
     }
 
     long drawOrderedArrivalTime() {
-      lastArrivalTime = Math.max(lastArrivalTime, drawArrivalTime(process.getHost()));
+      lastArrivalTime =
+          Math.max(
+              lastArrivalTime,
+              drawArrivalTime(process.getHost())
+                  + drawPathDelayNanos(process.getHost(), remoteHost));
       return lastArrivalTime;
     }
 

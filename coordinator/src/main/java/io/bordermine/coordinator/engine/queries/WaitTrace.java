@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.queries;
 import io.bordermine.coordinator.engine.sites.Site;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import jdk.jfr.Description;
 import jdk.jfr.Enabled;
 import jdk.jfr.Event;
@@ -16,13 +15,19 @@ import jdk.jfr.Timespan;
  * It does nothing unless a flight recording enables its event; see journal/measurements/waits.md.
  */
 final class WaitTrace {
-  /** A sample visits all sites. */
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(15);
+
+  /** The samples in between visit only the sites that were awaited. */
+  private static final Duration FULL_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
   private final Execution query;
   private final QueryWaitEvent probes = new QueryWaitEvent("probe");
   private final QueryWaitEvent counts = new QueryWaitEvent("counts");
+  private List<Site> unprobedSites = List.of();
+  private List<Site> uncountedSites = List.of();
+  private int reachableSiteCount;
   private long sampleNanos;
+  private long fullSampleNanos;
   private boolean hasEnded;
 
   @Name("bordermine.QueryWait")
@@ -71,16 +76,23 @@ final class WaitTrace {
 
   private void sampleSites() {
     sampleNanos = query.context.nanoTime();
-    List<Site> reachable = query.sites.stream().filter(site -> !site.isUnreachable()).toList();
-    updateEvent(probes, reachable, site -> !query.hasAnsweredProbe(site));
-    updateEvent(counts, reachable, query.selectAwaitedSites());
+    if (reachableSiteCount == 0
+        || query.context.hasElapsed(fullSampleNanos, FULL_SAMPLE_INTERVAL)) {
+      fullSampleNanos = sampleNanos;
+      unprobedSites = query.sites.stream().filter(site -> !site.isUnreachable()).toList();
+      uncountedSites = unprobedSites;
+      reachableSiteCount = unprobedSites.size();
+    }
+    unprobedSites = unprobedSites.stream().filter(site -> !query.hasAnsweredProbe(site)).toList();
+    uncountedSites = uncountedSites.stream().filter(query.selectAwaitedSites()).toList();
+    updateEvent(probes, unprobedSites);
+    updateEvent(counts, uncountedSites);
   }
 
-  private void updateEvent(QueryWaitEvent event, List<Site> sites, Predicate<Site> isAwaited) {
-    List<Site> awaited = sites.stream().filter(isAwaited).toList();
-    event.halfNanos = updateTime(event.halfNanos, 2 * awaited.size() <= sites.size());
+  private void updateEvent(QueryWaitEvent event, List<Site> awaited) {
+    event.halfNanos = updateTime(event.halfNanos, 2 * awaited.size() <= reachableSiteCount);
     event.ninetyPercentNanos =
-        updateTime(event.ninetyPercentNanos, 10 * awaited.size() <= sites.size());
+        updateTime(event.ninetyPercentNanos, 10 * awaited.size() <= reachableSiteCount);
     event.allNanos = updateTime(event.allNanos, awaited.isEmpty());
     event.laggingSiteCount = awaited.size();
     if (!awaited.isEmpty()) {

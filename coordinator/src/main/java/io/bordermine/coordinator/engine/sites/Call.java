@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,27 @@ public final class Call {
     }
   }
 
+  /** Sets the time of each site's first repeat. With a delay of 0, both copies are asked now. */
+  void hedgeAfter(ToLongFunction<Site> getDelayNanos) {
+    long now = context.nanoTime();
+    for (PendingSite pending : pendingSites.values()) {
+      long delayNanos = getDelayNanos.applyAsLong(pending.site);
+      SiteCopy asked = pending.askedCopy;
+      if (delayNanos > 0) {
+        pending.retryNanos = now + delayNanos;
+      } else if (asked != null) {
+        listCopies(pending.site).stream()
+            .filter(copy -> !copy.getNode().equals(asked.getNode()))
+            .findFirst()
+            .ifPresent(copy -> outgoing.sendTo(copy.link(), List.of(createRange(pending, copy))));
+      }
+    }
+  }
+
+  private static SiteRange createRange(PendingSite pending, SiteCopy copy) {
+    return pending.range.toBuilder().setMemberId(copy.status().getMemberId()).build();
+  }
+
   /** Sends the request once. It is neither repeated nor late until {@link #expectReply}. */
   public void startLongPoll() {
     dispatcher.register(request.getId(), this);
@@ -221,7 +243,7 @@ public final class Call {
             recordAttempt(pending, copy, now);
             rangesByLink
                 .computeIfAbsent(copy.link(), _ -> new ArrayList<>())
-                .add(pending.range.toBuilder().setMemberId(copy.status().getMemberId()).build());
+                .add(createRange(pending, copy));
           });
     }
     rangesByLink.forEach(outgoing::sendTo);

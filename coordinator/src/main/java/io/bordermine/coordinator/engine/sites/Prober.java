@@ -24,8 +24,6 @@ import java.util.TreeMap;
  * that it extends the previous verified one.
  */
 public final class Prober {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-
   /**
    * Limits rounds to 20,000 probes a second; queries that arrive in between share the next round.
    */
@@ -55,6 +53,7 @@ public final class Prober {
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
   private final Call.Routing routing;
+  private final ProbeHedging hedging = new ProbeHedging();
   private final SortedMap<Long, Call> openRounds = new TreeMap<>();
   private final Set<Site> changedSites = new LinkedHashSet<>();
   private final Map<Site, Call> singleProbes = new HashMap<>();
@@ -71,7 +70,7 @@ public final class Prober {
     this.context = context;
     this.directory = directory;
     this.dispatcher = dispatcher;
-    this.routing = new Call.Routing(dispatcher.responsiveNodes, RETRY_DELAY, true);
+    this.routing = new Call.Routing(dispatcher.responsiveNodes, ProbeHedging.MAX_DELAY, true);
     this.nextRoundNanos = context.nanoTime();
     this.sustainedRoundNanos = nextRoundNanos;
   }
@@ -106,9 +105,9 @@ public final class Prober {
     lastRound++;
     sites.stream().filter(Site::isUnreachable).forEach(skippedSites::add);
     openRounds.values().removeIf(Call::isComplete);
-    openRounds.put(
-        lastRound,
-        probeSites(sites.stream().filter(site -> !skippedSites.contains(site)).toList()));
+    Call call = probeSites(sites.stream().filter(site -> !skippedSites.contains(site)).toList());
+    call.hedgeAfter(hedging::getDelayNanos);
+    openRounds.put(lastRound, call);
   }
 
   public void cancelRoundsBefore(long round) {
@@ -126,6 +125,7 @@ public final class Prober {
     changedSites.remove(site);
     skippedSites.remove(site);
     singleProbes.remove(site);
+    hedging.removeSite(site);
   }
 
   /** Probes the sites whose heartbeats promise a higher position or the end of a log. */
@@ -182,11 +182,12 @@ public final class Prober {
             Request.newBuilder().setProbe(ProbeTask.getDefaultInstance()),
             routing,
             (reply, answeredSites) -> {
+              long elapsedNanos = context.nanoTime() - sentNanos;
               long sentMillis =
-                  context.loop().currentTimeMillis()
-                      - Duration.ofNanos(context.nanoTime() - sentNanos).toMillis();
+                  context.loop().currentTimeMillis() - Duration.ofNanos(elapsedNanos).toMillis();
               for (int index = 0; index < answeredSites.size(); index++) {
                 Site site = answeredSites.get(index);
+                hedging.recordRoundTrip(site, elapsedNanos);
                 site.acceptVerified(Positions.decode(reply.getRanges(index).getTo()), 0);
                 site.getVerified().confirm(round, sentMillis);
                 site.recordLogEnd(reply.getRanges(index).getUncommittedSequence());
