@@ -5,3 +5,62 @@
 Multiplied sites on one machine gave a p99 of 4.3 s. They have no packet loss, their clones do no counting, and their coordinators share one memory bus and one disk.
 The last two predictions from them were wrong ([leader-work.md](../decisions/leader-work.md#the-real-day)). So: **at 600 real sites, which stage and which sites make a
 query wait, and how far is each stage from its limit?** 4.5 billion baskets in two copies need about 75 machines of 32 GiB, and no smaller set has 600 real sites' traffic.
+
+## Method
+
+`replay --workload day --scale full --seed 38117 --query-timeout 30` ran once at 80d7520b, with a seed that nothing was tuned on.
+
+- 600 sites with 4.5 billion baskets ran on 75 machines. Three coordinators and the analysts had one each. Each virtual machine had 8 AMD EPYC cores with AVX-512 and 32 GiB.
+  Both copies of a site shared one core for each 7.5M baskets, which is half the target's.
+- 421, 146 and 33 sites had links of 50, 10 and 2 Mbit/s, with round trips of 30, 60 and 120 ms and a loss of 0, 0.1 and 1%. Each copy limited its own rate. Delay and loss were
+  in the network, whose MTU was 60,000, so a lost packet costs what it would, but fewer are lost. Its tunnels took about 1.2 of the leader's cores.
+- Every process recorded the events of `benchmarks/hosts/waits.jfc`, and every machine ran `record-host-usage`. `WaitReport` joined them; the clocks agreed within tens of milliseconds.
+  Sampling the queries cost the leader's loop 0.12 cores.
+
+The reports are [the run's](data/full-80d7520b-day.txt) and [WaitReport's](data/full-80d7520b-day-waits.txt). Every write and cut was checked, and 19 whole results with 3.9M rows were recounted, without a violation.
+
+## The table
+
+5,582 queries had a **median of 0.48 s, a p99 of 3.29 s and a maximum of 9.3 s**. None failed, and in 6.5% a reachable site lagged. All times are in seconds.
+
+| Phase | Took | Limit, and how it is counted | Half; 90%; last of the sites | Up to the 90%, the time was | Why the last were last |
+|---|---|---|---|---|---|
+| Typical query at 0.05% | 0.40 | 0.13: the slowest round trip and one synced write | 0.06; 0.10; 0.33 | Waiting for round trips of 30 and 60 ms, and for the next round of probes | A lost or queued probe on a slow link |
+| Typical query down to 0.005% | 0.58 | 0.17: the same and 2.6 MB at 60 MB/s | 0.06; 0.10; 0.45 | The same | The same, or a commit in transit on a slow link |
+| Typical query below 0.005% | 1.95 | 0.8: 153 KB at 2 Mbit/s, and 12 MB to download | 0.07; 0.11; 1.71 | The same | More work: a large site's commit on a slow link |
+| Slowest 1% of all | 3.29 to 9.3 | 1.83: a slow site may lag only after 1.8 s, and 2.3% of the queries met one | By tier: 1.1; 1.1; 2.2, then 2.6; 2.9; 4.2, then 0.6; 0.8; 6.0 | Waiting for the successor's workers | A fault: the leader's power loss |
+| Deep refresh at 50 Mbit/s, 67 KB | 0.15 | 0.03 of link | Of the replies: 0.15; 0.86; p99 5.6 | 50% computing at the site, 17% sending, 33% at the leader | Waiting for others: 2.9 s in the leader's queue |
+| Deep refresh at 2 Mbit/s, 46 KB | 0.66 | 0.24 of link | Of the replies: 0.66; 1.44; p99 7.8 | 15% computing, 71% sending or behind other tiers' replies, 14% at the leader | More work: files and launches of up to 620 KB |
+| Catch-up after the failover, 0.005% tier | 4.8 | 0.5: one commit of each changed site over its link | 4.2; 4.5; 4.8 | 1% computing, 6% sending, 94% in the successor's queue | All waited for the successor |
+| A launch's step, one of five slow ones | 3.5 | 0.15: one round trip, and the newest batches | 0.08; 0.16; 3.5 | 60% in transit, 40% waiting at the site | One site waited 3.4 s for its counts |
+| Cold build of 0.005%, during the load | 24.1 | 9.5: the largest slow site's link | 9.6; 13.2; 24.1 | 45% scanning or waiting for a core, 15% sending, 40% in the leader's queue | More work: 1.9 MB at 2 Mbit/s, after 4.6 s for the plan |
+| Count-ahead to 0.0018% | 189 | 52: the same link | Its main step, for the first 388 sites: 34; 50; 55 | 30% scanning, 10% sending, 60% in the leader's queue | The leader, which asked the other sites later, presumably for lack of memory for replies |
+
+| Machines, over the day's phases | Computing | I/O wait | Disk busy | Sent, MB/s | The rest |
+|---|---|---|---|---|---|
+| Leader | 57 to 72%; 78% for its successor | 0 to 1% | 7 to 10% | 110 to 196 | Idle between bursts; steal 3 to 9% |
+| Followers | 19 to 62% | 0 to 2% | 3 to 18% | 1 to 28 | Idle |
+| Sites, the mean | 12 to 33% | 0% | 1 to 2% | 0.4 to 0.8 | Idle, waiting for commits |
+
+**It is the tail.** Nine tenths of the sites are done after 0.1 s in nearly every query, and no machine is saturated for long. So the work is to repeat or hide the slow sites' part, and to shorten the successor's first seconds.
+
+## The 155 queries above 2 s
+
+A p99 of 2 s allows 55.
+
+| Cause | Queries |
+|---|---|
+| Up to 1.8 s for a slow site or link, and then the answer and its download | 78 |
+| The first 20 s of the leader's successor | 48 |
+| Over 0.5 s in the leader's queue: later after the failure; before it | 11; 8 |
+| A first or rebuilt scope | 4 |
+| A launch's step | 3 |
+| Repeated by the client 9 s before the failure, for a reason not yet known | 3 |
+
+## What was predicted, and what was not
+
+- Multiplied sites had predicted 2.9 and 4.3 s, and the same two largest causes.
+- They have no loss, so they hid that the typical query spends two thirds of its time on the last probe: 0.33 s against 0.15 s there at an idle leader. See [probe-hedging.md](../decisions/probe-hedging.md).
+- Clones do no counting, so they hid the single sites that delay a launch's step by seconds.
+- An exact answer came 6.7 s after the last absent site was reachable (R7: 5 s). The acknowledgement p99 was 82 ms (50 ms), on machines that each count for 16 copies. A coordinator's disk held 15.2 GB at the end (R11: 12 GB).
+  R8 was met: no width without a new item, and a median of 0.1% of `minCount` for the others.
