@@ -115,13 +115,15 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
               parameters,
               PageRequest.readSort(parameters, download.isComparison()),
               download.getCatalog());
-      TreeOptions treeOptions =
-          request.format() == OutputFormat.TREE ? download.readTreeOptions() : null;
+      TreeOptions treeOptions = download.readTreeOptions();
+      Validation.checkArgument(
+          request.format() == OutputFormat.TREE || !treeOptions.packed(),
+          "packed needs format tree");
       parameters.rejectUnknownNames();
       ResultWorkspace.Session session = download.session;
       Result result = download.getResult();
       ObjectNode description = download.findDescription();
-      if (treeOptions != null) {
+      if (request.format() == OutputFormat.TREE) {
         if (!request.selectsWholeTree(result) || download.hasSubstitutes()) {
           throw OutputFormat.createTreeError();
         }
