@@ -100,6 +100,16 @@ public final class JvmOptions {
   private static final List<String> SHORT_COMPILATION_OPTIONS =
       List.of("-XX:FreqInlineSize=120", "-XX:InlineSmallCode=600");
 
+  /**
+   * Snapshots and replies are humongous objects. Beside a young generation of the default 60%, they
+   * fill the space that a collection needs, which then promotes all of it; see leader-work.md.
+   */
+  private static final List<String> COORDINATOR_OPTIONS =
+      List.of(
+          "-XX:MaxGCPauseMillis=50",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1MaxNewSizePercent=20");
+
   /** Leaves half of the host to results outside the heap and to the page cache of the vectors. */
   private static final int DEDICATED_COORDINATOR_PERCENT = 50;
 
@@ -224,7 +234,7 @@ public final class JvmOptions {
       options.add("-Xms64m");
     }
     if (process.role() == Role.COORDINATOR) {
-      options.add("-XX:MaxGCPauseMillis=50");
+      options.addAll(COORDINATOR_OPTIONS);
     }
     if (process.role() == Role.SITE) {
       // The default would limit the off-heap baskets to the size of the heap.
