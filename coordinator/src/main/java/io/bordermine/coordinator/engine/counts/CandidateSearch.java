@@ -191,11 +191,8 @@ final class CandidateSearch {
   private void visitRows(int start, int end, JoinVisitor visitor) {
     Arrays.fill(minSums, Long.MAX_VALUE);
     boolean hasOpenRow = false;
-    for (int parent = start; parent < end; parent++) {
-      long rowBound = quotaSum + sums.excesses.getRowBound(parent);
-      if (rowBound + maxSurplus <= cutoff) {
-        continue;
-      }
+    long rowBound = quotaSum + sums.excesses.getPageBound(start);
+    for (int parent = start; parent < end && rowBound + maxSurplus > cutoff; parent++) {
       long surplus =
           surplusRows.get(parent) ? Math.min(maxSurplus, layout.absent().getRowSurplus(parent)) : 0;
       if (rowBound + surplus > cutoff
@@ -229,7 +226,7 @@ final class CandidateSearch {
       int parent = Plan.getKeyParent(borrowed.keys()[offset]);
       int item = Plan.getKeyItem(borrowed.keys()[offset]);
       long excess = borrowed.values()[offset];
-      if (quotaSum + maxSurplus + sums.excesses.getRowBound(parent) + excess > cutoff) {
+      if (quotaSum + maxSurplus + sums.excesses.getPageBound(parent) + excess > cutoff) {
         visitJoin(parent, item, sums.excesses.getSum(parent, item) + excess, visitor);
       }
     }

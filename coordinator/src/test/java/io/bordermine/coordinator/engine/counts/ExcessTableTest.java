@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ExcessTableTest {
@@ -50,39 +51,80 @@ class ExcessTableTest {
     }
   }
 
-  @Test
-  void searchFindsEachRowAboveALimitWhileBoundsRiseAndFall() {
-    Random random = new Random(2);
-    int parentCount = 3001;
-    ExcessTable table = new ExcessTable();
-    table.ensureCapacity(parentCount);
-    long[] sums = new long[parentCount];
+  /** Returns changes in a few partitions of each size, which often return a sum to 0. */
+  private static SparseVector createChanges(Random random, int parentCount) {
+    long[] keys =
+        LongStream.generate(() ->
+                Plan.createKey(
+                    Math.min(parentCount - 1, (1 << random.nextInt(22)) - 1 + random.nextInt(40)),
+                    random.nextBoolean() ? random.nextInt(8) : ExcessTable.MAX_ITEM_COUNT))
+            .limit(random.nextInt(1, 200))
+            .sorted()
+            .distinct()
+            .toArray();
+    return new SparseVector(
+        keys,
+        Arrays.stream(keys)
+            .map(_ -> (random.nextInt(200) == 0 ? 1L << 27 : 8) * (random.nextBoolean() ? 1 : -1))
+            .toArray());
+  }
+
+  private static Map<Long, Long> findSumsAbove(ExcessTable table, int end, long limit) {
+    Map<Long, Long> found = new TreeMap<>();
     long[] minSums = new long[ExcessTable.PAGE_ROWS];
-    Arrays.fill(minSums, Long.MAX_VALUE);
-    for (int round = 0; round < 3000; round++) {
-      int changed = random.nextInt(parentCount / 50) * 50;
-      long sum = random.nextInt(1000);
-      table.add(
-          new SparseVector(
-              new long[] {Plan.createKey(changed, 1)}, new long[] {sum - sums[changed]}),
-          1);
-      sums[changed] = sum;
-      table.visitPage(changed, minSums, (_, _, _) -> {});
-      table = round % 100 == 0 ? table.copy() : table;
-      int start = random.nextInt(parentCount);
-      int end = random.nextInt(start, parentCount + 1);
-      long limit = random.nextInt(800, 1000);
-      assertEquals(
-          IntStream.range(start, end)
-              .filter(parent -> sums[parent] > limit)
-              .findFirst()
-              .orElse(end),
-          table.findRowAbove(start, end, limit));
+    Arrays.fill(minSums, limit + 1);
+    for (int row = 0; (row = table.findRowAbove(row, end, limit)) < end; ) {
+      table.visitPage(
+          row, minSums, (parent, item, sum) -> found.put(Plan.createKey(parent, item), sum));
+      row = (row / ExcessTable.PAGE_ROWS + 1) * ExcessTable.PAGE_ROWS;
     }
+    return found;
+  }
+
+  @Test
+  void concurrentSearchesFindEachSumAboveALimitAfterConcurrentAdditions() {
+    Random random = new Random(2);
+    int parentCount = 1_500_001;
+    ExcessTable table = new ExcessTable();
+    table.ensureCapacity(1000);
+    table.ensureCapacity(parentCount);
+    Map<Long, Long> expected = new TreeMap<>();
+    for (int round = 0; round < 300; round++) {
+      List<SparseVector> replies =
+          Stream.generate(() -> createChanges(random, parentCount))
+              .limit(random.nextInt(8))
+              .toList();
+      replies.parallelStream().forEach(reply -> table.add(reply, 1));
+      for (SparseVector reply : replies) {
+        IntStream.range(0, reply.size())
+            .forEach(
+                offset -> expected.merge(reply.keys()[offset], reply.values()[offset], Long::sum));
+      }
+      random.longs(random.nextInt(4), 0, 80).boxed().toList().parallelStream()
+          .forEach(limit -> {
+            Map<Long, Long> above = new TreeMap<>(expected);
+            above.values().removeIf(sum -> sum <= limit);
+            assertEquals(above, findSumsAbove(table, parentCount, limit));
+          });
+    }
+    expected.forEach((key, sum) ->
+        assertEquals(sum, table.getSum(Plan.getKeyParent(key), Plan.getKeyItem(key))));
+  }
+
+  @Test
+  void searchSkipsAPageWhoseSumHasFallen() {
+    ExcessTable table = new ExcessTable();
+    table.ensureCapacity(5000);
+    var change = new SparseVector(new long[] {Plan.createKey(4000, 1)}, new long[] {100});
+    table.add(change, 1);
+    assertEquals(4000, table.findRowAbove(0, 5000, 99));
+    table.add(change, -1);
+    assertEquals(Map.of(), findSumsAbove(table, 5000, 0));
+    assertEquals(5000, table.findRowAbove(0, 5000, 0));
   }
 
   private static void assertSums(Map<Long, Long> expected, ExcessTable table) {
-    expected.forEach((key, sum) -> assertTrue(sum <= table.getRowBound(Plan.getKeyParent(key))));
+    expected.forEach((key, sum) -> assertTrue(sum <= table.getPageBound(Plan.getKeyParent(key))));
     Map<Long, Long> visited = new TreeMap<>();
     long[] minSums = new long[ExcessTable.PAGE_ROWS];
     Arrays.fill(minSums, 1);
