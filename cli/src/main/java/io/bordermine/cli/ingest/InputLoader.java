@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Reads files into a spool, and plans the load of each site.
  *
  * @param sites those of the cluster, sorted
- * @param blockedSites see {@link DayRules}
+ * @param blockedSites null except for {@code --follow}, whose output is a log; see {@link DayRules}
  */
 record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String> blockedSites) {
   InputSpool createSpool() throws IOException {
@@ -54,7 +54,8 @@ record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String
         try (var _ = new ProgressLine(() -> formatProgress(reader))) {
           collector.readTable(reader, rules);
         }
-        reader.getReport().forEach(System.err::println);
+        (blockedSites == null ? reader.getReport() : reader.getLogReport())
+            .forEach(System.err::println);
       }
       return new LoadPlanner(options, source, sites, spool.finishInput(), dayRules)
           .planLoads(collector, options.input.hasSeparateTables());

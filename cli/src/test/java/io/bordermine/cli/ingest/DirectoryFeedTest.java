@@ -1,12 +1,16 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +59,21 @@ class DirectoryFeedTest extends CommandFixture {
     }
     assertBaskets("jam tea\noat");
     assertEquals(List.of("store/sales-2.csv", "store/sales.csv"), listFiles("in/done"));
+  }
+
+  @Test
+  void logHasNoBasket() throws IOException {
+    addFile("sales.csv", HEADER + "a,2024-03-01,1,tea\n");
+    PrintStream original = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (DirectoryFeed feed = openFeed("")) {
+      loadFiles(feed);
+    } finally {
+      System.setErr(original);
+    }
+    assertContains("sales.csv: receipt-csv; rows: 1", log.toString(UTF_8));
+    assertFalse(log.toString(UTF_8).contains("'tea'"), log.toString(UTF_8));
   }
 
   @Test

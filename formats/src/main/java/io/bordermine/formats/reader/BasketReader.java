@@ -43,6 +43,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the baskets of one table in any {@link InputFormat}, which may have several files. */
@@ -53,6 +54,7 @@ public final class BasketReader {
   private final @Nullable DuplicateReceiptCheck duplicateCheck;
   private final MixedFormatCheck formatCheck;
   private final List<String> report = new ArrayList<>();
+  private @Nullable String previewLine;
   private final boolean oneTable;
   private final Set<String> warnings = new HashSet<>();
   private LoadRules rules;
@@ -153,8 +155,13 @@ public final class BasketReader {
     return paths;
   }
 
-  /** Returns lines that describe what has been read. */
+  /** Returns lines that describe what has been read, and then its first baskets. */
   public List<String> getReport() {
+    return Stream.concat(report.stream(), Stream.ofNullable(previewLine)).toList();
+  }
+
+  /** Like {@link #getReport}, but without baskets, which no log may hold. */
+  public List<String> getLogReport() {
     return List.copyOf(report);
   }
 
@@ -177,6 +184,7 @@ public final class BasketReader {
       Consumer<BasketChunk> consumer,
       Consumer<EmptyReceipt> emptyReceiptConsumer) {
     report.clear();
+    previewLine = null;
     warnings.clear();
     hasBaskets = false;
     BasketPreview preview = new BasketPreview();
@@ -201,11 +209,15 @@ public final class BasketReader {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    addToReport(preview.describeBaskets());
+    previewLine = formatLine(preview.describeBaskets());
   }
 
   private void addToReport(String text) {
-    report.add(InputFile.getName(paths.getFirst()) + ": " + text);
+    report.add(formatLine(text));
+  }
+
+  private String formatLine(String text) {
+    return InputFile.getName(paths.getFirst()) + ": " + text;
   }
 
   private void warnOfSimilarItems(BasketBatch batch) {
