@@ -705,9 +705,11 @@ paths:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       tags: [site]
-      summary: Remove a receipt from every date and file; 404 if there is none
+      summary: Remove a receipt from every file; 404 if there is none, and 412 if a similar id remains
       parameters:
         - {name: receipt, in: query, required: true, schema: {type: string}, description: "With several fields, NAME=VALUE,NAME=VALUE"}
+        - {$ref: "#/components/parameters/firstDate"}
+        - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/dryRun"}
       responses:
         "200":

@@ -105,6 +105,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed; a limit for a direct upgrade from 0.2.0 or earlier | `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |
+| L274 | [`erase` could not spare the other receipts with a reused number](loading/l274-erasure-of-reused-numbers.md) | Fixed by date options | `ErasureTest.keepsTheReceiptsOfOtherDatesThanTheNamedOnes` |
 | O140, O186 | [`replace-node` of a spare and `restore-site` succeeded without their effect](tests/t10-weaker-after-site-epochs.md) | Fixed | `LostNodeTest`, `SpareRecoveryTest` |
 | W34 | [Corrupt generation files committed an unacknowledged record](sites/w34-corrupt-generation-commits-tail.md) | Fixed | `SpareTest.corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary` |
 | W35 | [An edited file beside an unchanged one counted twice](loading/w35-edited-file-beside-unchanged.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
@@ -214,6 +215,8 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S181, S182 | [Groups and errors named the tag of one basket, and a support exceeded 1](security/s181-s183-rare-tag-values.md) | Fixed | `TagsTest.analystSeesASmallGroupOnlyWithItsNeighbor`, `supportOfAMaskedGroupIsAtMostOne` |
 | S183 | [Refusals reveal a rare tag value](security/s181-s183-rare-tag-values.md) | Fixed | `ScopeIsolationTest.noOutcomeDependsOnTheValueOfASmallCell`, `TagsTest.refusalsRevealNoTagOfOneBasket` |
 | S184 | [An item group reveals the basket of a rare item](security/s184-item-group-with-a-rare-item.md) | Fixed | `TagsTest.itemGroupRevealsNoBasket` |
+| S270 | [`ingest --follow` logged baskets](security/s270-follow-logs-baskets.md) | Fixed | `DirectoryFeedTest.logHasNoBasket` |
+| S271-S273 | [`erase` left a receipt, a load restored it, and a backup kept it](security/s271-erasure-misses-ids.md) | Fixed | `ErasureTest` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |

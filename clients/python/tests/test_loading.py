@@ -65,9 +65,9 @@ def test_void_before_its_sale_holds(client: Client) -> None:
 
 def test_erased_receipt_stays_out(client: Client) -> None:
     # An erasure is permanent, so no other test may have this id.
-    rows = (f"{MONDAY} erased tea 1", f"{MONDAY} 2 jam 1")
+    rows = (f"{MONDAY} erased tea 1", f"{TUESDAY} erased jam 1")
     insert_rows(client, *rows)
-    reply = client.erase_receipt("site-000", "erased")
+    reply = client.erase_receipt("site-000", "erased", date=MONDAY)
     assert (reply["basket_count"], reply["dates"]) == (1, [str(MONDAY)])
     insert_rows(client, *rows, replace=True)
     assert fetch_counts(client) == {"jam": 1}

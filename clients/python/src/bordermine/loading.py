@@ -209,13 +209,25 @@ class LoadingClient:
         return self._change_sites(site, "POST", "adoptions", parameters)
 
     @convert_errors()
-    def erase_receipt(self, site: str, receipt: str, *, dry_run: bool = False) -> dict[str, Any]:
-        """Remove a receipt from every date and file. Return its ``dates`` and ``basket_count``.
+    def erase_receipt(
+        self,
+        site: str,
+        receipt: str,
+        *,
+        date: Date | None = None,
+        from_date: Date | None = None,
+        to_date: Date | None = None,
+        dry_run: bool = False,
+    ) -> dict[str, Any]:
+        """Remove a receipt from those dates or all. Return its ``dates`` and ``basket_count``.
 
         An id of several fields is ``"NAME=VALUE,NAME=VALUE"``.
         """
+        bounds = _parse_bounds(date, from_date, to_date)
         reply = self._get_site(site).fetch_json(
-            "POST", f"/v1/sites/{site}/erasures", params={"receipt": receipt, "dryRun": dry_run}
+            "POST",
+            f"/v1/sites/{site}/erasures",
+            params={**bounds, "receipt": receipt, "dryRun": dry_run},
         )
         return decode_names(reply)
 

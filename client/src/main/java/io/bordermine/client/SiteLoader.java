@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -113,17 +114,17 @@ public final class SiteLoader {
   }
 
   /**
-   * Removes a receipt from every date and from the files of all running nodes, for good.
+   * Removes a receipt from the window and from the files of all running nodes, for good.
    *
    * @param receiptId an id of several fields is {@code NAME=VALUE,NAME=VALUE}
+   * @param fromDate the first date to search, or null for no limit; likewise {@code toDate}
    */
-  public ErasureReply eraseReceipt(String receiptId, boolean dryRun) {
-    return sendRequest(
-        "POST",
-        "/erasures",
-        Map.of("receipt", receiptId, "dryRun", dryRun),
-        EMPTY_BODY,
-        ErasureReply.class);
+  public ErasureReply eraseReceipt(
+      String receiptId, @Nullable LocalDate fromDate, @Nullable LocalDate toDate, boolean dryRun) {
+    Map<String, Object> parameters = new HashMap<>(Map.of("receipt", receiptId, "dryRun", dryRun));
+    Optional.ofNullable(fromDate).ifPresent(date -> parameters.put("fromDate", date));
+    Optional.ofNullable(toDate).ifPresent(date -> parameters.put("toDate", date));
+    return sendRequest("POST", "/erasures", parameters, EMPTY_BODY, ErasureReply.class);
   }
 
   private <T> T putBatch(

@@ -1,6 +1,7 @@
 package io.bordermine.cli.removal;
 
 import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.options.DateOptions;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ErasureReply;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "erase",
     sortOptions = false,
     description =
-        "Removes a receipt from every date and every file of a site. No later load restores it.")
+        "Removes a receipt from every file of a site, by default on every date that has its id. No later load restores it.")
 public final class EraseCommand implements Runnable {
   @Option(
       names = "--site",
@@ -30,6 +31,8 @@ public final class EraseCommand implements Runnable {
       description = "Its id; with several fields, NAME=VALUE,NAME=VALUE.")
   private String receiptId;
 
+  @Mixin private DateOptions dates;
+
   @Option(
       names = "--dry-run",
       description = "Print the dates that have this id, and change nothing.")
@@ -39,8 +42,12 @@ public final class EraseCommand implements Runnable {
 
   @Override
   public void run() {
+    dates.validateOptions();
     try (BordermineClient client = connection.createSiteClient(site)) {
-      ErasureReply reply = client.getLoader(site).eraseReceipt(receiptId, dryRun);
+      ErasureReply reply =
+          client
+              .getLoader(site)
+              .eraseReceipt(receiptId, dates.getFromDate(), dates.getToDate(), dryRun);
       System.out.printf(
           "%s: %s the receipt on %s; %d baskets %s the window%n",
           site,

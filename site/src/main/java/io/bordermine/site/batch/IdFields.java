@@ -18,7 +18,8 @@ public record IdFields(List<String> fields) {
   /** The field of an id without a name. It stands for any single field of text. */
   public static final IdFields SCALAR = new IdFields(List.of("id"));
 
-  private static final int MAX_FIELD_COUNT = 8;
+  public static final int MAX_FIELD_COUNT = 8;
+
   private static final int MAX_NAME_LENGTH = 64;
   private static final Pattern NAME_NOISE = Pattern.compile("[^\\p{L}\\p{N}]");
 
@@ -26,8 +27,9 @@ public record IdFields(List<String> fields) {
   public static IdFields parse(String text) {
     List<String> fields = Arrays.stream(text.split(",", -1)).map(IdFields::parseField).toList();
     Validation.checkRange("the number of idFields", fields.size(), 1, MAX_FIELD_COUNT);
-    Validation.checkUnique("idFields", fields.stream().map(field -> field.split(":", 2)[0]));
-    return new IdFields(fields);
+    var parsed = new IdFields(fields);
+    Validation.checkUnique("idFields", parsed.listNames().stream());
+    return parsed;
   }
 
   private static String parseField(String text) {
@@ -47,6 +49,10 @@ public record IdFields(List<String> fields) {
     return NAME_NOISE
         .matcher(TextNormalization.normalizeText(name).toLowerCase(Locale.ROOT))
         .replaceAll("");
+  }
+
+  public List<String> listNames() {
+    return fields.stream().map(field -> field.split(":", 2)[0]).toList();
   }
 
   public int size() {

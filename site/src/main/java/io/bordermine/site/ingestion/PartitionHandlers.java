@@ -77,12 +77,15 @@ final class PartitionHandlers {
   }
 
   static CompletableFuture<?> eraseReceipt(IngestionService site, JsonExchange exchange) {
-    var parameters = new QueryParameters(exchange.getQueryParameters(), "receipt", "dryRun");
+    var parameters =
+        new QueryParameters(
+            exchange.getQueryParameters(), "receipt", "fromDate", "toDate", "dryRun");
     String receiptId = parameters.findValue("receipt");
     if (receiptId == null || receiptId.isEmpty()) {
       throw Validation.createError("receipt must name the id to erase");
     }
-    return site.getErasures().eraseReceipt(receiptId, parameters.parseFlag("dryRun"));
+    return site.getErasures()
+        .eraseReceipt(receiptId, parseRange(parameters), parameters.parseFlag("dryRun"));
   }
 
   static CompletableFuture<?> getDayRule(IngestionService site, JsonExchange exchange) {

@@ -9,6 +9,7 @@ import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.PartialDirectory;
 import io.bordermine.site.log.files.CommitFile;
 import io.bordermine.site.log.files.GenerationFiles;
+import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ public final class LogBackup {
 
   /** The last step before a verified copy takes its name. */
   private interface Finisher<T> {
-    T finishCopy(LogIndex index, BackupEnd end) throws IOException;
+    T finishCopy(LogStore store, BackupEnd end) throws IOException;
   }
 
   private LogBackup() {}
@@ -58,8 +59,15 @@ public final class LogBackup {
         site,
         source,
         target,
-        (index, end) -> {
+        (store, end) -> {
+          LogIndex index = store.getIndex();
           check.accept(index);
+          // A backup's tail counts as committed. The node may not have applied its last erasure
+          // yet.
+          index.advanceCommitted(RecordId.of(index.getTail()));
+          if (index.findLastErasure() > 0) {
+            store.runSweep(store.startSweep());
+          }
           end.writeEnd();
           return index.getTail();
         });
@@ -80,7 +88,8 @@ public final class LogBackup {
         site,
         backup,
         target,
-        (index, end) -> {
+        (store, end) -> {
+          LogIndex index = store.getIndex();
           boolean recorded = end.isRecorded();
           if (!recorded) {
             // The directory of a restored node keeps the end of its backup.
@@ -142,8 +151,11 @@ public final class LogBackup {
         }
       }
       copySegments(source, partial.getPath());
-      LogIndex index = verifyLog(site, disk, source);
-      T result = finisher.finishCopy(index, new BackupEnd(disk, site, index));
+      T result;
+      try (var store = new LogStore(disk, site, LogSettings.DEFAULT)) {
+        verifyLog(store, source);
+        result = finisher.finishCopy(store, new BackupEnd(disk, site, store.getIndex()));
+      }
       for (String name : STATE_FILES) {
         disk.delete(name);
       }
@@ -183,22 +195,19 @@ public final class LogBackup {
             .toList();
   }
 
-  private static LogIndex verifyLog(String site, Disk disk, Path source) throws IOException {
-    try (LogStore store = new LogStore(disk, site, LogSettings.DEFAULT)) {
-      store.recoverIndex();
-      LogIndex index = store.getIndex();
-      List<Long> missing =
-          index.getMissingPayloads().stream()
-              .filter(
-                  insertSequence -> !index.isEmptiedAt(insertSequence, index.getTail().sequence()))
-              .toList();
-      boolean complete = index.isComplete() && !store.hasAmbiguousTail();
-      if (!complete || !missing.isEmpty()) {
-        long sequence = complete ? missing.getFirst() : index.getTail().sequence() + 1;
-        throw new IOException(
-            "record " + sequence + " of the log in " + source + " is corrupt or missing");
-      }
-      return index;
+  private static void verifyLog(LogStore store, Path source) throws IOException {
+    store.recoverIndex();
+    LogIndex index = store.getIndex();
+    List<Long> missing =
+        index.getMissingPayloads().stream()
+            .filter(
+                insertSequence -> !index.isEmptiedAt(insertSequence, index.getTail().sequence()))
+            .toList();
+    boolean complete = index.isComplete() && !store.hasAmbiguousTail();
+    if (!complete || !missing.isEmpty()) {
+      long sequence = complete ? missing.getFirst() : index.getTail().sequence() + 1;
+      throw new IOException(
+          "record " + sequence + " of the log in " + source + " is corrupt or missing");
     }
   }
 }

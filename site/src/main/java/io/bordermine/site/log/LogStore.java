@@ -6,6 +6,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.BatchCodec;
+import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.files.CommitFile;
 import io.bordermine.site.log.files.GenerationFiles;
@@ -273,21 +274,29 @@ public final class LogStore implements Closeable {
   /** Hashes the whole payload of a batch, whatever its revisions; null if it has none. */
   public @Nullable BasketHashes readHashes(long insertSequence, IdFields idFields)
       throws IOException {
+    BatchContent content = readContent(insertSequence);
+    return content == null ? null : BasketHashes.of(content, idFields);
+  }
+
+  /** Decodes the whole payload of a batch, whatever its revisions; null if it has none. */
+  public @Nullable BatchContent readContent(long insertSequence) throws IOException {
     byte[] payload = files.readPayload(insertSequence);
-    return payload == null
-        ? null
-        : BasketHashes.of(BatchCodec.decodeBatch(Redaction.of(payload).content()), idFields);
+    return payload == null ? null : BatchCodec.decodeBatch(Redaction.of(payload).content());
   }
 
   public BasketHashes requireHashes(long insertSequence, IdFields idFields) throws IOException {
-    BasketHashes hashes = readHashes(insertSequence, idFields);
-    if (hashes == null) {
+    return BasketHashes.of(requireContent(insertSequence), idFields);
+  }
+
+  public BatchContent requireContent(long insertSequence) throws IOException {
+    BatchContent content = readContent(insertSequence);
+    if (content == null) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE,
           "receipts of this date cannot be checked until the corrupt batch at sequence %d is repaired or expired"
               .formatted(insertSequence));
     }
-    return hashes;
+    return content;
   }
 
   /** Rewrites at most one segment to reclaim space, and returns whether it did. */

@@ -2,6 +2,7 @@ package io.bordermine.site.partitions;
 
 import io.bordermine.counting.PackedNames;
 import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.format.RecordHeader;
@@ -11,35 +12,58 @@ import io.bordermine.site.log.wire.Erasure;
 import io.bordermine.site.log.wire.Transition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/**
- * The erasure of a receipt on one date, in every version that a payload holds.
- *
- * @param receiptId an id of several fields is {@code NAME=VALUE,NAME=VALUE}
- * @param storedInserts the date's batches at the start of the request, the expired ones included
- */
-public record ErasurePlan(
-    String receiptId, int epochDay, List<Long> storedInserts, boolean dryRun) {
-  /** {@code removedCount} is that of the baskets that have left the window. */
-  public record Result(boolean found, int removedCount) {}
+/** The erasure of a receipt on one date, in every version that a payload holds. */
+public final class ErasurePlan {
+  private final ReceiptId receiptId;
+  private final int epochDay;
 
-  private record Match(RecordHeader insert, IntList indexes, BasketHashes hashes) {}
+  /** The date's batches at the start of the request, the expired ones included. */
+  private final List<Long> storedInserts;
 
-  /** Returns a plan for each date that has receipts. Any thread may call it. */
-  public static List<ErasurePlan> createPlans(LogIndex index, String receiptId, boolean dryRun) {
+  private final boolean dryRun;
+
+  /**
+   * The outcome on one date.
+   *
+   * @param removedCount the baskets that have left the window
+   * @param similarIds those that remain and may name the same receipt, each with its date
+   */
+  public record Result(boolean found, int removedCount, List<String> similarIds) {}
+
+  /** A stored basket. */
+  private record Match(
+      RecordHeader insert, IdFields fields, int index, String id, long key, long idHash) {}
+
+  /**
+   * The baskets of a date that have the id's values.
+   *
+   * @param similar those with other field names, or with a padding that their till tells apart
+   */
+  private record Matches(List<Match> exact, List<Match> similar) {}
+
+  private ErasurePlan(ReceiptId receiptId, int epochDay, List<Long> storedInserts, boolean dryRun) {
+    this.receiptId = receiptId;
+    this.epochDay = epochDay;
+    this.storedInserts = storedInserts;
+    this.dryRun = dryRun;
+  }
+
+  /** Returns a plan for each date of {@code range} that has receipts. Any thread may call it. */
+  public static List<ErasurePlan> createPlans(
+      LogIndex index, String receiptText, DayRange range, boolean dryRun) {
+    var receiptId = new ReceiptId(receiptText);
     SortedMap<Integer, List<Long>> insertsByDay = new TreeMap<>();
     for (long sequence = index.getTail().sequence();
         sequence > index.getBase().getSequence();
@@ -47,6 +71,7 @@ public record ErasurePlan(
       index
           .findHeader(sequence)
           .filter(header -> header.isInsert() && header.summary().receipts().hasIds())
+          .filter(insert -> range.containsDay(insert.epochDay()))
           .ifPresent(insert ->
               insertsByDay
                   .computeIfAbsent(insert.epochDay(), _ -> new ArrayList<>())
@@ -57,40 +82,65 @@ public record ErasurePlan(
         .toList();
   }
 
+  public int getEpochDay() {
+    return epochDay;
+  }
+
   Result applyTo(PartitionLog log) throws IOException {
-    List<Match> matches = findMatches(log);
-    if (matches.isEmpty() || isRecorded(log, matches)) {
-      return new Result(!matches.isEmpty(), 0);
-    }
+    Matches matches = findMatches(log);
+    List<String> similarIds =
+        matches.similar.stream()
+            .filter(match -> !isRecorded(log, match))
+            .map(match ->
+                "'%s' on %s"
+                    .formatted(
+                        ReceiptId.formatId(match.id, match.fields), DayRange.formatDay(epochDay)))
+            .distinct()
+            .toList();
+    boolean isNew = !matches.exact.stream().allMatch(match -> isRecorded(log, match));
+    return new Result(
+        !matches.exact.isEmpty(), isNew ? eraseBaskets(log, matches.exact) : 0, similarIds);
+  }
+
+  /** Returns the number of baskets that leave the window. */
+  private int eraseBaskets(PartitionLog log, List<Match> matches) throws IOException {
     Erasure.Builder erasure = Erasure.newBuilder();
+    SortedMap<RecordHeader, IntList> indexesByInsert =
+        new TreeMap<>(Comparator.comparingLong(RecordHeader::getSequence));
+    for (Match match : matches) {
+      indexesByInsert.computeIfAbsent(match.insert, _ -> new IntArrayList()).add(match.index);
+      erasure.addIdHashes(match.idHash);
+      if (match.fields.size() <= 1 && match.id.indexOf(ReceiptKeys.SEPARATOR) >= 0) {
+        erasure.addUnnamedIds(match.id);
+      } else {
+        erasure.addKeys(match.key);
+      }
+    }
     List<Revision> revisions = new ArrayList<>();
     List<RecordHeader> waitingParts = new ArrayList<>();
     List<RecordHeader> retained = new ArrayList<>();
     int removedCount = 0;
-    for (Match match : matches) {
-      long sequence = match.insert.getSequence();
-      for (int index : match.indexes) {
-        erasure
-            .addKeys(match.hashes.keys().keys()[index])
-            .addIdHashes(match.hashes.idHashes()[index]);
-      }
+    for (Map.Entry<RecordHeader, IntList> entry : indexesByInsert.entrySet()) {
+      RecordHeader batch = entry.getKey();
+      long sequence = batch.getSequence();
+      IntList indexes = entry.getValue();
       if (log.index.isExpiredAt(sequence, Long.MAX_VALUE)) {
         continue;
       }
-      if (log.index.awaitsActivation(match.insert)) {
-        waitingParts.add(match.insert);
+      if (log.index.awaitsActivation(batch)) {
+        waitingParts.add(batch);
         continue;
       }
-      erasure.addBatchesBuilder().setInsertSequence(sequence).addAllIndexes(match.indexes);
+      erasure.addBatchesBuilder().setInsertSequence(sequence).addAllIndexes(indexes);
       BitSet absent = log.index.findAbsentBaskets(sequence, Integer.MAX_VALUE);
       IntList present =
-          IntArrayList.toList(match.indexes.intStream().filter(index -> !absent.get(index)));
+          IntArrayList.toList(indexes.intStream().filter(index -> !absent.get(index)));
       if (!present.isEmpty()) {
         revisions.add(Revision.createRemoval(sequence, present));
         if (log.index.findRetention(sequence) == null) {
           removedCount += present.size();
         } else {
-          retained.add(match.insert);
+          retained.add(batch);
         }
       }
     }
@@ -103,7 +153,7 @@ public record ErasurePlan(
       log.flushRecords();
       retained.forEach(insert -> log.addTransition(insert, Transition.TRANSITION_RETAIN));
     }
-    return new Result(true, removedCount);
+    return removedCount;
   }
 
   /** Its commit is then refused, and a repeated load skips the receipt. */
@@ -115,25 +165,20 @@ public record ErasurePlan(
     }
   }
 
-  /** No batch after an erasure stores its ids. */
-  private boolean isRecorded(PartitionLog log, List<Match> matches) {
+  /** An erasure removes the baskets that it names, and all payloads that have expired before it. */
+  private boolean isRecorded(PartitionLog log, Match match) {
+    long sequence = match.insert.getSequence();
     return log.index.getErasures().listRecords(epochDay).stream()
+        .filter(record -> record.fields().getErasure().getIdHashesList().contains(match.idHash))
         .anyMatch(record ->
-            matches.stream()
-                .allMatch(match ->
-                    match.insert.getSequence() < record.getFirstSequence()
-                        && match
-                            .indexes
-                            .intStream()
-                            .allMatch(index ->
-                                record
-                                    .fields()
-                                    .getErasure()
-                                    .getIdHashesList()
-                                    .contains(match.hashes.idHashes()[index]))));
+            log.index.isExpiredAt(sequence, record.getFirstSequence())
+                || record.fields().getErasure().getBatchesList().stream()
+                    .anyMatch(batch ->
+                        batch.getInsertSequence() == sequence
+                            && batch.getIndexesList().contains(match.index)));
   }
 
-  private List<Match> findMatches(PartitionLog log) throws IOException {
+  private Matches findMatches(PartitionLog log) throws IOException {
     LogIndex index = log.index;
     long[] unexpired =
         LongStream.concat(
@@ -148,52 +193,43 @@ public record ErasurePlan(
             .flatMap(sequence -> index.findHeader(sequence).stream())
             .filter(header -> header.isInsert() && header.summary().receipts().hasIds())
             .toList();
-    List<Match> matches = new ArrayList<>();
+    var matches = new Matches(new ArrayList<>(), new ArrayList<>());
     for (RecordHeader insert : inserts) {
-      IdFields fields = partition.getIdFields(insert);
-      BasketHashes hashes =
+      BatchContent content =
           index.isExpiredAt(insert.getSequence(), Long.MAX_VALUE)
-              ? log.store.readHashes(insert.getSequence(), fields)
-              : log.store.requireHashes(insert.getSequence(), fields);
-      if (hashes != null) {
-        IntList indexes = findBaskets(hashes, fields, partition.hasLoad || fields.isStated());
-        if (!indexes.isEmpty()) {
-          matches.add(new Match(insert, indexes, hashes));
-        }
+              ? log.store.readContent(insert.getSequence())
+              : log.store.requireContent(insert.getSequence());
+      PackedNames ids = content == null ? null : content.ids();
+      if (ids != null) {
+        addMatches(partition, insert, ids, matches);
       }
+    }
+    if (!matches.exact.isEmpty()) {
+      // A till that has stored both paddings has two receipts.
+      matches.similar.removeIf(match -> receiptId.isComparable(match.fields));
     }
     return matches;
   }
 
-  private IntList findBaskets(BasketHashes hashes, IdFields fields, boolean ignoresPadding) {
-    PackedNames spellings = PackedNames.of(listSpellings(fields));
-    LongSet expected =
-        new LongOpenHashSet(
-            ignoresPadding
-                ? ReceiptKeys.of(spellings, fields).keys()
-                : BasketHashes.hashIds(spellings));
-    long[] ids = ignoresPadding ? hashes.keys().keys() : hashes.idHashes();
-    return IntArrayList.toList(
-        IntStream.range(0, ids.length).filter(basket -> expected.contains(ids[basket])));
-  }
-
-  /** Returns the stored forms that {@code receiptId} may have under {@code fields}. */
-  private String[] listSpellings(IdFields fields) {
-    if (fields.size() <= 1) {
-      // A till may send several values without names.
-      return new String[] {receiptId, receiptId.replace(',', ReceiptKeys.SEPARATOR)};
+  private void addMatches(
+      Partition partition, RecordHeader insert, PackedNames ids, Matches matches) {
+    IdFields fields = partition.getIdFields(insert);
+    boolean ignoresPadding = partition.hasLoad || fields.isStated();
+    List<String> spellings = receiptId.listSpellings(fields);
+    LongSet exactIds = ReceiptId.hashIds(spellings, fields, ignoresPadding);
+    LongSet similarKeys =
+        receiptId.isComparable(fields)
+            ? ReceiptId.hashIds(spellings, fields, true)
+            : receiptId.getPermutedKeys();
+    long[] keys = ReceiptKeys.of(ids, fields).keys();
+    long[] idHashes = BasketHashes.hashIds(ids);
+    for (int index = 0; index < keys.length; index++) {
+      boolean exact = exactIds.contains(ignoresPadding ? keys[index] : idHashes[index]);
+      if (keys[index] != BasketHashes.NO_ID && (exact || similarKeys.contains(keys[index]))) {
+        String id = ids.selectNames(new int[] {index}).getStrings()[0];
+        (exact ? matches.exact : matches.similar)
+            .add(new Match(insert, fields, index, id, keys[index], idHashes[index]));
+      }
     }
-    Map<String, String> valuesByName = new HashMap<>();
-    for (String pair : receiptId.split(",(?=[^,=]+=)", -1)) {
-      String[] parts = pair.split("=", 2);
-      valuesByName.put(IdFields.normalizeName(parts[0]), parts[parts.length - 1]);
-    }
-    List<String> names = fields.fields().stream().map(field -> field.split(":", 2)[0]).toList();
-    return valuesByName.size() == names.size() && valuesByName.keySet().containsAll(names)
-        ? new String[] {
-          String.join(
-              String.valueOf(ReceiptKeys.SEPARATOR), names.stream().map(valuesByName::get).toList())
-        }
-        : new String[0];
   }
 }

@@ -87,16 +87,32 @@ final class InsertOutcome {
     }
   }
 
-  /** Skips the receipts that {@code erasures} name, and counts them as voided. */
-  void skipErasedReceipts(List<RecordHeader> erasures, boolean ignoresPadding) {
+  /**
+   * Skips the receipts that the erasures of {@code epochDay} name, and counts them as voided.
+   *
+   * @param idFields those that order the request's keys
+   */
+  void skipErasedReceipts(
+      PartitionLog log, int epochDay, IdFields idFields, boolean ignoresPadding) {
     BasketHashes hashes = request.hashes();
+    List<RecordHeader> erasures = log.index.getErasures().listRecords(epochDay);
     if (hashes == null || erasures.isEmpty()) {
       return;
     }
     LongSet erasedIds = new LongOpenHashSet();
+    List<String> unnamedIds = new ArrayList<>();
     for (RecordHeader record : erasures) {
       Erasure erasure = record.fields().getErasure();
       erasedIds.addAll(ignoresPadding ? erasure.getKeysList() : erasure.getIdHashesList());
+      unnamedIds.addAll(erasure.getUnnamedIdsList());
+    }
+    if (ignoresPadding && !unnamedIds.isEmpty()) {
+      IdFields unnamedFields =
+          idFields.size() > 1 ? log.getPartition(epochDay).adoptedIdFields : idFields;
+      // Without their names, the values could be those of another receipt in another order.
+      if (unnamedFields.size() == idFields.size()) {
+        erasedIds.addAll(ReceiptId.hashIds(unnamedIds, unnamedFields, true));
+      }
     }
     long[] ids = ignoresPadding ? hashes.keys().keys() : hashes.idHashes();
     for (int basket = 0; basket < ids.length; basket++) {

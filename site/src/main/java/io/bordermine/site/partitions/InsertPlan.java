@@ -154,7 +154,7 @@ final class InsertPlan {
     var outcome = new InsertOutcome(request, options.mode() == InsertOptions.Mode.STAGE);
     outcome.skipRepeatedReceipts(ReceiptComparison.ignoresPadding(options));
     outcome.skipErasedReceipts(
-        log.index.getErasures().listRecords(epochDay), ReceiptComparison.ignoresPadding(options));
+        log, epochDay, options.idFields(), ReceiptComparison.ignoresPadding(options));
     commit.activateParts(outcome);
     return outcome;
   }

@@ -55,7 +55,7 @@ final class ReceiptComparison {
   void compareRequest() throws IOException {
     outcome.skipRepeatedReceipts(ignoresPadding);
     outcome.skipErasedReceipts(
-        log.index.getErasures().listRecords(partition.epochDay), ignoresPadding);
+        log, partition.epochDay, options.idFields().orElse(partition.idFields), ignoresPadding);
     long[] keys = hashes.keys().keys();
     boolean[] candidates = table.findCandidates(keys);
     for (int basket = 0; basket < keys.length; basket++) {

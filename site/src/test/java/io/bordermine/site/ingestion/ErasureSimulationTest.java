@@ -8,6 +8,7 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.log.StoredItems;
+import io.bordermine.site.partitions.DayRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ class ErasureSimulationTest {
                 site.getPrimary()
                     .getService()
                     .getErasures()
-                    .eraseReceipt(String.valueOf(id), false));
+                    .eraseReceipt(String.valueOf(id), DayRange.ALL, false));
         expected.remove(id);
         erasedIds.add(id);
       } else {

@@ -5,22 +5,28 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.SitePosition;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.log.LogBackup;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.StoredItems;
 import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.RetentionPlan;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ErasureTest {
   private static final String INSERT = "date=2026-03-02&operation=insert";
@@ -113,6 +119,67 @@ class ErasureTest {
   }
 
   @Test
+  void failsWhileAnIdWithOtherFieldNamesRemains() throws IOException {
+    loader.addEarlierBatch("earlier", "2026-02-01", "3,17=secret-earlier", "3,18=tea");
+    loader.writeBatch(INSERT + "&idFields=till,receipt", "3,17=secret", "17,3=jam");
+    loader.writeBatch("date=2026-03-03&idFields=bon,kasse", "17,03=secret-renamed");
+    String remaining = "'3,17' on 2026-02-01, 'bon=17,kasse=03' on 2026-03-03";
+    loader.assertFails(remaining, submitErasure("till=3,receipt=17", true));
+    loader.assertFails(remaining, submitErasure("till=3,receipt=17", false));
+    assertEquals(4, loader.countBaskets());
+
+    eraseOnDate("3,17", "2026-02-01");
+    eraseOnDate("bon=17,kasse=03", "2026-03-03");
+    assertEquals(0, eraseReceipt("till=3,receipt=17", false).basketCount());
+    assertEquals(Set.of("tea", "jam", "-"), StoredItems.readItems(site.primary.disk));
+  }
+
+  @Test
+  void overwrittenVersionWithoutFieldNamesIsErasedByItself() throws IOException {
+    loader.addEarlierBatch("earlier", "2026-03-02", "3,17=secret-earlier", "3,18=tea");
+    loader.writeBatch(
+        "date=2026-03-02&replaceDates=true&idFields=till,receipt", "3,17=secret", "3,18=tea");
+    loader.assertFails("'3,17' on 2026-03-02", submitErasure("till=3,receipt=17", false));
+    loader.assertFails("'3,17' on 2026-03-02", submitErasure("till=3,receipt=17", false));
+    eraseReceipt("3,17", false);
+    assertEquals(Set.of("tea"), StoredItems.readItems(site.replica.disk));
+  }
+
+  @Test
+  void failsWhileATillsIdWithOtherPaddingRemains() {
+    loader.writeBatch(INSERT + "&idFields=receipt", "0017=secret");
+    loader.writeBatch("date=2026-03-03", "0017=secret-next");
+    loader.assertFails("'0017' on 2026-03-03", submitErasure("17", false));
+    assertEquals(1, eraseReceipt("0017", false).basketCount());
+  }
+
+  @Test
+  void singleFieldMayHaveItsName() {
+    loader.writeBatch(INSERT + "&idFields=receipt", "7=secret", "1=tea");
+    assertEquals(1, eraseReceipt("Receipt=7", false).basketCount());
+  }
+
+  @Test
+  void erasureBeforeAnAdoptionKeepsOutItsReceiptAndNoOther() throws IOException {
+    loader.addEarlierBatch("earlier", "2026-03-02", "3,5=secret", "5,3=tea");
+    eraseReceipt("3,5", false);
+    site.waitFor(loader.submitAdoption("2026-03-02", IdFields.parse("till,receipt")));
+    loader.writeBatch(INSERT + "&idFields=receipt,till", "5,3=secret", "3,5=tea");
+    assertEquals(List.of("tea"), StoredItems.readWindow(site.primary));
+    loader.writeBatch(OVERWRITE.replace("=id", "=till,receipt"), "3,5=secret", "5,3=jam");
+    assertEquals(List.of("jam"), StoredItems.readWindow(site.primary));
+  }
+
+  @Test
+  void keepsTheReceiptsOfOtherDatesThanTheNamedOnes() throws IOException {
+    loader.writeBatch("date=2026-03-01", "7=tea");
+    loader.writeBatch("date=2026-03-02", "7=secret");
+    loader.writeBatch("date=2026-03-03", "7=jam");
+    assertEquals(List.of(LocalDate.of(2026, 3, 2)), eraseOnDate("7", "2026-03-02").dates());
+    assertEquals(List.of("jam", "tea"), StoredItems.readWindow(site.primary));
+  }
+
+  @Test
   void retainedBatchReturnsWithoutTheReceipt() throws IOException {
     loader.writeBatch(INSERT, "1=tea", "7=secret");
     changeRetention(Transition.TRANSITION_RETAIN);
@@ -144,6 +211,26 @@ class ErasureTest {
       assertEquals(Set.of("tea"), StoredItems.readItems(node.disk));
       assertEquals(List.of("tea"), StoredItems.readWindow(node));
     }
+  }
+
+  @Test
+  void backupOfANodeThatHasNotRewrittenItsFilesLacksTheItems(@TempDir Path directory)
+      throws IOException {
+    loader.writeBatch(INSERT, "1=tea", "7=secret");
+    var _ = submitErasure("7", false);
+    site.waitUntil(site.primary.getLog()::hasErasedItems);
+    Path source = Files.createDirectory(directory.resolve("log"));
+    for (var file : site.primary.disk.takeSnapshot().files().entrySet()) {
+      Files.write(source.resolve(file.getKey()), file.getValue());
+    }
+    assertEquals(Set.of("tea", "secret"), StoredItems.readItems(source));
+
+    Path backup = directory.resolve("backup");
+    SitePosition tail = LogBackup.copyLog(SimulatedSite.SITE, source, backup, _ -> {});
+    assertEquals(Set.of("tea"), StoredItems.readItems(backup));
+    assertEquals(
+        new LogBackup.Restored(tail, true),
+        LogBackup.restoreLog(SimulatedSite.SITE, backup, directory.resolve("restored"), false));
   }
 
   @Test
@@ -190,7 +277,15 @@ class ErasureTest {
   }
 
   private CompletableFuture<ErasureRequests.Reply> submitErasure(String receiptId, boolean dryRun) {
-    return site.getPrimary().getService().getErasures().eraseReceipt(receiptId, dryRun);
+    return site.getPrimary()
+        .getService()
+        .getErasures()
+        .eraseReceipt(receiptId, DayRange.ALL, dryRun);
+  }
+
+  private ErasureRequests.Reply eraseOnDate(String receiptId, String date) {
+    DayRange range = DayRange.of(DayRange.toEpochDay(LocalDate.parse(date)));
+    return site.waitFor(loader.getService().getErasures().eraseReceipt(receiptId, range, false));
   }
 
   private ErasureRequests.Reply eraseReceipt(String receiptId, boolean dryRun) {

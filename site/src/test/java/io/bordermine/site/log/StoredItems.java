@@ -3,6 +3,7 @@ package io.bordermine.site.log;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
@@ -12,8 +13,11 @@ import io.bordermine.site.log.format.Redaction;
 import io.bordermine.site.log.format.SegmentFormat;
 import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +28,20 @@ public final class StoredItems {
 
   /** Decodes every intact frame of every file, whether or not the index refers to it. */
   public static Set<String> readItems(SimulatedDisk disk) throws IOException {
+    return decodeItems(disk.takeSnapshot().files().values());
+  }
+
+  public static Set<String> readItems(Path directory) throws IOException {
+    List<byte[]> files = new ArrayList<>();
+    for (String name : new FileDisk(directory).listFiles()) {
+      files.add(Files.readAllBytes(directory.resolve(name)));
+    }
+    return decodeItems(files);
+  }
+
+  private static Set<String> decodeItems(Collection<byte[]> files) throws IOException {
     Set<String> items = new HashSet<>();
-    for (byte[] bytes : disk.takeSnapshot().files().values()) {
+    for (byte[] bytes : files) {
       for (int offset = 0; offset < bytes.length; offset++) {
         SegmentFormat.Frame frame = SegmentFormat.parseFrame(bytes, offset);
         if (frame != null && frame.payload() == SegmentFormat.Payload.INTACT) {

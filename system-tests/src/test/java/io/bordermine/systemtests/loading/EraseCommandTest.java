@@ -69,6 +69,8 @@ final class EraseCommandTest {
     cluster.killProcess("site-000-spare");
 
     runCommand("erase", "--site=site-000", "--receipt=8").assertFailure(2, "has no receipt '8'");
+    runCommand("erase", "--site=site-000", "--receipt=7", "--date=2026-03-03")
+        .assertFailure(2, "has no receipt '7' on those dates");
     assertEquals(
         "site-000: erased the receipt on 2026-03-02; 1 baskets left the window\nsite-000-spare is offline, and removes the receipt when it returns\n",
         runCommand("erase", "--site=site-000", "--receipt=7").assertSuccess());
