@@ -48,8 +48,14 @@ class ProbeHedgingTest extends SimulatedClusterTest {
 
   private void setUplink(int siteIndex, int roundTripMillis, double packetLossRate) {
     for (var node : cluster.sites.get(siteIndex).nodes()) {
-      cluster.simulation.getNetwork().setWideAreaPath(
-          node.machine.getHost(), cluster.getLeader().machine.getHost(), Duration.ofMillis(roundTripMillis), packetLossRate);
+      cluster
+          .simulation
+          .getNetwork()
+          .setWideAreaPath(
+              node.machine.getHost(),
+              cluster.getLeader().machine.getHost(),
+              Duration.ofMillis(roundTripMillis),
+              packetLossRate);
     }
   }
 

@@ -81,7 +81,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
         && streamCurrentWrites()
             .anyMatch(other ->
                 other.hasBasketsWithoutIds()
-                    && !(other.isAddition && getKind() == Kind.RECEIPTS))) {
+                    && !(other.key.isAdditional() && getKind() == Kind.RECEIPTS))) {
       refusals.add(Refusal.OTHER_KIND);
     }
     return counts;
@@ -110,8 +110,6 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   }
 
   Counts appendBaskets(Write write, List<Basket> baskets) {
-    Kind kind = getKind();
-    write.isAddition = kind != null && kind != Kind.BATCHES && write.key.isAdditional();
     baskets.forEach(write::addBasket);
     return Counts.ofInserted(baskets.size());
   }
@@ -120,6 +118,10 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   Counts overwriteBaskets(Write write, List<Basket> baskets) {
     List<Version> removed = streamLiveVersions().toList();
     removed.forEach(version -> version.correction = write);
+    writes.stream()
+        .filter(other -> !other.isOverwritten)
+        .flatMap(other -> other.versions.stream())
+        .forEach(version -> version.overwrite = write);
     writes.forEach(other -> other.isOverwritten = true);
     write.isOverwrite = true;
     baskets.forEach(write::addBasket);

@@ -38,9 +38,6 @@ final class Write {
   /** The last date for which this write blocks files, while its own date is unconfirmed. */
   @Nullable LocalDate lastBlockedDate;
 
-  /** Whether it states {@code additional} beside another kind. */
-  boolean isAddition;
-
   boolean isFromEarlierRelease;
   boolean isOverwrite;
   boolean isOverwritten;
@@ -56,6 +53,9 @@ final class Write {
   static final class Version {
     final Basket basket;
     @Nullable Write correction;
+
+    /** The first overwrite of its date, which supersedes it even if it was corrected before. */
+    @Nullable Write overwrite;
 
     Version(Basket basket) {
       this.basket = basket;
@@ -82,9 +82,13 @@ final class Write {
   boolean hasSuperseded(Basket receipt) {
     List<String> id = kind == null ? receipt.id().reversed() : receipt.id();
     return versions.stream()
-        .filter(version -> version.correction != null && !version.correction.isExpired)
+        .filter(version -> isUnexpired(version.correction) || isUnexpired(version.overwrite))
         .anyMatch(version ->
             version.basket.id().equals(id) && version.basket.items().equals(receipt.items()));
+  }
+
+  private static boolean isUnexpired(@Nullable Write write) {
+    return write != null && !write.isExpired;
   }
 
   boolean hasBrought(List<String> id) {
