@@ -50,11 +50,15 @@ paths:
         - {name: packed, in: query, description: The clients' encoding of a tree, schema: {type: boolean, default: false}}
         - {name: keep, in: query, description: This packed tree will be a base, schema: {type: boolean, default: false}}
         - {name: base, in: query, description: The resultId of a kept tree, schema: {type: string}}
+        - {name: values, in: query, schema: {type: boolean, default: false}}
+        - {name: exactOnly, in: query, description: Fail with SITE_UNREACHABLE instead of returning partial values, schema: {type: boolean, default: false}}
+        - {name: timeoutMs, in: query, description: The time in which the sites must sum the values, schema: {type: integer, minimum: 1, default: 300000}}
       responses:
         "200":
           description: Itemsets by descending count or estimate
           headers:
             X-Total-Count: {description: Matching itemsets before paging, schema: {type: integer}}
+            X-Unvalued-Basket-Count: {description: Only with values, schema: {type: integer}}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Itemset"}}
             text/csv: {}
@@ -103,7 +107,9 @@ paths:
         - {name: maxAntecedentLength, in: query, schema: {type: integer, minimum: 1}}
         - {name: basket, in: query, schema: {type: array, items: {type: string}}}
         - {name: maxConsequentLength, in: query, schema: {type: integer, minimum: 1}}
-        - {name: sort, in: query, schema: {enum: [support, confidence, lift, leverage, conviction], default: lift}}
+        - {name: sort, in: query, schema: {enum: [support, confidence, lift, leverage, conviction, adjustedLift, value, basketValue], default: lift}}
+        - {name: values, in: query, schema: {type: boolean, default: false}}
+        - {name: adjustedLift, in: query, schema: {type: boolean, default: false}}
         - {name: exactOnly, in: query, description: Fail with SITE_UNREACHABLE instead of returning intervals, schema: {type: boolean, default: false}}
         - {name: timeoutMs, in: query, description: The time in which the sites must count the subsets, schema: {type: integer, minimum: 1, default: 300000}}
       responses:
@@ -111,6 +117,7 @@ paths:
           description: Rules in descending order of `sort`
           headers:
             X-Result-Status: {description: Whether the rules are intervals, schema: {enum: [exact, approximate]}}
+            X-Unvalued-Basket-Count: {description: Only with values, schema: {type: integer}}
           content:
             application/x-ndjson:
               schema:
@@ -884,6 +891,7 @@ components:
         timeoutMs: {type: integer, minimum: 1, default: 300000}
         allowLag: {enum: [none, slow, unreachable], default: slow}
         exactOnly: {type: boolean, default: false}
+        values: {type: boolean, default: false}
         stopWhenConverged: {type: boolean, default: false}
         heartbeats: {type: boolean, default: false}
     WatchRequest:
@@ -931,7 +939,17 @@ components:
         resultId: {type: string}
         itemsetCount: {type: integer}
         itemsets: {type: array, items: {$ref: "#/components/schemas/Itemset"}}
+        unvaluedBasketCount: {type: integer, format: int64, description: Only in the last answer of a query with values}
+        uncountedSites: {type: array, items: {type: string}, description: The sites that partial values lack}
+    Values:
+      description: Exact decimal sums. The partial ones replace them while a site is unreachable.
+      properties:
+        value: {type: number}
+        basketValue: {type: number}
+        partialValue: {type: number}
+        partialBasketValue: {type: number}
     Itemset:
+      allOf: [{$ref: "#/components/schemas/Values"}]
       description: An exact itemset has count, an approximate one has the bounds and estimate, and a removed one neither.
       type: object
       required: [items]
@@ -943,6 +961,7 @@ components:
         upperBound: {type: integer, format: int64}
         estimate: {type: integer, format: int64}
     Rule:
+      allOf: [{$ref: "#/components/schemas/Values"}]
       type: object
       required: [antecedent, consequent, count, antecedentCount, consequentCount, support, confidence, lift, leverage, conviction, pValue]
       properties:
@@ -956,11 +975,16 @@ components:
         support: {type: number}
         confidence: {type: number}
         lift: {type: number}
+        adjustedLift: {type: number}
+        adjustedLiftEstimate: {type: number, description: Replaces adjustedLift while a site is unreachable}
         leverage: {type: number}
         conviction: {oneOf: [{type: number}, {const: Infinity}, {type: "null"}]}
         pValue: {type: number, description: "Fisher's exact test, one-sided"}
     ApproximateRule:
+      allOf: [{$ref: "#/components/schemas/Values"}]
       type: object
+      properties:
+        adjustedLiftEstimate: {type: number}
       required: [antecedent, consequent, countLowerBound, countUpperBound]
       patternProperties:
         "^(antecedent|consequent)(Names)?$": {type: array, items: {type: string}}
@@ -1167,7 +1191,7 @@ components:
         "^(itemCount|count|expectedCount|lift|pValue)(Lower|Upper)Bound$": {type: number}
     ItemsetSort:
       description: The last five apply only to a comparison, whose default is absoluteChange.
-      enum: [count, rank, length, items, baseCount, change, absoluteChange, ratio, pValue]
+      enum: [count, rank, length, items, value, basketValue, baseCount, change, absoluteChange, ratio, pValue]
     ComparisonRequest:
       description: Needs minSupport or minCount, but not both.
       allOf: [{$ref: "#/components/schemas/Selection"}]
@@ -1364,8 +1388,9 @@ components:
     Receipt:
       type: object
       required: [items]
-      anyOf: [{required: [id]}, {required: [tags]}]
+      anyOf: [{required: [id]}, {required: [tags]}, {required: [values]}]
       properties:
+        values: {type: [array, "null"], items: {type: number}, description: The amount of each item}
         tags: {type: object, maxProperties: 16, additionalProperties: {type: [string, integer, boolean, "null"]}}
         id: {type: [string, integer, array], items: {type: [string, integer]}}
         items: {type: array, items: {type: string}}

@@ -8,6 +8,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 
 - [Absent bounds from the sums](decisions/absent-bounds-from-sums.md)
 - [Acknowledgements during a cold query](decisions/acknowledgement-latency.md)
+- [The adjusted lift](decisions/adjusted-lift.md)
 - [Alpha and the cap headroom](decisions/alpha-and-headroom.md)
 - [Arrow streams without Arrow's vector library](decisions/arrow-streams.md)
 - [Border maintenance at a site](decisions/border-maintenance.md)
@@ -96,6 +97,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Probing both copies of a distant site](decisions/probe-hedging.md)
 - [Counts by group, and trends](decisions/trends.md)
 - [Answering after a coordinator restart while a site is off](decisions/uncertain-sites.md)
+- [Values](decisions/values.md)
 - [One Zstandard frame from shared parts](decisions/zstd-frames.md)
 
 ## Measurements

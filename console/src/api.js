@@ -90,6 +90,7 @@ export function fetchRows(path, options) {
       .split("\n")
       .flatMap((line) => (line ? [JSON.parse(line)] : [])),
     totalCount: Number(response.headers.get("X-Total-Count")),
+    unvaluedBasketCount: Number(response.headers.get("X-Unvalued-Basket-Count")),
   }));
 }
 

@@ -22,6 +22,7 @@ export const RATIO = createNumberStyle({
   maximumSignificantDigits: 3,
 });
 export const DECIMAL = createNumberStyle({ minimumFractionDigits: 1, maximumFractionDigits: 1 });
+export const AMOUNT = createNumberStyle({ minimumFractionDigits: 2, maximumFractionDigits: 2 });
 export const PERCENT = createNumberStyle({ style: "percent", maximumSignificantDigits: 3 });
 export const PERCENTAGE_POINTS = createNumberStyle(
   { style: "percent", maximumSignificantDigits: 3, signDisplay: "exceptZero" },

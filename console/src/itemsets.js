@@ -8,6 +8,7 @@ import {
   readBasketInterval,
   readCountInterval,
 } from "./interval.js";
+import { createMeasureColumns } from "./measures.js";
 
 /** @typedef {{items: string[], names: string[], count?: number}} Itemset */
 
@@ -45,6 +46,7 @@ export const ITEMSETS_VIEW = {
             PERCENT,
           ),
       },
+      ...createMeasureColumns("itemsets"),
       {
         title: "",
         numeric: true,

@@ -26,6 +26,7 @@ export const LABELS = {
   maxPValue: "Max p-value",
   maxAntecedentLength: "Max “if” items",
   maxConsequentLength: "Max “then” items",
+  adjustedLift: "Adjusted lift",
   siteGroup: "Site group",
   sites: "Sites",
   fromDate: "First day",

@@ -2,6 +2,7 @@
 import { fetchRows, sleep } from "./api.js";
 import { waitForSites } from "./catch-up.js";
 import { directory } from "./directory.js";
+import { readMeasures } from "./measures.js";
 import { PAGE_SIZE } from "./pagination.js";
 import { readResultFilters, readSorting } from "./question.js";
 import { getFixedParameters } from "./saved-view.js";
@@ -26,6 +27,7 @@ import { getFixedParameters } from "./saved-view.js";
  * @property {number} totalCount
  * @property {boolean} [hasMore] whether there are uncounted rows beyond `totalCount`
  * @property {any[]} [topRules]
+ * @property {number} [unvaluedBasketCount]
  */
 
 const TOP_RULE_COUNT = 2000;
@@ -33,7 +35,12 @@ const TOP_RULE_COUNT = 2000;
 const MAX_RULE_OFFSET = 5_000_000 - 2 * PAGE_SIZE;
 const RULE_RETRY_DELAY_MS = 3000;
 
-let topRuleCache = { key: "", topRules: /** @type {unknown[]} */ ([]), hasMore: false };
+let topRuleCache = {
+  key: "",
+  topRules: /** @type {unknown[]} */ ([]),
+  hasMore: false,
+  unvaluedBasketCount: 0,
+};
 
 /** Reads which rows the controls select, in which order. @param {View<any>} view @param {Answer} [answer] */
 export function readSelection(view, answer) {
@@ -46,6 +53,7 @@ export function readSelection(view, answer) {
       ...fixed,
       ...readResultFilters(view.name),
       ...view.readParameters?.(),
+      ...readMeasures(view.name),
       ...sorting,
     },
   };
@@ -122,19 +130,27 @@ export async function fetchRulePage(answer, selection, offset, signal) {
     directory.catalog.catalogVersion,
   ]);
   if (topRuleCache.key !== key) {
-    const rules = await fetchRules(0, TOP_RULE_COUNT + 1);
+    const { rows: rules, unvaluedBasketCount = 0 } = await fetchPage(
+      answer,
+      selection,
+      0,
+      signal,
+      TOP_RULE_COUNT + 1,
+    );
     topRuleCache = {
       key,
+      unvaluedBasketCount,
       topRules: rules.slice(0, TOP_RULE_COUNT),
       hasMore: rules.length > TOP_RULE_COUNT,
     };
   }
-  const { topRules, hasMore } = topRuleCache;
+  const { topRules, hasMore, unvaluedBasketCount } = topRuleCache;
   if (offset < TOP_RULE_COUNT || !hasMore) {
     return {
       topRules,
       rows: topRules.slice(offset, offset + PAGE_SIZE),
       totalCount: topRules.length,
+      unvaluedBasketCount,
       hasMore,
     };
   }
@@ -142,7 +158,13 @@ export async function fetchRulePage(answer, selection, offset, signal) {
   const rules = await fetchRules(start, PAGE_SIZE + 1);
   const rows = rules.slice(0, PAGE_SIZE);
   if (rows.length > 0)
-    return { topRules, rows, totalCount: start + rows.length, hasMore: rules.length > PAGE_SIZE };
+    return {
+      topRules,
+      rows,
+      totalCount: start + rows.length,
+      hasMore: rules.length > PAGE_SIZE,
+      unvaluedBasketCount,
+    };
   let [minCount, maxCount] = [TOP_RULE_COUNT + 1, start];
   while (minCount < maxCount) {
     const index = Math.floor((minCount + maxCount) / 2);

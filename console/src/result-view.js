@@ -6,6 +6,8 @@ import { formatCount, formatQuantity } from "./format.js";
 import { readBasketInterval } from "./interval.js";
 import { selectItemset } from "./itemset-sites.js";
 import { ITEMSETS_VIEW } from "./itemsets.js";
+import { describeMeasures } from "./measures.js";
+import { showNotice } from "./notice.js";
 import {
   countPages,
   getPageNumber,
@@ -35,6 +37,7 @@ export function selectView(answer) {
 export function clearResult(message = "") {
   getElement("result-table").textContent = message;
   getElement("filter-note").hidden = true;
+  showNotice("measure-note");
   renderPageControls();
   renderRulePlot([], () => {});
 }
@@ -94,6 +97,8 @@ export async function renderResult(answer, signal) {
   getElement("filter-note").hidden = !(
     "liftLowerBound" in page.rows[0] && Object.values(view.readParameters?.() ?? {}).some(Boolean)
   );
+  const note = describeMeasures(page);
+  showNotice("measure-note", note ? { message: note } : undefined);
   renderPageControls(view.noun, page.totalCount, page.hasMore);
   renderRulePlot(page.topRules ?? [], onSelect);
   return { pageNumber, lacksSubsets: answer.status === "exact" && hasRuleIntervals(page.rows) };

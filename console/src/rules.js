@@ -2,6 +2,7 @@
 import { createItemList } from "./dom.js";
 import { PERCENT, RATIO } from "./format.js";
 import { createMeasureColumn, createPValueColumn } from "./interval.js";
+import { createMeasureColumns } from "./measures.js";
 import { readDecimal, readFraction, readInteger } from "./numbers.js";
 import { readList } from "./question.js";
 
@@ -44,6 +45,7 @@ export const RULES_VIEW = {
       RATIO,
       "Above 1: bought together more often than by chance. Below 1: less often.",
     ),
+    ...createMeasureColumns("rules"),
     createMeasureColumn(
       "Leverage",
       "leverage",

@@ -22,6 +22,9 @@ export function convertToFields(view) {
     const values = [view[name] ?? []].flat().map(String);
     if (values.length > 0) fields[name] = isListField(name) ? formatItems(values) : values[0];
   }
+  // A sort key implies its column.
+  if (/^(basket)?value$/i.test(fields.sort ?? "")) fields.values = "true";
+  if (fields.sort === "adjustedLift") fields.adjustedLift = "true";
   // The API ignores the case of these constants.
   for (const name of ["kind", "order"]) if (fields[name]) fields[name] = fields[name].toLowerCase();
   return fields;

@@ -14,6 +14,7 @@ const CATEGORY_FIELDS = ["includeCategory", "excludeCategory"];
 export const VIEW_FIELDS = [
   ...["view", "sort", "order", "search", "kind", "minLength", "maxLength"],
   ...["minConfidence", "minLift", "maxLift", "maxPValue", "maxConsequentLength"],
+  ...["values", "adjustedLift"],
   ...ITEM_FIELDS.filter((name) => name !== "item"),
   ...CATEGORY_FIELDS,
 ];

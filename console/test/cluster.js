@@ -77,7 +77,7 @@ function getBatchUrl(site, batchId) {
   return `${url}/v1/sites/${site}/batches/${batchId}`;
 }
 
-/** @param {string} site @param {string} date @param {[number, string[] | {items: string[], tags: object}][]} repeatedBaskets */
+/** @param {string} site @param {string} date @param {[number, string[] | {items: string[], tags?: object, values?: number[]}][]} repeatedBaskets */
 export function insertBaskets(site, date, repeatedBaskets, batchId = date) {
   const body = repeatedBaskets
     .map(([count, items]) => `${JSON.stringify(items)}\n`.repeat(count))
@@ -89,7 +89,7 @@ export function insertBaskets(site, date, repeatedBaskets, batchId = date) {
 /**
  * Inserts a batch that expires at the end of the test.
  * @param {import("node:test").TestContext} context @param {string} site @param {string} date
- * @param {[number, string[] | {items: string[], tags: object}][]} repeatedBaskets
+ * @param {[number, string[] | {items: string[], tags?: object, values?: number[]}][]} repeatedBaskets
  */
 export function insertTemporaryBaskets(context, site, date, repeatedBaskets) {
   const batchId = randomUUID();

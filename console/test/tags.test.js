@@ -50,14 +50,14 @@ test("explains a malformed or unknown condition, and an analyst's refusal", asyn
   await waitForText("#answer", "“Weekdays” has 'samstag'");
   await enterText("Weekdays", "");
   await enterText("Tags", "segment=loyl");
-  await waitForText("#answer", "no basket whose tag 'segment' is 'loyl'");
+  await waitForText("#answer", "no date with 5 baskets whose tag 'segment' is 'loyl'");
   await enterText("Tags", "segment=loyal");
   await enterText("Sites", "north");
   await waitForText("#answer", "cannot combine tags with sites");
 });
 
 test("counts an item group as one item", async () => {
-  await openConsole("threshold=20%");
+  await openConsole("threshold=20%", "administrator");
   await enterText("Item groups", "pantry=department:Grocery");
   await waitForText("#answer-facts", "department Grocery as pantry Itemsets 4");
   await enterText("Include items", "pantry");

@@ -1,5 +1,6 @@
 """One answer of a query, and its itemsets and rules as data frames."""
 
+import json
 from collections.abc import Callable, Mapping
 from dataclasses import asdict, dataclass, field
 from typing import Any, Literal, Unpack, cast, overload
@@ -106,7 +107,7 @@ class Answer:
         ``mlxtend.frequent_patterns.association_rules`` expects. An approximate answer has
         ``itemsets``, ``lower_bound``, ``upper_bound`` and ``estimate``. A comparison has
         ``itemsets``, ``base_count``, ``count``, ``base_support``, ``support``, ``change``,
-        ``ratio`` and ``p_value``.
+        ``ratio`` and ``p_value``. Amounts are floats here, and exact decimals in ``to_arrow``.
         """
         frame = self._fetch_frame("itemsets", options)
         if self.is_exact and self.base is None:
@@ -188,6 +189,8 @@ class Answer:
                 if error.code not in ("INVALID_ARGUMENT", "RESULT_TOO_LARGE"):
                     raise
         suffix = "" if row_type == "itemsets" else f"/{row_type}"
+        if fields.get("values") or fields.get("sort") in ("value", "basketValue"):
+            fields["metadata"] = True
         return self._fetch_stream(suffix, fields | {"format": "arrow"})
 
     def _fetch_stream(self, path_suffix: str, fields: dict[str, Any]) -> pyarrow.Table:
@@ -213,6 +216,9 @@ class Answer:
             scope=self.scope,
             catalog_version=self.catalog_version,
         )
+        metadata = json.loads((table.schema.metadata or {}).get(b"bordermine", "{}"))
+        for name in metadata.keys() & {"unvaluedBasketCount", "uncountedSites"}:
+            frame.attrs[to_snake_case(name)] = metadata[name]
         if self.basket_count_bounds:
             frame.attrs["basket_count_bounds"] = asdict(self.basket_count_bounds)
         if self.base:

@@ -81,7 +81,7 @@ class LoadingClient:
         """Insert a frame with one row per item, in any row order. Return a reply for each batch.
 
         A receipt is the rows with equal site, date and ``basket_column``. A stored one is skipped
-        if it is equal, tags included, and is refused otherwise. With ``replace`` it is replaced, or
+        if its items, values and tags are equal, or refused. With ``replace`` it is replaced, or
         voided if its quantities sum to zero. With ``replace_dates``, the frame becomes the whole
         content of its sites on ``date``, or from ``from_date`` to ``to_date``.
         """

@@ -136,7 +136,7 @@ def encode_batches(baskets: Iterable[Basket]) -> Iterator[bytes]:
     encode = json.JSONEncoder(separators=(",", ":")).encode
     lines: list[str] = []
     size = 0
-    for receipt_id, items, _, tags in baskets:
+    for receipt_id, items, _, tags, values in baskets:
         if not items and receipt_id is None:
             continue
         if size >= _BATCH_BYTES:
@@ -146,7 +146,11 @@ def encode_batches(baskets: Iterable[Basket]) -> Iterator[bytes]:
         fields["items"] = items
         if tags:
             fields["tags"] = tags
-        lines.append(encode(fields if len(fields) > 1 else items) + "\n")
+        line = encode(fields if len(fields) > 1 or values else items)
+        if values:
+            # The encoder would convert a Decimal to a float.
+            line = f'{line[:-1]},"values":[{",".join(f"{value:f}" for value in values)}]}}'
+        lines.append(line + "\n")
         size += len(lines[-1])
     if lines:
         yield "".join(lines).encode()

@@ -7,6 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from decimal import Decimal
 from itertools import compress
 from typing import Any, Literal, NamedTuple, TypedDict
 
@@ -28,6 +29,7 @@ from bordermine.dates import DayRule, read_business_dates, read_dates
 from bordermine.errors import create_input_error
 from bordermine.ids import BasketColumns, check_distinct_ids, map_id_columns, read_ids
 from bordermine.tags import HOUR_TAG, TagColumns, Tags, check_agreement, map_tag_columns, read_tags
+from bordermine.values import sum_values
 
 _NO_COLUMN = "none"
 # The names under which `ingest` gives a column its role.
@@ -62,6 +64,7 @@ class ReceiptOptions(TypedDict, total=False):
     time_column: str | None
     tag_column: TagColumns | None
     quantity_column: str | None
+    value_column: str | None
     sales_sign: Literal["positive", "negative"] | None
     ignore_columns: Sequence[str]
     where: Mapping[str, Any]
@@ -78,6 +81,7 @@ class Basket(NamedTuple):
     items: list[str]
     has_returns: bool = False
     tags: Tags | None = None
+    values: Sequence[Decimal] = ()
 
 
 @dataclass(frozen=True)
@@ -132,9 +136,11 @@ def read_receipts(
     if options.get("item_separator") is None and not _has_lists(get_column(frame, item_column)):
         _check_not_joined(set().union(*receipts), 1 < len(receipts) == len(frame))
     sign = _get_sales_sign(receipts, options.get("sales_sign"))
-    keys = zip(zip(sites, dates, strict=True), ids, strict=True)
+    keys = list(zip(zip(sites, dates, strict=True), ids, strict=True))
     tags = _group_tags(frame, keys, rows, times, options)
-    partitions = {key: _create_baskets(key, sums[key], sign, tags[key]) for key in sums}
+    value_column = options.get("value_column")
+    values = {} if value_column is None else sum_values(frame, value_column, keys, rows)
+    partitions = {key: _create_baskets(key, sums[key], sign, tags[key], values) for key in sums}
     return Table(
         {key: baskets for key, baskets in partitions.items() if baskets}, fields, day_rules
     )
@@ -385,6 +391,7 @@ def _create_baskets(
     sums: Mapping[str, Mapping[str, int]],
     sales_sign: int,
     tags: Mapping[str, Tags],
+    values: Mapping[tuple[Partition, str], Mapping[str, Decimal]],
 ) -> list[Basket]:
     check_distinct_ids(sums)
     baskets = []
@@ -393,7 +400,10 @@ def _create_baskets(
         has_returns = len(items) < len(totals) and min(t * sales_sign for t in totals.values()) < 0
         # Returns alone are a part of a receipt, which a void would remove as a whole.
         if items or not has_returns:
-            baskets.append(Basket(text, items, has_returns, tags.get(text) if items else None))
+            amounts = values.get((partition, text))
+            basket_values = [amounts[item] for item in items] if amounts else ()
+            basket_tags = tags.get(text) if items else None
+            baskets.append(Basket(text, items, has_returns, basket_tags, basket_values))
     if skipped_count := len(sums) - len(baskets):
         _logger.warning("site %s, %s: %d returns skipped", *partition, skipped_count)
     return baskets

@@ -102,8 +102,19 @@ class PageOptions(Filters, total=False):
 
 
 class ResultOptions(PageOptions, total=False):
+    #: Adds the columns ``value`` and ``basket_value``.
+    values: bool
     sort: Literal[
-        "count", "length", "items", "base_count", "change", "absolute_change", "ratio", "p_value"
+        "count",
+        "length",
+        "items",
+        "value",
+        "basket_value",
+        "base_count",
+        "change",
+        "absolute_change",
+        "ratio",
+        "p_value",
     ]
 
 
@@ -125,7 +136,18 @@ class RuleOptions(PageOptions, total=False):
     basket: Iterable[Item]
     max_antecedent_length: int
     max_consequent_length: int
-    sort: Literal["support", "confidence", "lift", "leverage", "conviction"]
+    values: bool
+    adjusted_lift: bool
+    sort: Literal[
+        "support",
+        "confidence",
+        "lift",
+        "leverage",
+        "conviction",
+        "adjusted_lift",
+        "value",
+        "basket_value",
+    ]
 
 
 _LIST_OPTIONS = frozenset(
@@ -152,7 +174,8 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
         field = _to_camel_case(name)
         if value is None:
             continue
-        if name in _LIST_OPTIONS:
+        # An item group has a list of values, and a download the switch.
+        if name in _LIST_OPTIONS and not (name == "values" and isinstance(value, bool)):
             fields[field] = _format_list(name, value)
         elif name == "tags" and isinstance(value, Mapping):
             fields[field] = {tag: _format_list(tag, values) for tag, values in value.items()}

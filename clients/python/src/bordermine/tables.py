@@ -145,6 +145,9 @@ def _is_list(column_type: Any) -> bool:
 
 def convert_column(column: Any) -> Any:
     """Convert a list column to frozensets that share one string object per item."""
+    if pyarrow.types.is_decimal(column.type):
+        # The direct cast does not round to the nearest float.
+        return column.cast(pyarrow.string()).cast(pyarrow.float64()).to_pandas()
     if not _is_list(column.type):
         return column.to_pandas()
     lists = column.combine_chunks()

@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.io.Writer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 
 /** Reads an NDJSON response line by line, without waiting for the line after the current one. */
@@ -30,7 +31,11 @@ public final class JsonLineReader {
     } while (text.isBlank());
     JsonNode line;
     try {
-      line = Json.MAPPER.readTree(text);
+      // A double would round an amount.
+      line =
+          text.contains("\"unvaluedBasketCount\"")
+              ? Json.MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(text)
+              : Json.MAPPER.readTree(text);
     } catch (JacksonException e) {
       throw new IOException("the response has an incomplete JSON line", e);
     }

@@ -1,9 +1,11 @@
 package io.bordermine.client;
 
 import io.bordermine.core.CountInterval;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -15,6 +17,7 @@ import tools.jackson.databind.JsonNode;
  *     category that it counts as
  * @param untaggedBasketCount the baskets on the sites and dates in scope that lack one of its tags
  * @param untaggedBasketCountBounds contain that number, if the tags of a site are unknown
+ * @param unvaluedBasketCount in a query with {@code values}, the baskets that have no amounts
  * @param sitesWithoutBaskets in a scope with dates and without tags, the sites that have no basket
  *     in it
  */
@@ -36,7 +39,8 @@ public record QueryAnswer(
     Map<String, String> mixedValues,
     long untaggedBasketCount,
     CountInterval untaggedBasketCountBounds,
-    List<String> sitesWithoutBaskets) {
+    List<String> sitesWithoutBaskets,
+    long unvaluedBasketCount) {
   public QueryAnswer {
     basketCountBounds =
         Objects.requireNonNullElse(basketCountBounds, CountInterval.ofCount(basketCount));
@@ -80,7 +84,8 @@ public record QueryAnswer(
         Map.of(),
         0,
         CountInterval.ofCount(0),
-        List.of());
+        List.of(),
+        0);
   }
 
   public static QueryAnswer parseJson(JsonNode line) {
@@ -91,7 +96,21 @@ public record QueryAnswer(
     return status.equals("exact");
   }
 
-  /** An exact answer sets {@code count}; an approximate answer sets the other three numbers. */
+  /**
+   * An exact answer sets {@code count}; an approximate answer sets the other three numbers. The
+   * amounts are null unless the query asks for them and every site has summed them.
+   */
   public record Itemset(
-      List<String> items, long count, long lowerBound, long upperBound, long estimate) {}
+      List<String> items,
+      long count,
+      long lowerBound,
+      long upperBound,
+      long estimate,
+      @Nullable BigDecimal value,
+      @Nullable BigDecimal basketValue) {
+    public Itemset(
+        List<String> items, long count, long lowerBound, long upperBound, long estimate) {
+      this(items, count, lowerBound, upperBound, estimate, null, null);
+    }
+  }
 }

@@ -212,6 +212,17 @@ public interface QueryEngine {
   }
 
   /**
+   * What the sites compute for a {@link CountRequest}. Only counts have bounds at a lagging site.
+   */
+  enum Measure {
+    COUNTS,
+    /** The terms of {@link io.bordermine.core.analysis.ItemsetValues}, under an empty key. */
+    AMOUNTS,
+    /** The {@link io.bordermine.core.analysis.SizeProfiles} of single items. */
+    SIZES
+  }
+
+  /**
    * A request for the counts of {@code itemsets}.
    *
    * @param cut null for a fresh one
@@ -224,7 +235,8 @@ public interface QueryEngine {
       Scope scope,
       @Nullable AnsweredCut cut,
       boolean awaitsSlowSites,
-      @Nullable Grouping grouping) {
+      @Nullable Grouping grouping,
+      Measure measure) {
     public CountRequest(
         List<List<String>> itemsets,
         AllowLag allowLag,
@@ -232,7 +244,7 @@ public interface QueryEngine {
         Scope scope,
         @Nullable AnsweredCut cut,
         boolean awaitsSlowSites) {
-      this(itemsets, allowLag, timeout, scope, cut, awaitsSlowSites, null);
+      this(itemsets, allowLag, timeout, scope, cut, awaitsSlowSites, null, Measure.COUNTS);
     }
 
     public CountRequest(
@@ -290,6 +302,7 @@ public interface QueryEngine {
    * The counts at each site of {@code cut}.
    *
    * @param groups the exact sums over the sites that do not lag, in the order of their keys
+   * @param measures those sums by key, in place of all counts, for another {@link Measure}
    */
   record ItemsetCounts(
       Cut cut,
@@ -297,14 +310,15 @@ public interface QueryEngine {
       Map<String, SiteCounts> countsBySite,
       List<String> laggingSites,
       List<String> unreachableSites,
-      List<CountGroup> groups) {
+      List<CountGroup> groups,
+      Map<String, long[]> measures) {
     public ItemsetCounts(
         Cut cut,
         Membership membership,
         Map<String, SiteCounts> countsBySite,
         List<String> laggingSites,
         List<String> unreachableSites) {
-      this(cut, membership, countsBySite, laggingSites, unreachableSites, List.of());
+      this(cut, membership, countsBySite, laggingSites, unreachableSites, List.of(), Map.of());
     }
   }
 }

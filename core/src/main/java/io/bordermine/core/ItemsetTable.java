@@ -3,6 +3,7 @@ package io.bordermine.core;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,10 @@ public record ItemsetTable(
     return Arrays.stream(items, offsets[row], offsets[row + 1])
         .mapToObj(item -> itemNames[item])
         .toList();
+  }
+
+  public List<List<String>> listItemsets() {
+    return IntStream.range(0, getRowCount()).mapToObj(this::getItems).toList();
   }
 
   private static int compareCodePoints(String first, String second) {

@@ -1,7 +1,9 @@
 package io.bordermine.counting;
 
+import io.bordermine.core.Amounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parsed baskets with their own dictionary. The arrays are shared and must not be modified.
@@ -10,10 +12,17 @@ import java.util.Arrays;
  * @param offsets basket {@code b} has the codes from {@code items[offsets[b]]} to before {@code
  *     items[offsets[b + 1]]}
  * @param items codes in any order; a basket has at least one code and repeats none
+ * @param amounts the {@link Amounts amount} of each element of {@code items}; null if no basket has
+ *     any
  */
-public record BasketBatch(PackedNames packedNames, int[] offsets, int[] items, BasketTags tags) {
+public record BasketBatch(
+    PackedNames packedNames,
+    int[] offsets,
+    int[] items,
+    BasketTags tags,
+    long @Nullable [] amounts) {
   public BasketBatch(PackedNames packedNames, int[] offsets, int[] items) {
-    this(packedNames, offsets, items, BasketTags.NONE);
+    this(packedNames, offsets, items, BasketTags.NONE, null);
   }
 
   public BasketBatch(String[] itemNames, int[] offsets, int[] items) {
@@ -30,7 +39,11 @@ public record BasketBatch(PackedNames packedNames, int[] offsets, int[] items, B
   }
 
   public BasketBatch withTags(BasketTags newTags) {
-    return new BasketBatch(packedNames, offsets, items, newTags);
+    return new BasketBatch(packedNames, offsets, items, newTags, amounts);
+  }
+
+  public boolean hasAmounts(int basket) {
+    return amounts != null && amounts[offsets[basket]] != Amounts.NONE;
   }
 
   /** Returns the baskets with {@code indexes}, and only their names. */
@@ -55,6 +68,12 @@ public record BasketBatch(PackedNames packedNames, int[] offsets, int[] items, B
         packedNames.selectNames(usedCodes.toIntArray()),
         newOffsets,
         newItems.toIntArray(),
-        tags.selectBaskets(indexes));
+        tags.selectBaskets(indexes),
+        amounts == null
+            ? null
+            : Arrays.stream(indexes)
+                .mapToObj(basket -> Arrays.stream(amounts, offsets[basket], offsets[basket + 1]))
+                .flatMapToLong(basket -> basket)
+                .toArray());
   }
 }

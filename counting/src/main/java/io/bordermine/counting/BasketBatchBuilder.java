@@ -22,6 +22,7 @@ public final class BasketBatchBuilder {
   private final ByteStringIndex codes;
   private @Nullable NumberCache numberCache;
   private int numberCount;
+  private @Nullable AmountsBuilder amounts;
   private byte[] nameBytes;
   private int[] nameOffsets;
   private int nameCount;
@@ -63,11 +64,18 @@ public final class BasketBatchBuilder {
    * @throws BordermineException if the name has an unpaired surrogate
    */
   public void addItem(String name) {
-    byte[] bytes = name.getBytes(UTF_8);
-    if (!new String(bytes, UTF_8).equals(name)) {
-      throw createEncodingError();
-    }
+    byte[] bytes = encodeName(name);
     addItem(bytes, 0, bytes.length);
+  }
+
+  /** Also adds {@code amount} to the item's. Either all items of a basket have one, or none. */
+  public void addItem(String name, long amount) {
+    byte[] bytes = encodeName(name);
+    int code = encodeItem(bytes, 0, bytes.length);
+    int previousCount = itemCount;
+    addCode(code);
+    amounts = amounts == null ? new AmountsBuilder() : amounts;
+    amounts.addAmount(basketCount, code, itemCount > previousCount, itemCount, amount);
   }
 
   /**
@@ -125,7 +133,10 @@ public final class BasketBatchBuilder {
                 Arrays.copyOf(nameBytes, nameOffsets[nameCount]),
                 Arrays.copyOf(nameOffsets, nameCount + 1)),
             Arrays.copyOf(offsets, basketCount + 1),
-            Arrays.copyOf(items, itemCount));
+            Arrays.copyOf(items, itemCount),
+            BasketTags.NONE,
+            amounts == null ? null : amounts.buildAmounts(itemCount));
+    amounts = null;
     Arrays.fill(lastBaskets, 0, nameCount, 0);
     if (nameOffsets[nameCount] > maxKeptBytes) {
       nameCount = 0;
@@ -253,6 +264,14 @@ public final class BasketBatchBuilder {
     }
     codes.addKey(bytes, offset, length);
     return completeName(start, length);
+  }
+
+  private static byte[] encodeName(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    if (!new String(bytes, UTF_8).equals(name)) {
+      throw createEncodingError();
+    }
+    return bytes;
   }
 
   private static BordermineException createEncodingError() {

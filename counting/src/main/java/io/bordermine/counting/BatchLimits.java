@@ -17,7 +17,7 @@ public record BatchLimits(int maxItemBytes, int maxBasketItems, int maxDistinctI
     checkLimit("the number of distinct items in a batch", distinctItemCount, maxDistinctItems);
   }
 
-  void checkBasket(int itemCount) {
+  public void checkBasket(int itemCount) {
     checkLimit("the number of items in a basket", itemCount, maxBasketItems);
   }
 

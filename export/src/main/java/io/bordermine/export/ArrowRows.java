@@ -35,6 +35,7 @@ final class ArrowRows {
   private static ColumnType getType(Column column) {
     return switch (column) {
       case Column.Texts _ -> ColumnType.STRING;
+      case Column.Decimals _ -> ColumnType.AMOUNT;
       case Column.Counts _ -> ColumnType.INT64;
       case Column.Ratios _ -> ColumnType.DOUBLE;
       case Column.ItemLists _ -> ColumnType.STRING_LIST;
@@ -50,6 +51,9 @@ final class ArrowRows {
           case Column.Texts texts ->
               batch.addStrings(
                   Arrays.copyOfRange(ENCODED_LABELS.getValue(texts.values()), start, end));
+          case Column.Decimals decimals ->
+              batch.addDecimals(
+                  IntStream.range(start, end).mapToObj(decimals::encodeValue).toList());
           case Column.Counts counts ->
               batch.addLongs(Arrays.copyOfRange(counts.values(), start, end));
           case Column.Ratios ratios ->

@@ -1,5 +1,6 @@
 package io.bordermine.export;
 
+import io.bordermine.core.Amounts;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -60,6 +61,11 @@ final class ParquetRows extends WriteSupport<Integer> {
           Types.required(PrimitiveTypeName.BINARY)
               .as(LogicalTypeAnnotation.stringType())
               .named(column.name());
+      case Column.Decimals _ ->
+          Types.required(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY)
+              .length(Column.Decimals.BYTE_COUNT)
+              .as(LogicalTypeAnnotation.decimalType(Amounts.SCALE, Column.Decimals.PRECISION))
+              .named(column.name());
       case Column.Counts _ -> Types.required(PrimitiveTypeName.INT64).named(column.name());
       case Column.Ratios _ -> Types.required(PrimitiveTypeName.DOUBLE).named(column.name());
       case Column.ItemLists _ ->
@@ -94,6 +100,8 @@ final class ParquetRows extends WriteSupport<Integer> {
   private static IntConsumer createCellWriter(Column column, RecordConsumer consumer) {
     return switch (column) {
       case Column.Texts texts -> row -> consumer.addBinary(Binary.fromString(texts.values()[row]));
+      case Column.Decimals decimals ->
+          row -> consumer.addBinary(Binary.fromConstantByteArray(decimals.encodeValue(row)));
       case Column.Counts counts -> row -> consumer.addLong(counts.values()[row]);
       case Column.Ratios ratios -> row -> consumer.addDouble(ratios.values().applyAsDouble(row));
       case Column.ItemLists lists -> {

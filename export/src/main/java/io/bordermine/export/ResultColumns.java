@@ -3,11 +3,14 @@ package io.bordermine.export;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetComparison;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.MeasuredRules;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.core.analysis.Trend;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -65,6 +68,36 @@ public final class ResultColumns {
     result.addRatios(
         "pValue", rules::computeLowestPValue, rules::computeHighestPValue, rules.isExact());
     return result;
+  }
+
+  /** The name of a column that is no exact value says so. */
+  public static ResultColumns ofRules(MeasuredRules rules, @Nullable ItemCatalog catalog) {
+    ResultColumns result = ofRules(rules.rules(), catalog);
+    double[] adjustedLifts = rules.adjustedLifts();
+    if (adjustedLifts != null) {
+      result.addColumn(
+          new Column.Ratios(
+              rules.isExact() ? "adjustedLift" : "adjustedLiftEstimate",
+              row -> adjustedLifts[row]));
+    }
+    return rules.values() == null
+        ? result
+        : result.addValues(rules.rules().listItemsets(), rules.values());
+  }
+
+  /** Adds the values of each row's element of {@code itemsets}, and returns this. */
+  public ResultColumns addValues(List<List<String>> itemsets, ItemsetValues values) {
+    boolean complete = values.uncountedSites().isEmpty();
+    List<ItemsetValues.Sums> sums = itemsets.stream().map(values::getSums).toList();
+    addColumn(
+        new Column.Decimals(
+            complete ? "value" : "partialValue",
+            sums.stream().map(ItemsetValues.Sums::value).toArray(BigDecimal[]::new)));
+    addColumn(
+        new Column.Decimals(
+            complete ? "basketValue" : "partialBasketValue",
+            sums.stream().map(ItemsetValues.Sums::basketValue).toArray(BigDecimal[]::new)));
+    return this;
   }
 
   public static ResultColumns ofComparison(

@@ -85,6 +85,8 @@ public final class RowEncoder {
             (excel ? EXCEL_ITEMS : csv ? CSV_ITEMS : JSON_ITEMS).getValue(lists.labels());
       } else if (columns[index] instanceof Column.Ratios ratios) {
         cellCaches[index] = new CellCache(ratios, _ -> "", this::formatRatio);
+      } else if (columns[index] instanceof Column.Decimals decimals) {
+        cellCaches[index] = new CellCache(decimals, decimals::formatValue, this::formatRatio);
       } else if (columns[index] instanceof Column.Texts texts) {
         cellCaches[index] =
             new CellCache(texts, row -> formatText(texts.values()[row], format), this::formatRatio);

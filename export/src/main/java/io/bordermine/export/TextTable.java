@@ -110,6 +110,14 @@ final class TextTable {
     return switch (column) {
       case Column.Texts texts ->
           row -> texts.values()[row].isEmpty() ? "(none)" : escapeUnprintable(texts.values()[row]);
+      case Column.Decimals decimals -> {
+        // One scale aligns the decimal points.
+        int scale =
+            Arrays.stream(decimals.values())
+                .mapToInt(value -> value.stripTrailingZeros().scale())
+                .reduce(0, Math::max);
+        yield row -> decimals.values()[row].setScale(scale == 1 ? 2 : scale).toPlainString();
+      }
       case Column.Counts counts -> row -> Long.toString(counts.values()[row]);
       case Column.Ratios ratios -> row -> formatRatio(ratios.values().applyAsDouble(row));
       case Column.ItemLists lists -> {

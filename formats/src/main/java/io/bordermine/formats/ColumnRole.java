@@ -20,6 +20,8 @@ public enum ColumnRole {
   FILL("(?!)"),
   /** A column whose value belongs to the whole basket. It may have another role too. */
   TAG("(?!)"),
+  /** The amount of a line. It may be the quantity too. */
+  VALUE("(?!)"),
   IGNORE("(?!)");
 
   private final Pattern usualNames;

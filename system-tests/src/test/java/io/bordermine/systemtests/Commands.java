@@ -34,6 +34,18 @@ public final class Commands {
     }
   }
 
+  /**
+   * Splits {@code arguments} at {@code |}, and connects every command but {@code mine} to a
+   * deployment.
+   */
+  static Result runWithAdministratorToken(Path deploymentDirectory, String arguments)
+      throws IOException, InterruptedException {
+    String connection =
+        "|--cluster=%s|--token-file=%<s/tokens/administrator.token".formatted(deploymentDirectory);
+    return runBordermine(
+        (Object[]) (arguments + (arguments.startsWith("mine") ? "" : connection)).split("\\|", -1));
+  }
+
   /** Runs the command line of the classes under test. */
   public static Result runBordermine(Object... arguments) throws IOException, InterruptedException {
     List<String> command = LocalCluster.createJavaCommand("-XX:+UseSerialGC");

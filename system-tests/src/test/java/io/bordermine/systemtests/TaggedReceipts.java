@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -46,12 +47,25 @@ final class TaggedReceipts {
   }
 
   Path writeCsv(Path file) throws IOException {
-    StringBuilder text = new StringBuilder("Store,Receipt,Sold,Segment,Item\n");
+    return writeCsv(file, "", (_, _) -> "");
+  }
+
+  /** Appends further columns, each after its comma. */
+  Path writeCsv(Path file, String moreHeader, BiFunction<Sale, String, String> moreCells)
+      throws IOException {
+    StringBuilder text = new StringBuilder("Store,Receipt,Sold,Segment,Item" + moreHeader + "\n");
     for (Sale sale : sales) {
       sale.items.forEach(item ->
           text.append(
-              "%s,%d,%s %02d:30,\"%s\",%s\n"
-                  .formatted(sale.site, sale.id, sale.date, sale.hour, sale.segment, item)));
+              "%s,%d,%s %02d:30,\"%s\",%s%s\n"
+                  .formatted(
+                      sale.site,
+                      sale.id,
+                      sale.date,
+                      sale.hour,
+                      sale.segment,
+                      item,
+                      moreCells.apply(sale, item))));
     }
     return Files.writeString(file, text);
   }

@@ -86,10 +86,7 @@ final class TagsTest {
   }
 
   private Commands.Result runCommand(String arguments) throws Exception {
-    String connection =
-        "|--cluster=%s|--token-file=%<s/tokens/administrator.token".formatted(directory);
-    return Commands.runBordermine(
-        (Object[]) (arguments + (arguments.startsWith("mine") ? "" : connection)).split("\\|", -1));
+    return Commands.runWithAdministratorToken(directory, arguments);
   }
 
   private static Map<String, Object> parseFields(String json) {
@@ -181,7 +178,7 @@ final class TagsTest {
             .assertSuccess()
             .contains("0 baskets inserted, 8000 already present"));
     runCommand("ingest|" + file + "|--time-column=Sold|--ignore-column=Segment")
-        .assertFailure(2, "other items or tags");
+        .assertFailure(2, "other items, values or tags");
 
     String options =
         "|--min-count=20|--format=csv|--weekdays=sat,sun|--hours=7-8|--tag=segment=new,staff\\, retired";

@@ -1,5 +1,6 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.MeasureOptions;
 import io.bordermine.cli.options.MixedValues;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.OutputOptions.ResultWriter;
@@ -13,7 +14,9 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.FrequentItemsets;
+import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
 import java.io.IOException;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -269,6 +273,26 @@ final class ResultExport {
     return answer.path("resultId").asString();
   }
 
+  private static boolean hasValues(Map<String, Object> parameters) {
+    // A saved view has JSON nodes.
+    UnaryOperator<String> getText = name -> String.valueOf(parameters.get(name)).replace("\"", "");
+    return new ExtraMeasures(
+            Boolean.parseBoolean(getText.apply("values")),
+            false,
+            ExtraMeasures.Key.findKey(getText.apply("sort")),
+            SortOrder.DESC)
+        .values();
+  }
+
+  /** The coordinator has kept that number from the download. */
+  private static void printUnvalued(BordermineClient client, String resultId) {
+    JsonNode line =
+        client.callCoordinator(
+            ApiRequest.createPost(
+                "/v1/results/" + resultId, Map.of("values", true, "metadata", true, "limit", 0)));
+    MeasureOptions.printUnvalued(line.at("/metadata/unvaluedBasketCount").asLong());
+  }
+
   private static boolean hasItem(BordermineClient client, String resultId, String item) {
     Map<String, Object> parameters =
         Map.of("include", List.of(item), "limit", 1, "format", "ndjson", "metadata", false);
@@ -288,6 +312,9 @@ final class ResultExport {
       Map<String, Object> parameters,
       boolean queryFailed) {
     ResultWriter rows = downloadResult(client, resultId, type, parameters);
+    if (hasValues(parameters)) {
+      printUnvalued(client, resultId);
+    }
     if (saveName == null) {
       return rows;
     }
@@ -319,7 +346,8 @@ final class ResultExport {
     Map<String, Object> allParameters = new HashMap<>(parameters);
     allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
     allParameters.put("metadata", output.hasMetadata());
-    if (type == RowType.RULES) {
+    boolean asksSites = type == RowType.RULES || hasValues(parameters);
+    if (asksSites) {
       allParameters.putAll(timeout.toFields());
     }
     if (limit != null) {
@@ -341,7 +369,9 @@ final class ResultExport {
       Map<String, Object> ranked = new HashMap<>(allParameters);
       ranked.put("sort", "rank");
       try {
-        return downloadFile(client, path, ranked);
+        return asksSites && reportedExact
+            ? downloadExactRows(client, path, ranked)
+            : downloadFile(client, path, ranked);
       } catch (BordermineException e) {
         // Sorting needs the whole result in the coordinator's heap, and the stored order does not.
         if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
@@ -349,8 +379,8 @@ final class ResultExport {
         }
       }
     }
-    if (type == RowType.RULES && reportedExact) {
-      return downloadExactRules(client, path, allParameters);
+    if (asksSites && reportedExact) {
+      return downloadExactRows(client, path, allParameters);
     }
     return downloadFile(client, path, allParameters);
   }
@@ -386,8 +416,8 @@ final class ResultExport {
         });
   }
 
-  /** The rules of an exact result are intervals if a site cannot count their subsets. */
-  private ResultWriter downloadExactRules(
+  /** The rows of an exact result are not exact if a site cannot count their subsets or measures. */
+  private ResultWriter downloadExactRows(
       BordermineClient client, String path, Map<String, Object> parameters) {
     Map<String, Object> exactParameters = new HashMap<>(parameters);
     exactParameters.put("exactOnly", true);
@@ -398,7 +428,9 @@ final class ResultExport {
         throw e;
       }
       System.err.println(
-          "approximate: the rules are intervals, because a site has not counted their subsets");
+          e.getSites().isEmpty()
+              ? "approximate: the rules are intervals, because a site has not counted their subsets"
+              : "approximate: the measures lack " + String.join(" ", e.getSites()));
       reportedExact = false;
       if (!stopWhenConverged && !allowLag.equalsIgnoreCase("unreachable")) {
         throw e;

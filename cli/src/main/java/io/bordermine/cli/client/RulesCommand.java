@@ -1,6 +1,8 @@
 package io.bordermine.cli.client;
 
+import io.bordermine.cli.options.MeasureOptions;
 import io.bordermine.cli.options.RuleOptions;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -13,6 +15,7 @@ public sealed class RulesCommand implements Runnable permits RecommendCommand {
   @Mixin private SelectionOptions selection;
 
   @Mixin RuleOptions rules;
+  @Mixin private MeasureOptions measures;
   @Mixin private ResultExport export;
 
   @Override
@@ -22,10 +25,12 @@ public sealed class RulesCommand implements Runnable permits RecommendCommand {
     if (export.allowsNarrowerSearch()) {
       selection.requireItems(rules.listRequiredItems());
     }
+    Map<String, Object> parameters = rules.toFields();
+    parameters.putAll(measures.toFields());
     export.exportResult(
         ResultExport.RowType.RULES,
         selection.toSearchFields(!export.readsSavedResult()),
         selection,
-        rules.toFields());
+        parameters);
   }
 }

@@ -1,7 +1,9 @@
 package io.bordermine.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.bordermine.core.Amounts;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
@@ -36,6 +38,7 @@ final class InputSpool implements Closeable {
   private static final byte[] ITEMS_FIELD = ",\"items\":".getBytes(UTF_8);
   private static final byte[] FIRST_ITEMS_FIELD = "{\"items\":".getBytes(UTF_8);
   private static final byte[] TAGS_FIELD = "],\"tags\":".getBytes(UTF_8);
+  private static final byte[] VALUES_FIELD = "],\"values\":".getBytes(UTF_8);
   private static final byte[] TAGS_END = "}}\n".getBytes(UTF_8);
   private static final byte[] ARRAY_END = "]\n".getBytes(UTF_8);
   private static final byte[] OBJECT_END = "]}\n".getBytes(UTF_8);
@@ -82,7 +85,10 @@ final class InputSpool implements Closeable {
     BasketHashes hashes = BasketHashes.of(new BatchContent(batch, chunk.basketIds()));
     PackedNames ids = writesIds && chunk.basketIds() != null ? escapeIds(chunk.basketIds()) : null;
     List<byte[][]> tagFields = batch.tags().columns().stream().map(this::encodeTagFields).toList();
-    if (ids != null || !tagFields.isEmpty() || !isPlainText(batch.packedNames())) {
+    if (ids != null
+        || !tagFields.isEmpty()
+        || batch.amounts() != null
+        || !isPlainText(batch.packedNames())) {
       firstJsonBasket = Math.min(firstJsonBasket, basketCount);
     }
     boolean json = basketCount >= firstJsonBasket;
@@ -171,15 +177,24 @@ final class InputSpool implements Closeable {
     }
     if (ids != null) {
       appendId(ids, basket);
-    } else if (hasTags) {
+    } else if (hasTags || batch.hasAmounts(basket)) {
       appendBytes(FIRST_ITEMS_FIELD);
     }
     int start = batch.offsets()[basket];
     for (int index = start; index < batch.offsets()[basket + 1]; index++) {
       appendString(index == start ? '[' : ',', names, batch.items()[index]);
     }
+    if (batch.hasAmounts(basket)) {
+      appendBytes(VALUES_FIELD);
+      for (int index = start; index < batch.offsets()[basket + 1]; index++) {
+        appendBytes(
+            ((index == start ? "[" : ",")
+                    + Amounts.formatAmount(requireNonNull(batch.amounts())[index]))
+                .getBytes(UTF_8));
+      }
+    }
     if (!hasTags) {
-      appendBytes(ids == null ? ARRAY_END : OBJECT_END);
+      appendBytes(ids == null && !batch.hasAmounts(basket) ? ARRAY_END : OBJECT_END);
       return;
     }
     appendBytes(TAGS_FIELD);

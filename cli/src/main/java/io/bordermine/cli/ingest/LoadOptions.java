@@ -35,7 +35,7 @@ final class LoadOptions {
   @Option(
       names = "--replace",
       description =
-          "Replace loaded receipts that have other items or tags, and void those that have none.")
+          "Replace loaded receipts that have other items, values or tags, and void those that have none.")
   boolean replace;
 
   @Option(

@@ -27,7 +27,7 @@ final class RepeatedReceipts {
       } else if (input.getCell(SpooledInput.ITEM_HASH, first)
           != input.getCell(SpooledInput.ITEM_HASH, basket)) {
         throw Validation.createError(
-            ("%s: the input has one receipt twice, with other items or tags: %.200s and %.200s. Ids that"
+            ("%s: the input has one receipt twice, with other items, values or tags: %.200s and %.200s. Ids that"
                     + " differ only in padding are equal. Pass --one-table if its lines are divided"
                     + " among the files, or add the column that separates them to --basket-column")
                 .formatted(

@@ -1,5 +1,6 @@
 package io.bordermine.cli.mine;
 
+import io.bordermine.cli.options.MeasureOptions;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -9,6 +10,9 @@ import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.MeasureSource;
+import io.bordermine.core.analysis.SizeProfiles;
 import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
@@ -19,6 +23,8 @@ import io.bordermine.counting.ItemsetMiner;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
+import io.bordermine.counting.SizeCounter;
+import io.bordermine.counting.ValueCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -26,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Holds baskets in memory and selects their frequent itemsets. */
-final class LocalMiner {
+final class LocalMiner implements MeasureSource {
   private static final int MIN_WARM_UP_PARALLELISM = 4;
   private static final int WARM_UP_RUN_COUNT = 6;
   private static final int WARM_UP_BASKET_COUNT = 5_000;
@@ -35,6 +41,10 @@ final class LocalMiner {
 
   private final ItemDictionary dictionary = new ItemDictionary();
   private final List<CompletableFuture<Segment>> encodings = new ArrayList<>();
+
+  /** The batches themselves, if their amounts are needed. */
+  private final List<BasketBatch> retainedBatches = new ArrayList<>();
+
   private final int maxItemsets;
   private final ScopeFilter scopeFilter;
   private final ItemCatalog catalog;
@@ -58,6 +68,29 @@ final class LocalMiner {
       CompletableFuture<Segment> firstEncoding = encodings.getFirst();
       context.executor().execute(() -> warmUpKernel(firstEncoding.join()));
     }
+  }
+
+  /** Keeps {@code batch} for {@link #sumValues}. */
+  void retainBatch(BasketBatch batch) {
+    retainedBatches.add(batch);
+  }
+
+  @Override
+  public ItemsetValues sumValues(List<List<String>> itemsets) {
+    ItemsetValues values =
+        ItemsetValues.ofTerms(
+            itemsets,
+            new ValueCounter(itemsets, scopeFilter.getScope())
+                .sumValues(retainedBatches.size(), retainedBatches::get, context));
+    MeasureOptions.printUnvalued(values.unvaluedBasketCount());
+    return values;
+  }
+
+  @Override
+  public SizeProfiles countSizes(List<String> items) {
+    return new SizeProfiles(
+        readScope(segments -> SizeCounter.countSizes(segments, dictionary, items, context)),
+        List.of());
   }
 
   boolean hasItem(String item) {

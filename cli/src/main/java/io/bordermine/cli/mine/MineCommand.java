@@ -6,19 +6,24 @@ import io.bordermine.cli.options.CatalogCoverage;
 import io.bordermine.cli.options.FilterOptions;
 import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.options.ItemArguments;
+import io.bordermine.cli.options.MeasureOptions;
 import io.bordermine.cli.options.MixedValues;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.RuleOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
+import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.CountGroup;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.MeasuredRules;
 import io.bordermine.core.analysis.RuleGenerator;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.SortOrder;
@@ -97,6 +102,7 @@ public final class MineCommand implements Runnable {
   private @Nullable String groupBy;
 
   @Mixin private RuleOptions ruleOptions = new RuleOptions();
+  @Mixin private MeasureOptions measureOptions = new MeasureOptions();
   @Mixin private InputOptions inputOptions = new InputOptions();
   @Mixin private OutputOptions outputOptions = new OutputOptions();
 
@@ -127,7 +133,14 @@ public final class MineCommand implements Runnable {
                 && Set.of("maxPValue").containsAll(ruleOptions.listChangedFields())),
         "--substitutes takes neither --top-k nor a rule option other than --max-p-value");
     target = target == null ? null : CellValues.normalizeItem(target);
-    rules |= target == null && !ruleOptions.listChangedFields().isEmpty();
+    ExtraMeasures measures = ruleOptions.toMeasures(measureOptions);
+    Validation.checkArgument(
+        !measures.values() || (target == null && groupBy == null),
+        "--values takes neither --substitutes nor --by");
+    // A sort by values also applies to itemsets.
+    Set<String> itemsetFields =
+        measures.sort() == null || measures.adjustedLift() ? Set.of() : Set.of("sort", "order");
+    rules |= target == null && !itemsetFields.containsAll(ruleOptions.listChangedFields());
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       mineFiles(
           threadCount == 1
@@ -160,6 +173,7 @@ public final class MineCommand implements Runnable {
                 ? thresholdOptions.getThreshold()
                 : null;
     RuleQuery ruleQuery = rules ? ruleOptions.toQuery(limit).checkNames(catalog) : null;
+    ExtraMeasures measures = ruleOptions.toMeasures(measureOptions);
     long startTime = System.nanoTime();
     LocalMiner miner = new LocalMiner(maxItemsets, scope.getBaskets(), catalog, context);
     CatalogCoverage coverage = new CatalogCoverage(items.getItems());
@@ -170,6 +184,9 @@ public final class MineCommand implements Runnable {
         inputOptions.createReaders(files, context),
         batch -> {
           miner.addBatch(batch);
+          if (measures.values()) {
+            miner.retainBatch(batch);
+          }
           if (catalogFile != null) {
             coverage.addItems(Arrays.asList(batch.itemNames()));
           }
@@ -201,11 +218,14 @@ public final class MineCommand implements Runnable {
             ? ResultColumns.ofSubstitutes(findSubstitutes(miner, selection, target), nameCatalog)
             : ruleQuery != null
                 ? ResultColumns.ofRules(
-                    RuleGenerator.generateRules(selection, ruleQuery, _ -> {}), nameCatalog)
-                : ResultColumns.ofItemsets(
-                    selection.keepTop(Math.max(1, limit)).getPage(0, limit).toTable(),
-                    source.getBasketCount(),
-                    nameCatalog);
+                    MeasuredRules.generateRules(
+                        selection,
+                        measures,
+                        miner,
+                        1,
+                        key -> RuleGenerator.generateRules(selection, ruleQuery, key, _ -> {})),
+                    nameCatalog)
+                : listItemsets(selection, measures, miner, nameCatalog);
     long minedTime = System.nanoTime();
     String metadata = outputOptions.hasMetadata() ? describeResult(source) : null;
     outputOptions.writeOutput(output -> outputOptions.getFormat().write(result, metadata, output));
@@ -216,6 +236,24 @@ public final class MineCommand implements Runnable {
             + (" (read " + formatSeconds(readTime - startTime))
             + (", mine " + formatSeconds(minedTime - readTime))
             + (", write " + formatSeconds(System.nanoTime() - minedTime) + ")"));
+  }
+
+  private ResultColumns listItemsets(
+      ItemsetSelection selection,
+      ExtraMeasures measures,
+      LocalMiner miner,
+      @Nullable ItemCatalog nameCatalog) {
+    measures.checkItemsetCount(selection.getRowCount());
+    int rowCount = measures.sort() == null ? limit : Integer.MAX_VALUE;
+    ItemsetTable table = selection.keepTop(Math.max(1, rowCount)).getPage(0, rowCount).toTable();
+    long basketCount = selection.getSource().getBasketCount();
+    if (!measures.values()) {
+      return ResultColumns.ofItemsets(table, basketCount, nameCatalog);
+    }
+    ItemsetValues values = miner.sumValues(table.listItemsets());
+    table = measures.sort() == null ? table : values.sortPage(table, measures, 0, limit);
+    return ResultColumns.ofItemsets(table, basketCount, nameCatalog)
+        .addValues(table.listItemsets(), values);
   }
 
   private Substitutes findSubstitutes(LocalMiner miner, ItemsetSelection items, String item) {

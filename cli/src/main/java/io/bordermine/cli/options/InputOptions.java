@@ -78,6 +78,12 @@ public final class InputOptions {
   private @Nullable List<String> tagColumns;
 
   @Option(
+      names = "--value-column",
+      paramLabel = "NAME",
+      description = "Column with the amount of each line.")
+  private @Nullable String valueColumn;
+
+  @Option(
       names = "--date-order",
       paramLabel = "ORDER",
       description = "dmy, mdy or ymd, for dates such as 01/02/2024.")
@@ -261,6 +267,7 @@ public final class InputOptions {
     columns.put(ColumnRole.SITE, Stream.ofNullable(siteColumn).toList());
     columns.put(ColumnRole.DATE, Stream.ofNullable(dateColumn).toList());
     columns.put(ColumnRole.QUANTITY, Stream.ofNullable(quantityColumn).toList());
+    columns.put(ColumnRole.VALUE, Stream.ofNullable(valueColumn).toList());
     columns.values().removeIf(names -> names == null || names.isEmpty());
     return new InputSettings(
         format,

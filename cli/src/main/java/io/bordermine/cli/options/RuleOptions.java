@@ -1,12 +1,14 @@
 package io.bordermine.cli.options;
 
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.RuleMeasure;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.formats.CellValues;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -72,10 +74,16 @@ public final class RuleOptions {
   private @Nullable Integer maxConsequentLength;
 
   @Option(
+      names = "--adjusted-lift",
+      description = "Add the lift that remains among baskets of equal size.")
+  private boolean adjustedLift;
+
+  @Option(
       names = "--sort",
       paramLabel = "MEASURE",
-      description = "support, confidence, lift (default), leverage or conviction.")
-  private RuleMeasure sort = RuleMeasure.LIFT;
+      description =
+          "support, confidence, lift (default), leverage, conviction, adjusted-lift, value or basket-value.")
+  private String sort = "lift";
 
   @Option(names = "--order", paramLabel = "ORDER", description = "desc (default) or asc.")
   private SortOrder order = SortOrder.DESC;
@@ -94,10 +102,31 @@ public final class RuleOptions {
     parameters.put("basket", basket);
     parameters.put("maxAntecedentLength", maxAntecedentLength);
     parameters.put("maxConsequentLength", maxConsequentLength);
-    parameters.put("sort", sort.name().toLowerCase(Locale.ROOT));
+    ExtraMeasures.Key key = ExtraMeasures.Key.findKey(sort);
+    parameters.put(
+        "sort", key == null ? parseSort().name().toLowerCase(Locale.ROOT) : key.getColumnName());
+    parameters.put("adjustedLift", adjustedLift ? true : null);
     parameters.put("order", order.name().toLowerCase(Locale.ROOT));
     parameters.values().removeIf(Objects::isNull);
     return parameters;
+  }
+
+  public ExtraMeasures toMeasures(MeasureOptions options) {
+    return new ExtraMeasures(
+        options.hasValues(), adjustedLift, ExtraMeasures.Key.findKey(sort), order);
+  }
+
+  private RuleMeasure parseSort() {
+    return Arrays.stream(RuleMeasure.values())
+        .filter(measure ->
+            measure
+                .name()
+                .equalsIgnoreCase(ExtraMeasures.Key.findKey(sort) == null ? sort : "lift"))
+        .findFirst()
+        .orElseThrow(() ->
+            Validation.createError(
+                "--sort is '%s', expected support, confidence, lift, leverage, conviction, adjusted-lift, value or basket-value"
+                    .formatted(sort)));
   }
 
   public void addToBasket(List<String> items) {
@@ -134,7 +163,7 @@ public final class RuleOptions {
         CellValues.normalizeItems(consequent),
         Objects.requireNonNullElse(maxAntecedentLength, Integer.MAX_VALUE),
         Objects.requireNonNullElse(maxConsequentLength, Integer.MAX_VALUE),
-        sort,
+        parseSort(),
         order,
         0,
         limit,

@@ -8,11 +8,13 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemsetValues;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.Widening;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +83,12 @@ public final class ResultStore implements AutoCloseable {
     /** Whether the result is an {@link Answer#unmasked unmasked} answer. */
     volatile boolean unmasked;
 
+    /** Where the sites have the baskets of an answer. */
+    volatile Result.@Nullable SiteSubsets baskets;
+
+    /** The largest complete sums so far, because each page of a sorted result needs all. */
+    volatile SoftReference<@Nullable ItemsetValues> values = new SoftReference<>(null);
+
     int leaseCount;
     long lastUseNanos;
 
@@ -102,7 +111,9 @@ public final class ResultStore implements AutoCloseable {
           : (long) RESULT_OVERHEAD_BYTES
               + description.length()
               + BYTES_PER_POSITION
-                  * uncheckedScopes.stream().mapToLong(scope -> scope.sites().size()).sum();
+                  * Stream.concat(uncheckedScopes.stream(), Stream.ofNullable(baskets))
+                      .mapToLong(scope -> scope.sites().size())
+                      .sum();
     }
 
     long getViewBytes() {
@@ -171,6 +182,30 @@ public final class ResultStore implements AutoCloseable {
         chargeEntry(entry, -1);
         entry.uncheckedScopes.add(Result.SiteSubsets.of(cut, scope));
         chargeEntry(entry, 1);
+      }
+    }
+
+    /** Returns null for a result that is saved, or is no answer to a query. */
+    public Result.@Nullable SiteSubsets findBaskets() {
+      return entry.baskets;
+    }
+
+    public void setBaskets(QueryEngine.Scope scope, QueryEngine.AnsweredCut cut) {
+      synchronized (ResultStore.this) {
+        chargeEntry(entry, -1);
+        entry.baskets = Result.SiteSubsets.of(cut, scope);
+        chargeEntry(entry, 1);
+      }
+    }
+
+    public @Nullable ItemsetValues findValues() {
+      return entry.values.get();
+    }
+
+    public void cacheValues(ItemsetValues values) {
+      ItemsetValues cached = findValues();
+      if (cached == null || cached.sumsByItemset().size() <= values.sumsByItemset().size()) {
+        entry.values = new SoftReference<>(values);
       }
     }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates association rules by branch and bound.
@@ -27,6 +28,7 @@ public final class RuleGenerator {
   private record Minimum(RuleMeasure measure, BigDecimal exact, double rounded) {}
 
   private final RuleQuery query;
+  private final @Nullable RuleKey customKey;
   private final IntConsumer onProgress;
   private final ItemsetTable table;
   private final long[] lower;
@@ -44,10 +46,18 @@ public final class RuleGenerator {
   /** The current itemset's positions, by ascending count of the itemset without that position. */
   private final long[] positionKeys = new long[Integer.SIZE];
 
+  /** The upper bound of each single item, if a {@code maxLift} needs it. */
+  private final long[] itemBounds;
+
   private long stepCount;
 
-  private RuleGenerator(FrequentItemsets source, RuleQuery query, IntConsumer onProgress) {
+  private RuleGenerator(
+      FrequentItemsets source,
+      RuleQuery query,
+      @Nullable RuleKey customKey,
+      IntConsumer onProgress) {
     this.query = query;
+    this.customKey = customKey;
     this.onProgress = onProgress;
     table = source.getTable();
     lower = table.getIntervals().lower();
@@ -66,6 +76,12 @@ public final class RuleGenerator {
     consequentItems = findItemIds(query.consequent());
     basketItems = findItemIds(query.basket());
     collector = new RuleCollector(query.offset(), query.limit(), !query.basket().isEmpty());
+    itemBounds = new long[query.maxLift() == null ? 0 : table.itemNames().length];
+    for (int row = 0; query.maxLift() != null && row < table.getRowCount(); row++) {
+      if (getLength(row) == 1) {
+        itemBounds[table.items()[table.offsets()[row]]] = upper[row];
+      }
+    }
   }
 
   /**
@@ -76,8 +92,17 @@ public final class RuleGenerator {
    */
   public static RuleTable generateRules(
       ItemsetSelection itemsets, RuleQuery query, IntConsumer onProgress) {
+    return generateRules(itemsets, query, null, onProgress);
+  }
+
+  /** Sorts by {@code customKey}, unless it is null. */
+  public static RuleTable generateRules(
+      ItemsetSelection itemsets,
+      RuleQuery query,
+      @Nullable RuleKey customKey,
+      IntConsumer onProgress) {
     FrequentItemsets source = itemsets.getSource().getSubsetClosure();
-    RuleGenerator generator = new RuleGenerator(source, query, onProgress);
+    RuleGenerator generator = new RuleGenerator(source, query, customKey, onProgress);
     // The highest lifts come last, with the lowest counts. A sample gives a cutoff from the start.
     generator.splitItemsets(itemsets, SAMPLE_STRIDE);
     generator.collector.restartWithCutoff();
@@ -139,10 +164,12 @@ public final class RuleGenerator {
     if (++stepCount % STEPS_PER_PROGRESS_CALL == 0) {
       onProgress.accept(collector.getRuleCount());
     }
-    // A partial split has no upper bound on the negated measure of an ascending order.
+    // A partial split bounds only the built-in measures, and only from above.
+    boolean isUnbounded =
+        customKey == null ? query.order() == SortOrder.ASC : customKey.readsSides();
     double key =
-        query.order() == SortOrder.ASC && sharedLength > 0
-            ? Double.MAX_VALUE
+        isUnbounded && sharedLength > 0
+            ? Double.POSITIVE_INFINITY
             : computeSortKey(row, antecedentRow, consequentRow);
     if (collector.isRejected(key)
         || !meetsMinimums(upper[row], lower[antecedentRow], lower[consequentRow])) {
@@ -153,6 +180,14 @@ public final class RuleGenerator {
           && meetsMaxPValue(upper[row], lower[antecedentRow], lower[consequentRow])) {
         collector.addRule(key, row, antecedentRow, consequentRow);
       }
+      return;
+    }
+    int sharedMask = antecedentMask & consequentMask;
+    if (query.maxLift() != null
+        && !meetsMaxLift(
+            lower[row],
+            boundSide(antecedentRow, antecedentMask, sharedMask),
+            boundSide(consequentRow, consequentMask, sharedMask))) {
       return;
     }
     if (antecedentMask == consequentMask) {
@@ -176,7 +211,32 @@ public final class RuleGenerator {
     }
   }
 
+  /**
+   * Returns the highest count that a side can reach: that of its own items, or else of one shared
+   * item.
+   */
+  private long boundSide(int sideRow, int sideMask, int sharedMask) {
+    if (sideMask == sharedMask) {
+      long bound = 0;
+      for (int index = table.offsets()[sideRow]; index < table.offsets()[sideRow + 1]; index++) {
+        bound = Math.max(bound, itemBounds[table.items()[index]]);
+      }
+      return bound;
+    }
+    int row = sideRow;
+    for (int shared = sharedMask; shared != 0; shared ^= Integer.highestOneBit(shared)) {
+      row = getSubsetRow(row, Integer.bitCount(sideMask & (Integer.highestOneBit(shared) - 1)));
+    }
+    return upper[row];
+  }
+
   private double computeSortKey(int row, int antecedentRow, int consequentRow) {
+    if (customKey != null) {
+      double key = customKey.computeKey(row, antecedentRow, consequentRow);
+      return Double.isNaN(key)
+          ? Double.NEGATIVE_INFINITY
+          : query.order() == SortOrder.DESC ? key : -key;
+    }
     RuleMeasure sort = query.sort();
     double value =
         query.order() == SortOrder.DESC

@@ -2,6 +2,9 @@ package io.bordermine.core.analysis;
 
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Association rules in columnar form: rule {@code r} is row {@code r} of each component.
@@ -21,6 +24,16 @@ public record RuleTable(
   /** Returns whether each lower bound is the exact value. */
   public boolean isExact() {
     return antecedents.bounds() == null;
+  }
+
+  /** Returns the items of both sides of each rule, in {@link ItemsetTable#ITEM_ORDER}. */
+  public List<List<String>> listItemsets() {
+    return IntStream.range(0, getRowCount())
+        .mapToObj(row ->
+            Stream.concat(antecedents.getItems(row).stream(), consequents.getItems(row).stream())
+                .sorted(ItemsetTable.ITEM_ORDER)
+                .toList())
+        .toList();
   }
 
   public double computeLowerBound(RuleMeasure measure, int row) {

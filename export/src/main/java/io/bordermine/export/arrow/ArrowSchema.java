@@ -1,8 +1,10 @@
 package io.bordermine.export.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
+import io.bordermine.core.Amounts;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.DictionaryEncoding;
 import org.apache.arrow.flatbuf.DictionaryKind;
 import org.apache.arrow.flatbuf.Endianness;
@@ -27,6 +29,8 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
     DOUBLE,
     BINARY,
     BINARY_LIST,
+    /** A decimal of 128 bits with the scale of {@link Amounts}. */
+    AMOUNT,
     STRING,
     STRING_LIST,
     /** Indexes into the stream's dictionary of strings. */
@@ -71,6 +75,8 @@ public record ArrowSchema(List<NamedType> columns, Map<String, String> metadata)
           case STRING, DICTIONARY_INT16, DICTIONARY_INT32 ->
               new TypeTable(Type.Utf8, addEmptyTable(builder));
           case BINARY_LIST, STRING_LIST -> new TypeTable(Type.List, addEmptyTable(builder));
+          case AMOUNT ->
+              new TypeTable(Type.Decimal, Decimal.createDecimal(builder, 38, Amounts.SCALE, 128));
         };
     int dictionary =
         switch (column.type()) {

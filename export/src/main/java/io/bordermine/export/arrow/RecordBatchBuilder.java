@@ -4,6 +4,7 @@ import static io.bordermine.export.arrow.ArrowMessages.encodeBytes;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.flatbuffers.FlatBufferBuilder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -97,6 +98,19 @@ public final class RecordBatchBuilder {
     addIntBuffer(new int[] {0, elements.length});
     addOffsets(elements);
     addBuffer(COUNT_HASH_LOG, elements);
+  }
+
+  /** Takes 16 bytes for each value, the most significant first. */
+  public void addDecimals(List<byte[]> values) {
+    addNode(rowCount);
+    addBuffer(
+        encodeBytes(
+            2 * Long.BYTES * rowCount,
+            bytes ->
+                values.stream()
+                    .map(ByteBuffer::wrap)
+                    .forEach(value ->
+                        bytes.putLong(value.getLong(Long.BYTES)).putLong(value.getLong(0)))));
   }
 
   /** Takes UTF-8. */

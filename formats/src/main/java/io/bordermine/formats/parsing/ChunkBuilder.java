@@ -2,6 +2,7 @@ package io.bordermine.formats.parsing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.bordermine.core.Amounts;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BasketTagsBuilder;
@@ -92,6 +93,15 @@ public final class ChunkBuilder {
   public void addItem(String name) {
     if (!name.isEmpty() && !name.equals(nullValue)) {
       builder.addItem(name);
+    }
+  }
+
+  /** Adds an item with its amount, which may be {@link Amounts#NONE}. */
+  public void addItem(String name, long amount) {
+    if (amount == Amounts.NONE) {
+      addItem(name);
+    } else {
+      builder.addItem(name, amount);
     }
   }
 

@@ -13,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,6 +48,7 @@ public final class JsonLinesParser {
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(x)|.)");
 
   private static final String TAGS_FIELD = "tags";
+  private static final int MAX_AMOUNT_LENGTH = 100;
 
   private final JsonParser parser;
   private final boolean isFile;
@@ -90,6 +92,25 @@ public final class JsonLinesParser {
           line.readArray(item -> output.addItem(output.readItem(item)));
           output.endBasket();
         });
+  }
+
+  /**
+   * Returns the current token as an amount. Its text is limited, because parsing takes quadratic
+   * time.
+   */
+  public static BigDecimal readAmount(JsonParser parser) {
+    if (parser.currentToken() != null
+        && parser.currentToken().isNumeric()
+        && parser.getStringLength() <= MAX_AMOUNT_LENGTH) {
+      try {
+        return new BigDecimal(parser.getString());
+      } catch (NumberFormatException _) {
+        // NaN, or an exponent beyond 32 bits.
+      }
+    }
+    throw new InputException(
+        "expected a JSON number of at most %d characters for each value"
+            .formatted(MAX_AMOUNT_LENGTH));
   }
 
   /** Decodes a string literal with escapes, in single or double quotes. */
@@ -176,16 +197,18 @@ public final class JsonLinesParser {
   private List<Object> readObject(
       Map<String, Integer> columns, List<String> header, RowSink table) {
     int itemColumn = table.getItemColumn();
+    int valueColumn = table.getLayout().valueColumn();
     if (!parser.hasToken(JsonToken.START_OBJECT)) {
       throw new InputException("expected a JSON object, as in the first line");
     }
     List<Object> cells = new ArrayList<>(Collections.nCopies(header.size(), ""));
-    int fieldCount = 0;
+    // A basket need not have amounts.
+    int fieldCount = valueColumn >= 0 && valueColumn < header.size() ? 1 : 0;
     tags.clear();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Integer column = columns.get(name);
       JsonToken token = parser.nextToken();
-      fieldCount += column == null ? 0 : 1;
+      fieldCount += column == null || column == valueColumn ? 0 : 1;
       int index = column == null ? header.indexOf(name) : column;
       if (index < 0
           && token == JsonToken.START_OBJECT
@@ -198,7 +221,9 @@ public final class JsonLinesParser {
       if (index < 0 && !missing) {
         table.checkIgnored(name);
       }
-      if (index >= 0
+      if (index >= 0 && index == valueColumn && !missing && token != JsonToken.VALUE_STRING) {
+        cells.set(index, token == JsonToken.START_ARRAY ? readAmounts() : readAmount(parser));
+      } else if (index >= 0
           && token.isScalarValue()
           && !missing
           && (column == null || (index != itemColumn && token != JsonToken.VALUE_STRING))) {
@@ -218,6 +243,14 @@ public final class JsonLinesParser {
           "expected each of the fields " + new TreeSet<>(columns.keySet()) + " once");
     }
     return cells;
+  }
+
+  private List<BigDecimal> readAmounts() {
+    List<BigDecimal> amounts = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      amounts.add(readAmount(parser));
+    }
+    return amounts;
   }
 
   private void readTags() {

@@ -159,6 +159,7 @@ public final class ParquetTable implements Closeable {
     final int index;
     final SchemaNode node;
     final boolean isCode;
+    final boolean isAmount;
     final boolean isBinaryId;
     final boolean isLocalInt96;
     final @Nullable ChronoUnit periodUnit;
@@ -173,6 +174,7 @@ public final class ParquetTable implements Closeable {
       boolean isId = Arrays.binarySearch(layout.basketColumns(), index) >= 0;
       isCode =
           !table.isQuantityColumn(index) && Arrays.binarySearch(table.getUsedColumns(), index) >= 0;
+      isAmount = index == layout.valueColumn();
       // Old writers store text as BYTE_ARRAY without a logical type.
       isBinaryId =
           isId
@@ -189,6 +191,11 @@ public final class ParquetTable implements Closeable {
 
     Object readCell(RowReader rows) {
       Object value = isInt96(node) ? rows.getTimestamp(node.name()) : rows.getValue(node.name());
+      if (isAmount) {
+        return value instanceof PqList list
+            ? list.values().stream().map(this::readAmount).toList()
+            : readAmount(value);
+      }
       if (value instanceof PqList list) {
         return list.values().stream()
             .map(item -> CellValues.normalizeText(formatValue(item, node, isCode)))
@@ -207,6 +214,18 @@ public final class ParquetTable implements Closeable {
         value = HexFormat.of().formatHex(bytes);
       }
       return CellValues.normalizeText(formatValue(value, node, isCode));
+    }
+
+    /** The text of a number could be taken for one with digit grouping. */
+    private Object readAmount(@Nullable Object value) {
+      String text =
+          formatValue(
+              value instanceof Float number ? Double.valueOf(number.toString()) : value,
+              node,
+              false);
+      return value instanceof Number number && Double.isFinite(number.doubleValue())
+          ? new BigDecimal(text)
+          : CellValues.normalizeText(text);
     }
   }
 

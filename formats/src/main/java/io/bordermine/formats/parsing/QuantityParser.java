@@ -3,11 +3,14 @@ package io.bordermine.formats.parsing;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import java.math.BigDecimal;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
 /**
- * Parses the quantities of one table. The value of {@code 1,200} depends on the table's decimal
- * mark, which only other cells can show, so a quantity keeps both values until all rows are read.
+ * Parses the quantities, or the amounts, of one table. The value of {@code 1,200} depends on the
+ * table's decimal mark, which only other cells can show, so a quantity keeps both values until all
+ * rows are read.
  */
 public final class QuantityParser {
   private static final int SCALE = 1_000_000;
@@ -29,6 +32,30 @@ public final class QuantityParser {
 
   /** Returns an encoding for {@link #decodeQuantity} that has the sign of the quantity. */
   public long parseQuantity(String cell) {
+    return parseNumber(
+        cell,
+        number -> Math.round(Math.clamp(number.doubleValue(), -1e9, 1e9) * SCALE),
+        "the quantity %s is not a number; correct it, or pass --quantity-column none to count every row");
+  }
+
+  /** Returns the encoding of a number that has no decimal mark to resolve. */
+  public static long encodeNumber(long millionths) {
+    return millionths << MARK_BITS;
+  }
+
+  /** Returns the millionths of {@code encoding}, once all rows are read. */
+  public OptionalLong resolveNumber(long encoding) {
+    long withPoint = decodeQuantity(encoding, '.');
+    long withComma = decodeQuantity(encoding, ',');
+    return withPoint != withComma && hasDecimalPoint == hasDecimalComma
+        ? OptionalLong.empty()
+        : OptionalLong.of(hasDecimalComma ? withComma : withPoint);
+  }
+
+  /** {@code errorFormat} takes the quoted cell. */
+  @SuppressWarnings("AnnotateFormatMethod") // The arguments are not the caller's.
+  public long parseNumber(
+      String cell, ToLongFunction<BigDecimal> toMillionths, String errorFormat) {
     if (!cell.isEmpty() && cell.length() < 10 && CellValues.isNumber(cell)) {
       return (Long.parseLong(cell) * SCALE) << MARK_BITS;
     }
@@ -38,10 +65,7 @@ public final class QuantityParser {
     boolean fitsPoint = WITH_POINT.matcher(digits).matches();
     boolean fitsComma = WITH_COMMA.matcher(digits).matches();
     if (!fitsPoint && !fitsComma) {
-      throw new InputException(
-          "the quantity "
-              + CellValues.quoteValue(cell)
-              + " is not a number; correct it, or pass --quantity-column none to count every row");
+      throw new InputException(errorFormat.formatted(CellValues.quoteValue(cell)));
     }
     // In a number that fits both patterns, such as 0,500, the only mark is taken as decimal.
     boolean usesComma = fitsPoint ? fitsComma && digits.contains(",") : fitsComma;
@@ -49,9 +73,8 @@ public final class QuantityParser {
       hasDecimalComma |= usesComma;
       hasDecimalPoint |= !usesComma;
     }
-    double number =
-        new BigDecimal(digits.replace(usesComma ? "." : ",", "").replace(',', '.')).doubleValue();
-    long millionths = Math.round(Math.clamp(number, -1e9, 1e9) * SCALE) * (negative ? -1 : 1);
+    var number = new BigDecimal(digits.replace(usesComma ? "." : ",", "").replace(',', '.'));
+    long millionths = toMillionths.applyAsLong(number) * (negative ? -1 : 1);
     return (millionths << MARK_BITS)
         | (!ambiguous ? 0 : usesComma ? AMBIGUOUS_COMMA : AMBIGUOUS_POINT);
   }

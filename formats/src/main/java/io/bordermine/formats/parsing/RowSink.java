@@ -17,6 +17,7 @@ public interface RowSink {
   /** Returns the first column with item codes, or -1 if each item has a column. */
   int getItemColumn();
 
+  /** Returns whether the cells are numbers, such as quantities and amounts, and no codes. */
   boolean isQuantityColumn(int column);
 
   /** Returns false if the options ignore the field {@code tags} of a JSON line. */
@@ -26,8 +27,8 @@ public interface RowSink {
   void checkIgnored(String name);
 
   /**
-   * Adds a row whose cells are strings, empty if missing, or lists of strings. Returns false if the
-   * row filter skips it.
+   * Adds a row whose cells are strings, empty if missing, or lists of strings. An amount may be a
+   * {@code BigDecimal} instead. Returns false if the row filter skips it.
    */
   default boolean addRow(List<?> cells) {
     return addRow(cells, Map.of());

@@ -2,6 +2,7 @@ package io.bordermine.formats.reader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.bordermine.core.Amounts;
 import io.bordermine.core.plan.TagRules;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
@@ -15,6 +16,8 @@ import io.bordermine.formats.validation.DuplicateReceiptCheck;
 import io.bordermine.formats.validation.SplitReceiptCheck;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -82,6 +85,11 @@ final class ReceiptGrouper implements Closeable {
 
   /** Whether each item code is followed by the two halves of its quantity. */
   private boolean hasQuantities;
+
+  /** Null unless the two halves of an amount follow those. */
+  private @Nullable AmountReader amountReader;
+
+  private boolean refusesNegativeAmounts;
 
   ReceiptGrouper(InputSettings settings, LoadRules rules, boolean datesUsed, long maxBufferBytes) {
     this.settings = settings;
@@ -187,8 +195,25 @@ final class ReceiptGrouper implements Closeable {
   /** Sets the encoded quantity of the last item. Either all items have one, or none. */
   void addQuantity(long quantity) {
     hasQuantities = true;
-    appendValue((int) (quantity >> 32));
-    appendValue((int) quantity);
+    appendHalves(quantity);
+  }
+
+  /**
+   * Sets the amount of the last item, after its quantity. Either all items have a cell, or none.
+   */
+  void addAmount(Object cell, boolean refusesNegative) {
+    amountReader = amountReader == null ? new AmountReader(settings) : amountReader;
+    refusesNegativeAmounts |= refusesNegative;
+    appendHalves(amountReader.readAmount(cell));
+  }
+
+  private void appendHalves(long value) {
+    appendValue((int) (value >> 32));
+    appendValue((int) value);
+  }
+
+  private static long joinHalves(int[] values, int index) {
+    return ((long) values[index] << 32) | Integer.toUnsignedLong(values[index + 1]);
   }
 
   private void appendValue(int value) {
@@ -207,6 +232,11 @@ final class ReceiptGrouper implements Closeable {
     boolean[] listed = new boolean[itemNames.size()];
     IntArrayList codes = new IntArrayList();
     List<String> items = new ArrayList<>();
+    LongList amounts = new LongArrayList();
+    BasketAmounts sums =
+        amountReader == null
+            ? null
+            : new BasketAmounts(amountReader, itemNames, refusesNegativeAmounts);
     int salesSign = settings.quantities().salesSign() == SalesSign.NEGATIVE ? -1 : 1;
     int flags = 0;
     while (!runs.isEmpty()) {
@@ -220,11 +250,14 @@ final class ReceiptGrouper implements Closeable {
           codes.add(code);
         }
         if (hasQuantities) {
-          long quantity =
-              ((long) basket.items[index] << 32) | Integer.toUnsignedLong(basket.items[index + 1]);
+          long quantity = joinHalves(basket.items, index);
           index += 2;
           sumsWithPoint[code] += salesSign * QuantityParser.decodeQuantity(quantity, '.');
           sumsWithComma[code] += salesSign * QuantityParser.decodeQuantity(quantity, ',');
+        }
+        if (sums != null) {
+          sums.addLine(code, joinHalves(basket.items, index));
+          index += 2;
         }
       }
       addRun(run.remainingCount, run.source);
@@ -238,8 +271,10 @@ final class ReceiptGrouper implements Closeable {
                   ? quantityParser.getSign(sumsWithPoint[code], sumsWithComma[code], item)
                   : 1;
           hasReturn |= sign < 0;
+          long amount = sums == null ? Amounts.NONE : sums.takeAmount(code, basket.key.id);
           if (sign > 0) {
             items.add(item);
+            amounts.add(amount);
           }
           sumsWithPoint[code] = 0;
           sumsWithComma[code] = 0;
@@ -251,11 +286,15 @@ final class ReceiptGrouper implements Closeable {
         emittedBasketCount += codes.isEmpty() ? 0 : 1;
         RowFilter.checkBasket(flags, basket.key.id, settings.rowFilter());
         if (RowFilter.isAccepted(flags)) {
-          emitBasket(basket, items, hasReturn, output, duplicateCheck);
+          emitBasket(basket, items, amounts, hasReturn, output, duplicateCheck);
         }
         flags = 0;
         codes.clear();
         items.clear();
+        amounts.clear();
+        if (sums != null) {
+          sums.endBasket();
+        }
       } else {
         checkSamePart(basket, runs.element().current.partIndex);
         runs.element().current.mergeTags(basket.tags, basket.saleTime);
@@ -279,6 +318,7 @@ final class ReceiptGrouper implements Closeable {
   private void emitBasket(
       Basket basket,
       List<String> items,
+      LongList amounts,
       boolean hasReturn,
       ChunkBuilder output,
       @Nullable DuplicateReceiptCheck duplicateCheck) {
@@ -289,7 +329,12 @@ final class ReceiptGrouper implements Closeable {
     if (hasIds
         && duplicateCheck != null
         && !duplicateCheck.addReceipt(
-            key.site, dated ? getDateParser().getSortKey(key.dateCode) : 0, key.id, items, tags)) {
+            key.site,
+            dated ? getDateParser().getSortKey(key.dateCode) : 0,
+            key.id,
+            items,
+            amounts,
+            tags)) {
       return;
     }
     LocalDate date = dated ? getDateParser().resolveDate(key.dateCode) : null;
@@ -298,7 +343,9 @@ final class ReceiptGrouper implements Closeable {
     }
     output.selectPartition(key.site.isEmpty() ? null : key.site, date);
     output.setTags(tags);
-    items.forEach(output::addItem);
+    for (int index = 0; index < items.size(); index++) {
+      output.addItem(items.get(index), amounts.getLong(index));
+    }
     if (hasIds && items.isEmpty()) {
       output.addEmptyReceipt(key.id, hasReturn);
     } else if (hasIds && datesUsed) {

@@ -45,7 +45,7 @@ final class TableFactory {
 
   /** What all files of a table must agree on. */
   private record KeyColumns(
-      List<?> idFields, boolean hasSite, boolean hasDate, boolean hasQuantity) {}
+      List<?> idFields, boolean hasSite, boolean hasDate, boolean hasQuantity, boolean hasValue) {}
 
   /** Takes true for {@code datesUsed} if the consumer needs the sites, dates and ids of baskets. */
   TableFactory(
@@ -169,10 +169,11 @@ final class TableFactory {
             !datesUsed && idFields.size() == 1 ? List.of("") : idFields,
             layout.siteColumn() >= 0,
             layout.dateColumn() >= 0,
-            layout.quantityColumn() >= 0);
+            layout.quantityColumn() >= 0,
+            layout.valueColumn() >= 0);
     if (keyColumns != null && !keyColumns.equals(columns)) {
       throw new InputException(
-          "the basket, site, date and quantity columns differ from those of the table's earlier files");
+          "the basket, site, date, quantity and value columns differ from those of the table's earlier files");
     }
     keyColumns = columns;
   }

@@ -47,6 +47,13 @@ final class TableReader implements RowSink {
   private final boolean openEnded;
 
   private long quantity;
+
+  /** The row's cells of the value column, one for each item; empty if it has no amounts. */
+  private List<?> amountCells = List.of();
+
+  /** The row's items so far, including the empty ones of a list. */
+  private int rowItemCount;
+
   private long rowCount;
   private long emptyRowCount;
   private long filteredRowCount;
@@ -103,6 +110,7 @@ final class TableReader implements RowSink {
             || layout.siteColumn() >= 0
             || layout.dateColumn() >= 0
             || !layout.tagColumns().isEmpty()
+            || layout.valueColumn() >= 0
             || hasQuantities;
     int[] itemColumns = layout.itemColumns();
     purchaseCounts = new long[header.size()];
@@ -178,6 +186,7 @@ final class TableReader implements RowSink {
   @Override
   public boolean isQuantityColumn(int column) {
     return column == layout.quantityColumn()
+        || column == layout.valueColumn()
         || (settings.matrix() == InputSettings.Matrix.QUANTITIES
             && Arrays.binarySearch(layout.itemColumns(), column) >= 0);
   }
@@ -244,6 +253,14 @@ final class TableReader implements RowSink {
             output.setTags(tags.readTags(cells, objectTags));
           }
           columnCheck.checkRow(cells);
+          if (layout.valueColumn() >= 0) {
+            Object amounts = cells.get(layout.valueColumn());
+            amountCells =
+                amounts instanceof List<?> list
+                    ? list
+                    : amounts.equals("") ? List.of() : List.of(amounts);
+            rowItemCount = 0;
+          }
           if (layout.quantityColumn() >= 0) {
             quantity =
                 grouper
@@ -254,6 +271,11 @@ final class TableReader implements RowSink {
         started = true;
         addItems(cell, column);
       }
+    }
+    if (started && !amountCells.isEmpty() && amountCells.size() != rowItemCount) {
+      throw new InputException(
+          "the row has %d items, but %d values; each item needs its own row, or its own element in a list of values"
+              .formatted(rowItemCount, amountCells.size()));
     }
     emptyRowCount += started ? 0 : 1;
     if (!grouped) {
@@ -383,6 +405,7 @@ final class TableReader implements RowSink {
   private void addItem(String text) {
     String item = CellValues.readItem(text, settings.itemFormatting());
     long itemQuantity = quantity;
+    int itemIndex = rowItemCount++;
     if (quantityPosition != null) {
       AttachedQuantity parts = AttachedQuantity.parseItem(item, quantityPosition);
       if (parts != null) {
@@ -407,6 +430,11 @@ final class TableReader implements RowSink {
       grouper.addItem(item);
       if (hasQuantities) {
         grouper.addQuantity(itemQuantity);
+      }
+      if (layout.valueColumn() >= 0) {
+        grouper.addAmount(
+            itemIndex < amountCells.size() ? amountCells.get(itemIndex) : "",
+            columnCheck.refusesNegativeAmounts() && !expectsLists);
       }
     } else {
       output.addItem(item);

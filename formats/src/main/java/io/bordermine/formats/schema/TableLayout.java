@@ -35,6 +35,7 @@ public record TableLayout(
     int dateColumn,
     int timeColumn,
     int quantityColumn,
+    int valueColumn,
     Map<String, Integer> tagColumns,
     int[] fillColumns,
     int[] filterColumns,
@@ -74,6 +75,7 @@ public record TableLayout(
         timeColumns.length > 0 ? timeColumns[0] : resolveColumn(header, ColumnRole.DATE, settings),
         timeColumns.length > 1 ? timeColumns[1] : -1,
         resolveColumn(header, ColumnRole.QUANTITY, settings),
+        resolveColumn(header, ColumnRole.VALUE, settings),
         resolveTagColumns(header, settings),
         resolveRole(header, ColumnRole.FILL, settings),
         filterColumns,
@@ -187,7 +189,7 @@ public record TableLayout(
             itemColumns,
             filterColumns,
             listTagColumns(),
-            new int[] {siteColumn, dateColumn, timeColumn, quantityColumn})
+            new int[] {siteColumn, dateColumn, timeColumn, quantityColumn, valueColumn})
         .flatMapToInt(IntStream::of)
         .filter(index -> index >= 0)
         .distinct()
@@ -211,6 +213,7 @@ public record TableLayout(
         + describeRole("site", siteColumn)
         + describeRole("date", dateColumn, timeColumn)
         + describeRole("quantity", quantityColumn)
+        + describeRole("value", valueColumn)
         + describeRole("tags", listTagColumns())
         + describeRole("filter", filterColumns)
         + describeRole("ignored", ignored);
@@ -366,11 +369,15 @@ public record TableLayout(
             .flatMap(other -> getStatedNames(header, other, settings).stream())
             .map(ColumnRole::normalizeName)
             .toList();
+    // These are the fields of a request to a site.
+    boolean hasValueLists = header.contains("items") && !settings.isStated(ColumnRole.ITEM);
     List<Integer> matches = new ArrayList<>();
     for (int index = 0; index < header.size(); index++) {
       String name = ColumnRole.normalizeName(header.get(index));
       if (!reservedNames.contains(name)
-          && (role.isUsualName(name) || (role == ColumnRole.ITEM && LIST_NAMES.contains(name)))) {
+          && (role.isUsualName(name)
+              || (role == ColumnRole.ITEM && LIST_NAMES.contains(name))
+              || (role == ColumnRole.VALUE && hasValueLists && name.equals("values")))) {
         matches.add(index);
       }
     }

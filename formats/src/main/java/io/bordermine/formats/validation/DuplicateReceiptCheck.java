@@ -3,6 +3,7 @@ package io.bordermine.formats.validation;
 import io.bordermine.formats.InputException;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 
 /** Finds receipts that occur in several tables of one command, by 64-bit hashes. */
@@ -26,13 +27,18 @@ public final class DuplicateReceiptCheck {
 
   /** Returns whether to emit a receipt; {@code dateKey} is 0 if it has no date. */
   public boolean addReceipt(
-      String site, long dateKey, String id, List<String> items, List<String> tags) {
+      String site,
+      long dateKey,
+      String id,
+      List<String> items,
+      LongList amounts,
+      List<String> tags) {
     long contentHash = 1;
     for (int index = 0; index < tags.size(); index += 2) {
       contentHash += hashText(hashText(1, tags.get(index)), tags.get(index + 1));
     }
-    for (String item : items) {
-      contentHash += hashText(0, item);
+    for (int index = 0; index < items.size(); index++) {
+      contentHash += hashText(amounts.getLong(index), items.get(index));
     }
     long previous =
         contentHashes.put(

@@ -56,7 +56,7 @@ public final class UnassignedColumnCheck {
             .boxed()
             .toList();
     amountColumns =
-        columnsNamed || !lacksQuantities()
+        !refusesNegativeAmounts()
             ? new int[0]
             : columns.stream()
                 .mapToInt(Integer::intValue)
@@ -67,6 +67,14 @@ public final class UnassignedColumnCheck {
   /** Returns whether no column without a role can cause a refusal. */
   public boolean areColumnsNamed() {
     return columnsNamed;
+  }
+
+  /**
+   * Returns whether a negative amount is the only sign of a return, and no option says what it
+   * means.
+   */
+  public boolean refusesNegativeAmounts() {
+    return !columnsNamed && lacksQuantities();
   }
 
   /** Returns the columns that {@link #checkRow} reads. */

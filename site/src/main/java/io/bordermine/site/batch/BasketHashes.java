@@ -1,5 +1,7 @@
 package io.bordermine.site.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketTags;
@@ -12,7 +14,7 @@ import java.util.Arrays;
  * The 64-bit hashes of each basket of a batch. A batch's stored hashes are their sums, which ignore
  * order without sorting and add up over batches.
  *
- * @param itemHashes of a basket's items and tags, in any order, but not of its hour
+ * @param itemHashes of a basket's items, amounts and tags, in any order, but not of its hour
  * @param hourCodes see {@link #getHourCode}; empty if no basket has an hour
  * @param idHashes {@link #NO_ID} for a basket without a receipt id; empty if none has one
  * @param keys of the baskets' ids
@@ -44,6 +46,12 @@ public record BasketHashes(
       long sum = HASH_SEED + itemHashes[basket];
       for (int index = offsets[basket]; index < offsets[basket + 1]; index++) {
         sum += nameHashes[items[index]];
+      }
+      if (batch.hasAmounts(basket)) {
+        long[] amounts = requireNonNull(batch.amounts());
+        for (int index = offsets[basket]; index < offsets[basket + 1]; index++) {
+          sum += HashCommon.murmurHash3(nameHashes[items[index]] ^ amounts[index]);
+        }
       }
       itemHashes[basket] = HashCommon.murmurHash3(sum);
     }

@@ -17,11 +17,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of an insert: basket lengths, name lengths, names, item symbols, and any tags and
- * receipt ids. Integers are split into byte planes, and each plane is its own Zstandard frame with
- * its own entropy table.
+ * The payload of an insert: basket lengths, name lengths, names, item symbols, and any tags,
+ * amounts and receipt ids. Integers are split into byte planes, and each plane is its own Zstandard
+ * frame with its own entropy table.
  *
  * <p>Names are stored in order of first occurrence. Symbol 0 therefore means "the next name", and
  * symbol {@code n} repeats name {@code n - 1}. In a small batch nearly half the symbols are 0.
@@ -32,7 +33,7 @@ public final class BatchCodec {
   private static final int COUNTS_SIZE = 4 * Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
 
-  /** Starts a payload with tags, whose basket count follows them. */
+  /** Starts a payload with tagged fields, whose basket count follows them. */
   private static final int TAGS_MARKER = -1;
 
   /** The level's value for large inputs. Shorter matches in codes cost both time and space. */
@@ -66,15 +67,26 @@ public final class BatchCodec {
     ByteBuffer counts = ByteBuffer.allocate(COUNTS_SIZE);
     counts.putInt(basketLengths.length).putInt(names.size());
     parts.add(counts.putInt(names.getBytes().length).putInt(symbols.length).array());
+    AmountCodes amounts =
+        batch.amounts() == null
+            ? null
+            : AmountCodes.encodeAmounts(
+                Arrays.copyOfRange(batch.amounts(), offsets[0], offsets[basketLengths.length]));
     ZstdCompressCtx compressor = COMPRESSORS.acquireContext();
     try {
-      if (!batch.tags().isEmpty()) {
-        parts.addAll(0, encodeTags(batch.tags(), compressor));
+      if (!batch.tags().isEmpty() || amounts != null) {
+        parts.addAll(0, encodeFields(batch.tags(), amounts, compressor));
       }
       addIntegers(basketLengths, compressor, parts);
       addIntegers(computeLengths(names.getOffsets()), compressor, parts);
       addFrame(names.getBytes(), compressor, parts);
       addIntegers(symbols, compressor, parts);
+      if (amounts != null) {
+        addIntegers(amounts.lowerHalves(), compressor, parts);
+        if (amounts.upperHalves().length > 0) {
+          addIntegers(amounts.upperHalves(), compressor, parts);
+        }
+      }
       if (content.ids() != null) {
         addIds(content.ids(), compressor, parts);
       }
@@ -141,8 +153,11 @@ public final class BatchCodec {
     ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
     try {
       ByteBuffer input = ByteBuffer.wrap(payload);
-      BasketTags tags =
-          input.getInt(0) == TAGS_MARKER ? readTags(input, decompressor) : BasketTags.NONE;
+      StoredTags fields =
+          input.getInt(0) == TAGS_MARKER
+              ? readFields(input, decompressor)
+              : StoredTags.getDefaultInstance();
+      BasketTags tags = fields.getColumnsCount() == 0 ? BasketTags.NONE : decodeTags(fields);
       int basketCount = input.getInt();
       checkFormat(
           tags.columns().stream().allMatch(column -> column.codes().length == basketCount),
@@ -166,7 +181,17 @@ public final class BatchCodec {
         items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);
       }
       checkFormat(nextCode == nameCount, "name count");
-      var baskets = new BasketBatch(names, offsets, items, tags);
+      long[] amounts =
+          fields.getAmountUnit() == 0
+              ? null
+              : new AmountCodes(
+                      fields.getAmountUnit(),
+                      readIntegers(input, itemCount, decompressor),
+                      fields.getHasWideAmounts()
+                          ? readIntegers(input, itemCount, decompressor)
+                          : new int[0])
+                  .decodeAmounts();
+      var baskets = new BasketBatch(names, offsets, items, tags, amounts);
       PackedNames ids =
           withIds && input.hasRemaining() ? readIds(input, basketCount, decompressor) : null;
       return withIds && input.hasRemaining()
@@ -179,8 +204,12 @@ public final class BatchCodec {
     }
   }
 
-  private static List<byte[]> encodeTags(BasketTags tags, ZstdCompressCtx compressor) {
+  private static List<byte[]> encodeFields(
+      BasketTags tags, @Nullable AmountCodes amounts, ZstdCompressCtx compressor) {
     StoredTags.Builder stored = StoredTags.newBuilder();
+    if (amounts != null) {
+      stored.setAmountUnit(amounts.unit()).setHasWideAmounts(amounts.upperHalves().length > 0);
+    }
     tags.columns()
         .forEach(column ->
             stored
@@ -196,12 +225,16 @@ public final class BatchCodec {
     return parts;
   }
 
-  private static BasketTags readTags(ByteBuffer input, ZstdDecompressCtx decompressor)
+  private static StoredTags readFields(ByteBuffer input, ZstdDecompressCtx decompressor)
       throws IOException {
     int size = input.position(Integer.BYTES).getInt();
+    return StoredTags.parseFrom(readFrame(input, size, decompressor));
+  }
+
+  private static BasketTags decodeTags(StoredTags fields) {
     // The names and values repeat in every cached batch.
     return new BasketTags(
-        StoredTags.parseFrom(readFrame(input, size, decompressor)).getColumnsList().stream()
+        fields.getColumnsList().stream()
             .map(column ->
                 new BasketTags.Column(
                     column.getName().intern(),

@@ -11,6 +11,8 @@ import io.bordermine.counting.ItemsetLookup;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
+import io.bordermine.counting.SizeCounter;
+import io.bordermine.counting.ValueCounter;
 import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.Reply;
@@ -86,13 +88,41 @@ final class Lookups {
                     day == RecordHeader.UNDATED ? null : LocalDate.ofEpochDay(day),
                     segments,
                     context));
-    SiteRange.Builder reply =
-        range.toBuilder().addAllLookupCounts(LongList.of(counter.sumCounts()));
-    counter
-        .getCounts()
-        .forEach((key, counts) ->
-            reply.addGroupCountsBuilder().setKey(key).addAllCounts(LongList.of(counts)));
-    return Reply.newBuilder().addRanges(reply);
+    return createGroupReply(
+        range.toBuilder().addAllLookupCounts(LongList.of(counter.sumCounts())),
+        counter.getCounts());
+  }
+
+  /** Computes a measure other than counts. */
+  Reply.Builder computeMeasure(LookupTask task, SiteRange range, ScanContext context) {
+    PlanScope scope = ScopeCodec.decode(task.getScope());
+    List<List<String>> itemsets =
+        decodeItemsets(task).stream().filter(itemset -> !itemset.isEmpty()).toList();
+    long sequence = range.getTo().getSequence();
+    Window window = copy.window();
+    Map<String, long[]> groups =
+        task.getMeasure() == LookupTask.Measure.AMOUNTS
+            ? Map.of(
+                "", window.sumValues(sequence, scope, new ValueCounter(itemsets, scope), context))
+            : window.scanWindow(
+                sequence,
+                copy.shared().filters.getFilter(scope),
+                "lookup",
+                context,
+                segments ->
+                    SizeCounter.countSizes(
+                        segments,
+                        window.getDictionary(),
+                        itemsets.stream().map(List::getFirst).toList(),
+                        context));
+    return createGroupReply(range.toBuilder(), groups);
+  }
+
+  private static Reply.Builder createGroupReply(
+      SiteRange.Builder range, Map<String, long[]> groups) {
+    groups.forEach((key, counts) ->
+        range.addGroupCountsBuilder().setKey(key).addAllCounts(LongList.of(counts)));
+    return Reply.newBuilder().addRanges(range);
   }
 
   private static List<List<String>> decodeItemsets(LookupTask task) {

@@ -137,6 +137,10 @@ final class SegmentCache {
     return Segment.encode(readBatch(key, _ -> log.readBatchDifference(key, otherKey)), dictionary);
   }
 
+  BasketBatch readUncached(long key) {
+    return readBatch(key, log::readBatch);
+  }
+
   synchronized long getByteSize() {
     return byteSize;
   }

@@ -11,6 +11,7 @@ import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.VectorCodec.Goal;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DateCountTask;
+import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
@@ -78,15 +79,7 @@ final class TaskRunner {
                   registry
                       .fetchPlan(slot)
                       .thenCompose(plan -> forecasts.createForecast(slot, plan, range, job)));
-      case LOOKUP ->
-          !request.getLookup().getGroupBy().isEmpty()
-              ? job.submitScan(
-                  0, context -> lookups.countGroups(request.getLookup(), range, context))
-              : lookups
-                  .countItemsets(request.getLookup(), Positions.decode(range.getTo()), job)
-                  .thenApply(counts ->
-                      Reply.newBuilder()
-                          .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
+      case LOOKUP -> runLookup(request.getLookup(), range, job);
       case DATE_COUNT ->
           job.submitUpdate(0, context -> countDates(request.getDateCount(), range, context));
       case SAMPLE -> new Sampler(window, filters, request.getSample(), range).submitTo(job);
@@ -95,6 +88,21 @@ final class TaskRunner {
               new RefusalException(
                   RefusalReason.UNAVAILABLE, "unsupported task " + request.getTaskCase()));
     };
+  }
+
+  private CompletableFuture<Reply.Builder> runLookup(LookupTask task, SiteRange range, Job job) {
+    if (task.getMeasure() != LookupTask.Measure.COUNTS) {
+      return job.submitScan(
+          task.getItemsetsCount(), context -> lookups.computeMeasure(task, range, context));
+    }
+    if (!task.getGroupBy().isEmpty()) {
+      return job.submitScan(0, context -> lookups.countGroups(task, range, context));
+    }
+    return lookups
+        .countItemsets(task, Positions.decode(range.getTo()), job)
+        .thenApply(counts ->
+            Reply.newBuilder()
+                .addRanges(range.toBuilder().addAllLookupCounts(LongList.of(counts))));
   }
 
   private Reply.Builder countDates(DateCountTask task, SiteRange range, ScanContext context) {

@@ -8,6 +8,7 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.ScopeFilter;
 import io.bordermine.counting.Segment;
 import io.bordermine.counting.TagFilter;
+import io.bordermine.counting.ValueCounter;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.log.format.RecordHeader;
@@ -285,6 +286,12 @@ final class Window {
               scanner.accept(segments, day);
               return day;
             }));
+  }
+
+  /** Reads the batches of the scope's dates from the log, because the segments have no amounts. */
+  long[] sumValues(long sequence, PlanScope scope, ValueCounter counter, ScanContext context) {
+    long[] keys = selectKeys(listBatches(sequence), scope);
+    return counter.sumValues(keys.length, index -> cache.readUncached(keys[index]), context);
   }
 
   private long[] selectKeys(BatchSet batches, PlanScope scope) {

@@ -2,19 +2,24 @@ package io.bordermine.site.ndjson;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.bordermine.core.Amounts;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.counting.BasketTagsBuilder;
 import io.bordermine.counting.BatchLimits;
+import io.bordermine.formats.parsing.JsonLinesParser;
 import io.bordermine.site.batch.BatchCodec;
 import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.ReceiptKeys;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -23,7 +28,8 @@ import tools.jackson.core.json.JsonFactory;
 
 /**
  * Parses a request body whose lines are arrays of items or {@code {"id": ..., "items": [...],
- * "tags": {...}}}. Errors name the line and never quote it, because it holds a basket.
+ * "tags": {...}, "values": [...]}}. Errors name the line and never quote it, because it holds a
+ * basket.
  */
 public final class NdjsonParser {
   private static final JsonFactory FACTORY = new JsonFactory();
@@ -35,6 +41,11 @@ public final class NdjsonParser {
 
   /** The tags of the current line, which count only if it has an item. */
   private final List<Map.Entry<String, String>> lineTags = new ArrayList<>();
+
+  private final List<String> lineItems = new ArrayList<>();
+
+  /** The amounts of {@link #lineItems}, if the line has any. */
+  private @Nullable LongList lineAmounts;
 
   private NdjsonParser(JsonParser parser, BatchLimits limits) {
     this.parser = parser;
@@ -74,11 +85,14 @@ public final class NdjsonParser {
     int basketCount = builder.getBasketCount();
     byte[] id = new byte[0];
     lineTags.clear();
+    lineItems.clear();
+    lineAmounts = null;
     if (parser.hasToken(JsonToken.START_OBJECT)) {
       id = readReceipt();
     } else {
       readItems();
     }
+    addItems();
     builder.endBasket();
     if (builder.getBasketCount() > basketCount) {
       ids.appendValue(id, 0, id.length);
@@ -89,11 +103,37 @@ public final class NdjsonParser {
     }
   }
 
+  private void addItems() {
+    if (lineAmounts == null) {
+      lineItems.forEach(builder::addItem);
+      return;
+    }
+    if (lineAmounts.size() != lineItems.size()) {
+      throw Validation.createError(
+          "values has %d elements, expected one for each of the %d items"
+              .formatted(lineAmounts.size(), lineItems.size()));
+    }
+    for (int index = 0; index < lineItems.size(); index++) {
+      builder.addItem(lineItems.get(index), lineAmounts.getLong(index));
+    }
+  }
+
+  private LongList readAmounts() {
+    Validation.checkArgument(
+        parser.hasToken(JsonToken.START_ARRAY), "expected a JSON array as the values");
+    LongList amounts = new LongArrayList();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      amounts.add(Amounts.toMillionths(JsonLinesParser.readAmount(parser)));
+    }
+    return amounts;
+  }
+
   /** Reads an object, and returns its id, which is empty if it has none. */
   private byte[] readReceipt() {
     byte[] id = null;
     boolean hasItems = false;
     boolean hasTags = false;
+    boolean hasValues = false;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       if (name.equals("id") && id == null) {
@@ -104,11 +144,14 @@ public final class NdjsonParser {
       } else if (name.equals("tags") && !hasTags) {
         hasTags = true;
         readTags();
+      } else if (name.equals("values") && !hasValues) {
+        hasValues = true;
+        lineAmounts = parser.hasToken(JsonToken.VALUE_NULL) ? null : readAmounts();
       } else {
         throw createFieldError();
       }
     }
-    if ((id == null && !hasTags) || !hasItems) {
+    if ((id == null && !hasTags && !hasValues) || !hasItems) {
       throw createFieldError();
     }
     return id == null ? new byte[0] : id;
@@ -139,7 +182,7 @@ public final class NdjsonParser {
 
   private static BordermineException createFieldError() {
     return Validation.createError(
-        "expected the field items with id, tags or both, each once, and no other");
+        "expected the field items with at least one of id, tags and values, each once, and no other");
   }
 
   private byte[] readId() {
@@ -179,7 +222,9 @@ public final class NdjsonParser {
       if (parser.getStringLength() == 0) {
         throw Validation.createError("an item must not be an empty string");
       }
-      builder.addItem(parser.getString());
+      lineItems.add(parser.getString());
+      // Repeated items count once, but all lines of a basket are held until its end.
+      builder.getLimits().checkBasket(lineItems.size());
     }
   }
 }

@@ -72,7 +72,7 @@ final class InsertOutcome {
       if (hashes.itemHashes()[first] != hashes.itemHashes()[basket]) {
         throw new BordermineException(
             ErrorCode.BATCH_CONFLICT,
-            "baskets %d and %d of the batch have the id '%s' but other items or tags"
+            "baskets %d and %d of the batch have the id '%s' but other items, values or tags"
                 .formatted(first + 1, basket + 1, request.readId(basket)));
       }
       skipped.set(basket);

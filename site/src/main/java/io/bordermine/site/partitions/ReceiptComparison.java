@@ -175,7 +175,7 @@ final class ReceiptComparison {
             : "to correct them, pass %s with all items of each receipt; other receipts that reuse an id need another date or id field";
     return log.createConflict(
         partition.epochDay,
-        "has %d receipts with other items or tags than the input's, the first with id '%s'; %s"
+        "has %d receipts with other items, values or tags than the input's, the first with id '%s'; %s"
             .formatted(
                 changed.size(),
                 outcome.request.readId(changed.values().iterator().nextInt()),

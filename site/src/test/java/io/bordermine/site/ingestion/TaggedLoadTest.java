@@ -26,7 +26,7 @@ class TaggedLoadTest {
     assertEquals("skipped 2", site.writeBatch(INSERT, "2=jam", "1=tea #till:3 #segment:new"));
     for (String changed :
         List.of("1=tea #segment:new", "1=tea #segment:3 #till:new", "1=tea", "2=jam #till:3")) {
-      site.assertRefused("other items or tags", INSERT, changed);
+      site.assertRefused("other items, values or tags", INSERT, changed);
     }
     assertEquals("inserted 1, replaced 1", site.writeBatch(UPSERT, "2=jam #segment:loyal"));
     assertEquals("skipped 1", site.writeBatch(UPSERT, "2=jam #segment:loyal"));

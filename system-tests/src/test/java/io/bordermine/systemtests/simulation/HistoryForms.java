@@ -78,7 +78,8 @@ final class HistoryForms {
             Map.of(),
             0,
             CountInterval.ofCount(0),
-            answer.emptySites());
+            answer.emptySites(),
+            0);
     return new ReceivedAnswer(receivedNanos, line, () -> table);
   }
 

@@ -252,7 +252,14 @@ final class RandomWorkload {
             ? Grouping.parse("groupBy", chooseElement(List.of("day", "weekday", "tag:segment")))
             : null;
     return new QueryEngine.CountRequest(
-        drawItemsets(scope), allowLag, timeout, scope, null, false, grouping);
+        drawItemsets(scope),
+        allowLag,
+        timeout,
+        scope,
+        null,
+        false,
+        grouping,
+        QueryEngine.Measure.COUNTS);
   }
 
   void checkNoInternalErrors() {

@@ -181,7 +181,8 @@ final class Analyst implements AutoCloseable {
           line.mixedValues(),
           line.untaggedBasketCount(),
           line.untaggedBasketCountBounds(),
-          line.sitesWithoutBaskets());
+          line.sitesWithoutBaskets(),
+          line.unvaluedBasketCount());
     }
 
     List<List<Chunk>> downloadResult(QueryAnswer line, TreeDownload<List<List<Chunk>>> tree) {

@@ -51,7 +51,11 @@ public record PageRequest(
         catalog);
   }
 
+  /** A sort by values starts from the order {@code rank}, which breaks its ties. */
   public static ItemsetSort readSort(RequestParameters parameters, boolean comparison) {
+    if (!comparison && QueryParameters.findExtraSort(parameters) != null) {
+      return new ItemsetSort(ItemsetSort.Key.RANK, SortOrder.DESC);
+    }
     return new ItemsetSort(
         parameters.getEnum(
             "sort", comparison ? ItemsetSort.Key.ABSOLUTE_CHANGE : ItemsetSort.Key.COUNT),

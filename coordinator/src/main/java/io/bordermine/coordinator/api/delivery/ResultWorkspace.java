@@ -24,6 +24,7 @@ import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.ItemsetSort;
 import io.bordermine.core.analysis.RuleGenerator;
+import io.bordermine.core.analysis.RuleKey;
 import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.TableTree;
@@ -364,9 +365,9 @@ public final class ResultWorkspace {
           });
     }
 
+    /** Takes the outcome of {@link #selectWithSubsets}, and the key of an extra measure. */
     public RuleTable generateRules(
-        Result result, PageRequest request, RuleQuery query, SubsetCountSource counter) {
-      result.checkKind(request.filter());
+        Result result, ItemsetSelection itemsets, RuleQuery query, @Nullable RuleKey key) {
       IntConsumer reserveRules =
           ruleCount ->
               ruleBytes.resize(estimateBytes(ruleCount, result.rows().exact(), BYTES_PER_RULE));
@@ -378,11 +379,11 @@ public final class ResultWorkspace {
                     connection.checkConnected();
                     reserveRules.accept(ruleCount);
                   });
-      ItemsetSelection itemsets = selectWithSubsets(result, request, counter);
+
       RuleTable rules =
           analysisScheduler.runInTurn(
               connection.getClientId(),
-              () -> RuleGenerator.generateRules(itemsets, query, onProgress));
+              () -> RuleGenerator.generateRules(itemsets, query, key, onProgress));
       reserveRules.accept(rules.getRowCount());
       tableBytes.resize(0);
       return rules;

@@ -142,6 +142,15 @@ public final class DisclosurePolicy {
     }
   }
 
+  /** Refuses sums of amounts to a restricted token; see journal/decisions/values.md. */
+  public void checkValues(Context context) {
+    if (!getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          "an analyst token cannot use values, because one unusual amount marks its basket in every sum; use a token of the role trusted");
+    }
+  }
+
   /** Checks the groups of a {@code scope} that {@link #checkRequest} permits, for any token. */
   public Permit checkGrouping(
       Context context, QueryEngine.Scope scope, Grouping grouping, Duration timeout) {
@@ -453,7 +462,8 @@ public final class DisclosurePolicy {
           countsBySite,
           counts.laggingSites(),
           counts.unreachableSites(),
-          counts.groups());
+          counts.groups(),
+          counts.measures());
     }
 
     /** Repeats the check at the current basket counts. */

@@ -91,7 +91,14 @@ final class MaskedCounts {
     long startMillis = System.currentTimeMillis();
     var request =
         new QueryEngine.CountRequest(
-            itemsets, allowLag, timeout, scope.engineScope(), null, false, siteGrouping);
+            itemsets,
+            allowLag,
+            timeout,
+            scope.engineScope(),
+            null,
+            false,
+            siteGrouping,
+            QueryEngine.Measure.COUNTS);
     counts =
         permit.hideUncheckedSites(connection.awaitResult(services.engine().countItemsets(request)));
     services.scopes().checkNoRepeatedChange(scope);

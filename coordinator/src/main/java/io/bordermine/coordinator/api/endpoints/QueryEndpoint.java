@@ -17,8 +17,11 @@ import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.core.analysis.TopKSearch;
+import io.bordermine.export.ResultColumns;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.server.LatencyTimers;
@@ -81,6 +84,9 @@ public final class QueryEndpoint {
     var request =
         QueryRequest.readParameters(
             parameters, services.scopes().readScope(context, parameters, "scope"));
+    if (request.values()) {
+      services.disclosure().checkValues(context);
+    }
     Execution execution = new Execution(context, request);
     try (var _ = execution.stream) {
       services.results().checkCapacity(ClientConnection.of(context).getClientId(), request.view());
@@ -318,6 +324,7 @@ public final class QueryEndpoint {
                     request.view(),
                     session.getOwner())) {
           requireNonNull(permit).retainCut(lease, answer);
+          lease.setBaskets(query.scope(), answer.toAnsweredCut());
           if (answer.unmasked()) {
             lease.markUnmasked();
           }
@@ -345,7 +352,11 @@ public final class QueryEndpoint {
         line.putAll(ResultDescription.describeSize(result, page));
         var tables = Map.of("itemsets", request.inlinePage().toColumns(page, result.basketCount()));
         if (answer.last()) {
-          stream.writeLastLine(line, tables);
+          stream.writeLastLine(
+              line,
+              request.values()
+                  ? Map.of("itemsets", List.of(readValues(lease, session, line)))
+                  : tables);
         } else {
           stream.writeInterimLine(line, tables);
         }
@@ -358,6 +369,28 @@ public final class QueryEndpoint {
         answered = true;
         replaceSentResult(services.leaseNewResult(answer.resultId()));
       }
+    }
+
+    /**
+     * Adds the fields that describe the values to {@code line}. An exact answer needs every site.
+     */
+    private ResultColumns readValues(
+        ResultStore.Lease lease, ResultWorkspace.Session session, Map<String, Object> line) {
+      var source =
+          new SiteMeasures(
+              services,
+              context,
+              lease,
+              requireNonNull(lease.findBaskets()),
+              request.timeout(),
+              stream::keepAlive);
+      MeasureRequest.ValuedPage page =
+          new MeasureRequest(new ExtraMeasures(true, false, null, SortOrder.DESC), source)
+              .readPage(session, lease.getResult(), request.inlinePage());
+      List<String> uncountedSites = page.values().uncountedSites();
+      MeasureRequest.checkComplete(lease.getResult().rows().exact() ? uncountedSites : List.of());
+      line.putAll(MeasureRequest.describeMeasures(page.values(), uncountedSites));
+      return page.columns();
     }
 
     private Duration getElapsedTime() {

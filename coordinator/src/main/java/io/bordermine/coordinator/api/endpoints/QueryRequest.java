@@ -22,6 +22,7 @@ import tools.jackson.databind.JsonNode;
  * @param threshold absent in a search for the view's {@code topK}
  * @param selection the threshold and the filters, as the client wrote them
  * @param inlinePage the itemsets inside each answer
+ * @param values whether those of the last answer have values
  */
 record QueryRequest(
     Optional<Threshold> threshold,
@@ -29,6 +30,7 @@ record QueryRequest(
     JsonNode selection,
     ResultView view,
     PageRequest inlinePage,
+    boolean values,
     Duration timeout,
     QueryEngine.AllowLag allowLag,
     boolean exactOnly,
@@ -45,6 +47,7 @@ record QueryRequest(
                 QueryParameters.readFilter(parameters, scope.catalog()),
                 parameters.getInt("topK", 1, ResultView.NO_TOP_K)),
             PageRequest.readInlinePage(parameters, ItemsetSort.RESULT_DEFAULT, scope.catalog()),
+            parameters.getBoolean("values"),
             QueryParameters.readTimeout(parameters),
             parameters.getEnum("allowLag", QueryEngine.AllowLag.SLOW),
             parameters.getBoolean("exactOnly"),

@@ -16,10 +16,14 @@ import io.bordermine.coordinator.results.TreeOptions;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.ItemsetSort;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.MeasureSource;
+import io.bordermine.core.analysis.MeasuredRules;
 import io.bordermine.core.analysis.RuleQuery;
-import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
 import io.bordermine.export.OutputFormat;
@@ -119,10 +123,17 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
       Validation.checkArgument(
           request.format() == OutputFormat.TREE || !treeOptions.packed(),
           "packed needs format tree");
+      ExtraMeasures measures = QueryParameters.readMeasures(parameters, false);
+      boolean exactOnly = parameters.getBoolean("exactOnly");
+      Duration timeout = QueryParameters.readTimeout(parameters);
       parameters.rejectUnknownNames();
       ResultWorkspace.Session session = download.session;
       Result result = download.getResult();
       ObjectNode description = download.findDescription();
+      if (measures.values()) {
+        writeValues(download, request, download.createMeasures(measures, timeout), exactOnly);
+        return;
+      }
       if (request.format() == OutputFormat.TREE) {
         if (!request.selectsWholeTree(result) || download.hasSubstitutes()) {
           throw OutputFormat.createTreeError();
@@ -158,6 +169,27 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
     }
   }
 
+  private static void writeValues(
+      Download download, PageRequest request, MeasureRequest measures, boolean exactOnly)
+      throws IOException {
+    if (request.format() == OutputFormat.TREE) {
+      throw OutputFormat.createTreeError();
+    }
+    Result result = download.getResult();
+    ObjectNode description = download.findDescription();
+    MeasureRequest.ValuedPage page = measures.readPage(download.session, result, request);
+    List<String> uncountedSites = page.values().uncountedSites();
+    MeasureRequest.checkComplete(exactOnly ? uncountedSites : List.of());
+    download.describeMeasures(description, result.rows().exact(), page.values(), uncountedSites);
+    download.context.header("X-Total-Count", Integer.toString(page.matchCount()));
+    request
+        .format()
+        .write(
+            page.columns(),
+            formatMetadata(description, page.matchCount()),
+            openResponse(download.context, request.format()));
+  }
+
   public void handleRules(Context context)
       throws IOException, InterruptedException, ExecutionException {
     RequestParameters parameters = readParameters(context);
@@ -167,6 +199,7 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
       RuleQuery query =
           QueryParameters.readRuleQuery(
               parameters, request.catalog(), request.offset(), request.limit());
+      ExtraMeasures measures = QueryParameters.readMeasures(parameters, true);
       boolean exactOnly = parameters.getBoolean("exactOnly");
       Duration timeout = QueryParameters.readTimeout(parameters);
       parameters.rejectUnknownNames();
@@ -174,16 +207,26 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
           !download.isComparison(), "a comparison has no rules; query one of its scopes");
       ObjectNode description = download.findDescription();
       var counter = new SubsetCounter(services, context, download.disclosure, timeout);
-      RuleTable rules =
-          download.session.generateRules(download.getResult(), request, query, counter);
+      Result result = download.getResult();
+      result.checkKind(request.filter());
+      MeasureSource source = download.createMeasures(measures, timeout).source();
+      ItemsetSelection itemsets = download.session.selectWithSubsets(result, request, counter);
+      MeasuredRules rules =
+          MeasuredRules.generateRules(
+              itemsets,
+              measures,
+              source,
+              download.disclosure.minDisclosedCount(),
+              key -> download.session.generateRules(result, itemsets, query, key));
+      MeasureRequest.checkComplete(exactOnly ? rules.uncountedSites() : List.of());
       if (exactOnly && !rules.isExact()) {
         throw new BordermineException(
             ErrorCode.SITE_UNREACHABLE,
             "the rules are intervals, because the result is approximate or a site has not counted its subsets");
       }
-      String status = rules.isExact() ? "exact" : "approximate";
-      context.header("X-Result-Status", status);
-      String metadata = description == null ? null : description.put("status", status).toString();
+      download.describeMeasures(
+          description, rules.isExact(), rules.values(), rules.uncountedSites());
+      String metadata = description == null ? null : description.toString();
       ResultColumns columns = ResultColumns.ofRules(rules, request.getNameCatalog());
       request.format().write(columns, metadata, openResponse(context, request.format()));
     }
@@ -278,6 +321,40 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
       Result result = getLease().getResult().applyDisclosure(disclosure);
       SavedScopes.checkSource(services.disclosure(), context, getLease());
       return result;
+    }
+
+    MeasureRequest createMeasures(ExtraMeasures measures, Duration timeout) {
+      return MeasureRequest.create(
+          services,
+          context,
+          getLease(),
+          measures,
+          timeout,
+          () -> saved.readMeasures(resultId, ClientConnection.of(context)));
+    }
+
+    /**
+     * Adds the status and the fields of any extra measures to the headers and to {@code
+     * description}.
+     */
+    void describeMeasures(
+        @Nullable ObjectNode description,
+        boolean exactCounts,
+        @Nullable ItemsetValues values,
+        List<String> uncountedSites) {
+      String status = exactCounts && uncountedSites.isEmpty() ? "exact" : "approximate";
+      context.header("X-Result-Status", status);
+      if (values != null) {
+        context.header("X-Unvalued-Basket-Count", Long.toString(values.unvaluedBasketCount()));
+      }
+      if (description != null) {
+        description
+            .put("status", status)
+            .setAll(
+                JsonMapper.shared()
+                    .<ObjectNode>valueToTree(
+                        MeasureRequest.describeMeasures(values, uncountedSites)));
+      }
     }
 
     JsonNode readDescription() {

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api.endpoints;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.delivery.PageRequest;
@@ -17,11 +19,17 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.MeasureSource;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.SequenceInputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -262,16 +270,17 @@ public final class SavedResultEndpoints {
         description.put(
             "maskedItemsetCount", session.readPage(result, PageRequest.NO_ROWS).matchCount());
       }
-      byte[] content =
-          Documents.encodeContent(
-              new SavedResults.StoredResult(
-                  SavedResults.FORMAT_VERSION,
-                  sourceResultId,
-                  description,
-                  Requests.findToken(context).map(SavedResultEndpoints::formatSerial).orElse(null),
-                  view,
-                  viewMatches));
-      checkLimits(documentName, content.length);
+      var stored =
+          new SavedResults.StoredResult(
+              SavedResults.FORMAT_VERSION,
+              sourceResultId,
+              description,
+              Requests.findToken(context).map(SavedResultEndpoints::formatSerial).orElse(null),
+              view,
+              viewMatches,
+              null);
+      checkLimits(documentName, Documents.encodeContent(stored).length);
+      byte[] measures = encodeMeasures(context, lease, resultId, session, view, catalog);
       var counter =
           new SubsetCounter(
               services, context, Disclosure.UNRESTRICTED, QueryParameters.DEFAULT_TIMEOUT);
@@ -289,8 +298,15 @@ public final class SavedResultEndpoints {
           var _ = findViewSubsets(session, result, view, catalog, counter);
         }
         Optional<DocumentStore.Document> source = saved.findDocument(resultId);
-        if (source.isPresent()) {
-          return store.copyDocument(source.get(), documentName, content).get();
+        // A saved result has the measures that its new view needs, or the save has failed.
+        if (source.isPresent() && (measures.length == 0 || Documents.isSavedResultId(resultId))) {
+          int measureBytes = SavedResults.decodeDocument(source.get()).getMeasureBytes();
+          return store
+              .copyDocument(
+                  source.get(),
+                  documentName,
+                  Documents.encodeContent(stored.withMeasureBytes(measureBytes)))
+              .get();
         }
         if (Documents.isSavedResultId(resultId)) {
           throw SavedResults.createExpiredError(resultId);
@@ -300,10 +316,42 @@ public final class SavedResultEndpoints {
       return store
           .saveDocument(
               documentName,
-              content,
-              ResultArchive.encodeResult(result, subsets, session.findViewMatches(result)))
+              Documents.encodeContent(stored.withMeasureBytes(measures.length)),
+              new SequenceInputStream(
+                  new ByteArrayInputStream(measures),
+                  ResultArchive.encodeResult(result, subsets, session.findViewMatches(result))))
           .get();
     }
+  }
+
+  /** Returns the {@link SavedMeasures} that {@code view} shows, or no bytes. */
+  private byte[] encodeMeasures(
+      Context context,
+      ResultStore.Lease lease,
+      String resultId,
+      ResultWorkspace.Session session,
+      @Nullable JsonNode view,
+      ItemCatalog catalog)
+      throws IOException {
+    ExtraMeasures measures = SavedView.readMeasures(view);
+    if (measures.isEmpty()) {
+      return new byte[0];
+    }
+    MeasureSource source =
+        MeasureRequest.create(
+                services,
+                context,
+                lease,
+                measures,
+                QueryParameters.DEFAULT_TIMEOUT,
+                () -> saved.readMeasures(resultId, ClientConnection.of(context)))
+            .source();
+    Result result = lease.getResult();
+    ItemsetFilter filter = SavedView.readRows(requireNonNull(view), catalog).filter();
+    ItemsetSelection rows =
+        session.analyzeResult(
+            result, 0, matches -> result.view().keepTop(matches).filter(filter, catalog));
+    return Documents.encodeContent(SavedMeasures.computeMeasures(rows, measures, source));
   }
 
   /** Fails if {@code view} is one of rules that are refused, because it could never be read. */

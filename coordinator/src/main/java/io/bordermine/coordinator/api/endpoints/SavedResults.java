@@ -12,6 +12,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.analysis.ItemCatalog;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -24,8 +25,11 @@ import tools.jackson.databind.node.ObjectNode;
 public record SavedResults(DocumentStore store, ResultStore results, ResourceLimit loads) {
   public static final String DOCUMENT_PREFIX = "saved-results/";
 
-  /** Version 1 has no author and no view, and version 2 has no {@code viewMatches}. */
-  static final int FORMAT_VERSION = 3;
+  /**
+   * Version 1 has no author and no view, version 2 no {@code viewMatches}, and version 3 no
+   * measures.
+   */
+  static final int FORMAT_VERSION = 4;
 
   /** The heap that a result takes is known only once it is loaded. */
   private static final int MAX_LOAD_COUNT = 4;
@@ -37,6 +41,7 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
    * @param authorSerial the serial of the token that saved it, if it had one
    * @param view the type of rows and the download parameters that clients show it with
    * @param viewMatches keeps the rows of {@code view} independent of later catalogs
+   * @param measureBytes the size of the {@link SavedMeasures} that precede the rows, if any
    */
   public record StoredResult(
       int version,
@@ -44,7 +49,17 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
       ObjectNode description,
       @Nullable String authorSerial,
       @Nullable JsonNode view,
-      SavedView.@Nullable StoredMatches viewMatches) {
+      SavedView.@Nullable StoredMatches viewMatches,
+      @Nullable Integer measureBytes) {
+    int getMeasureBytes() {
+      return measureBytes == null ? 0 : measureBytes;
+    }
+
+    StoredResult withMeasureBytes(int byteCount) {
+      return new StoredResult(
+          version, sourceResultId, description, authorSerial, view, viewMatches, byteCount);
+    }
+
     public StoredResult {
       view = view == null || view.isNull() ? null : view;
     }
@@ -146,16 +161,48 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
     }
     try (var load = loads.createReservation(connection)) {
       load.resize(1);
+      StoredResult stored = decodeDocument(document.get());
+      int measureBytes = stored.getMeasureBytes();
       return results.cacheResult(
           cacheId,
-          describeDocument(document.get(), decodeDocument(document.get())).toString(),
+          describeDocument(document.get(), stored).toString(),
           connection.getClientId(),
-          ResultArchive.openResult(() -> openArchive(document.get())),
+          ResultArchive.openResult(() -> openArchive(document.get(), measureBytes)),
           connection.getMemory()::addBytes);
     }
   }
 
-  private InputStream openArchive(DocumentStore.Document document) {
+  SavedMeasures readMeasures(String resultId, ClientConnection connection) {
+    DocumentStore.Document document =
+        findDocument(resultId).orElseThrow(() -> createExpiredError(resultId));
+    int byteCount = decodeDocument(document).getMeasureBytes();
+    if (byteCount == 0) {
+      return SavedMeasures.NONE;
+    }
+    // An itemset takes at least 10 bytes there.
+    connection.getMemory().addBytes(SiteMeasures.BYTES_PER_ROW / 10 * byteCount);
+    try (InputStream input = openAttachment(document)) {
+      return SavedMeasures.decodeMeasures(input.readNBytes(byteCount));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private InputStream openArchive(DocumentStore.Document document, int measureBytes) {
+    InputStream input = openAttachment(document);
+    try {
+      input.skipNBytes(measureBytes);
+      return input;
+    } catch (IOException e) {
+      try (input) {
+        throw new UncheckedIOException(e);
+      } catch (IOException closeFailure) {
+        throw new UncheckedIOException(closeFailure);
+      }
+    }
+  }
+
+  private InputStream openAttachment(DocumentStore.Document document) {
     try {
       return store.openAttachment(document).join();
     } catch (CompletionException e) {

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.results.Result;
 import io.bordermine.core.Surrogates;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.CatalogMatches;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetSort;
@@ -78,6 +79,12 @@ public final class SavedView {
         && new RequestParameters("view", view).getEnum("type", Type.ITEMSETS) == Type.RULES;
   }
 
+  static ExtraMeasures readMeasures(@Nullable JsonNode view) {
+    return view == null
+        ? ExtraMeasures.NONE
+        : QueryParameters.readMeasures(new RequestParameters("view", view), hasRules(view));
+  }
+
   /** Returns a request for the itemsets that a valid {@code view} selects. */
   static PageRequest readRows(JsonNode view, ItemCatalog catalog) {
     return PageRequest.readParameters(
@@ -94,10 +101,14 @@ public final class SavedView {
     ItemsetFilter filter = QueryParameters.readFilter(parameters, catalog);
     result.checkKind(filter);
     switch (parameters.getEnum("type", Type.ITEMSETS)) {
-      case ITEMSETS -> PageRequest.readSort(parameters, result.base() != null);
+      case ITEMSETS -> {
+        PageRequest.readSort(parameters, result.base() != null);
+        QueryParameters.readMeasures(parameters, false);
+      }
       case RULES -> {
         Validation.checkArgument(result.base() == null, "a comparison has no rules");
         QueryParameters.readRuleQuery(parameters, catalog, 0, 0);
+        QueryParameters.readMeasures(parameters, true);
       }
       case SUBSTITUTES -> SubstitutesRequest.readQuery(parameters, PageRequest.NO_ROWS);
     }

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api.http;
 
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
+import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the groups of parameters that several endpoints take. */
@@ -69,6 +71,22 @@ public final class QueryParameters {
         .checkNames(catalog);
   }
 
+  /** Reads {@code adjustedLift} only {@code forRules}. */
+  public static ExtraMeasures readMeasures(RequestParameters parameters, boolean forRules) {
+    ExtraMeasures.Key sort = findExtraSort(parameters);
+    Validation.checkArgument(
+        forRules || sort != ExtraMeasures.Key.ADJUSTED_LIFT, "sort adjustedLift needs rules");
+    return new ExtraMeasures(
+        parameters.getBoolean("values"),
+        forRules && parameters.getBoolean("adjustedLift"),
+        sort,
+        parameters.getEnum("order", SortOrder.DESC));
+  }
+
+  public static ExtraMeasures.@Nullable Key findExtraSort(RequestParameters parameters) {
+    return ExtraMeasures.Key.findKey(parameters.findText("sort").orElse(""));
+  }
+
   public static RuleQuery readRuleQuery(
       RequestParameters parameters, ItemCatalog catalog, int offset, int limit) {
     Map<RuleMeasure, BigDecimal> minimums = new EnumMap<>(RuleMeasure.class);
@@ -87,7 +105,9 @@ public final class QueryParameters {
             parameters.getStrings("consequent"),
             parameters.getInt("maxAntecedentLength", 1, Integer.MAX_VALUE),
             parameters.getInt("maxConsequentLength", 1, Integer.MAX_VALUE),
-            parameters.getEnum("sort", RuleMeasure.LIFT),
+            findExtraSort(parameters) == null
+                ? parameters.getEnum("sort", RuleMeasure.LIFT)
+                : RuleMeasure.LIFT,
             parameters.getEnum("order", SortOrder.DESC),
             offset,
             limit,

@@ -47,6 +47,10 @@ import org.jspecify.annotations.Nullable;
 /** Counts given itemsets at every site, and bounds them by its vector at a site that may lag. */
 public final class LookupExecution extends Execution {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  /** A site reads its whole log for values, which its other copy would do no sooner. */
+  private static final Duration VALUES_RETRY_DELAY = Duration.ofSeconds(15);
+
   private static final int MAX_GROUP_COUNTS = 500_000;
 
   private final QueryEngine.CountRequest countRequest;
@@ -132,7 +136,7 @@ public final class LookupExecution extends Execution {
     if (finishing || !(isPastSlowSiteDelay() || haveReachableSitesAnswered())) {
       return;
     }
-    if (calls.isEmpty()) {
+    if (calls.isEmpty() && hasCounts()) {
       sites.stream()
           .filter(site -> site.isUnreachable() && mayLag(site))
           .forEach(this::prepareReport);
@@ -144,6 +148,10 @@ public final class LookupExecution extends Execution {
     if (sites.stream().allMatch(site -> !isWaitingForCounts(site) || mayLag(site))) {
       finish(sites.stream().filter(this::isWaitingForCounts).toList());
     }
+  }
+
+  private boolean hasCounts() {
+    return countRequest.measure() == QueryEngine.Measure.COUNTS;
   }
 
   /** Decodes the vector of {@code site} while the others count. */
@@ -174,13 +182,19 @@ public final class LookupExecution extends Execution {
         .itemsets()
         .forEach(items -> task.addItemsets(ItemNames.newBuilder().addAllNames(items)));
     task.addItemsets(ItemNames.getDefaultInstance())
-        .setGroupBy(Objects.toString(countRequest.grouping(), ""));
+        .setGroupBy(Objects.toString(countRequest.grouping(), ""))
+        .setMeasure(LookupTask.Measure.valueOf(countRequest.measure().name()));
     Call call =
         sources
             .dispatcher()
             .createCall(
                 Request.newBuilder().setLookup(task),
-                new Call.Routing(new HashMap<>(), RETRY_DELAY, true),
+                new Call.Routing(
+                    new HashMap<>(),
+                    countRequest.measure() == QueryEngine.Measure.AMOUNTS
+                        ? VALUES_RETRY_DELAY
+                        : RETRY_DELAY,
+                    true),
                 new CountCollector());
     for (Site site : probedSites) {
       SitePosition position =
@@ -209,12 +223,14 @@ public final class LookupExecution extends Execution {
                 .toArray();
         countsBySite.put(
             range.getSite(),
-            new QueryEngine.SiteCounts(counts, counts, range.getLookupCountsList().getLast()));
+            new QueryEngine.SiteCounts(
+                counts, counts, hasCounts() ? range.getLookupCountsList().getLast() : 0));
       }
     }
 
     private void addGroup(GroupCounts group) {
-      if (!groupSums.containsKey(group.getKey())
+      if (hasCounts()
+          && !groupSums.containsKey(group.getKey())
           && (groupSums.size() + 1L) * group.getCountsCount() > MAX_GROUP_COUNTS) {
         request.fail(
             new BordermineException(
@@ -257,7 +273,8 @@ public final class LookupExecution extends Execution {
                   countsBySite,
                   SiteDirectory.listNames(laggingSites, _ -> true),
                   unreachableSites,
-                  listGroups()));
+                  listGroups(),
+                  hasCounts() ? Map.of() : groupSums));
         });
   }
 
@@ -290,7 +307,10 @@ public final class LookupExecution extends Execution {
         answeredCut == null
             || position.equals(counted.position())
             || position.equals(site.getVerified().getPosition());
-    if (source.isEmpty() || !sameHistory || counted.position().sequence() > position.sequence()) {
+    if (source.isEmpty()
+        || !hasCounts()
+        || !sameHistory
+        || counted.position().sequence() > position.sequence()) {
       return () -> CompletableFuture.completedFuture(null);
     }
     Supplier<CompletableFuture<SiteReport>> reader =
@@ -309,7 +329,8 @@ public final class LookupExecution extends Execution {
       SitePosition position,
       Function<List<String>, SiteReport.Interval> bounds) {
     CutChanges widening = CutChanges.between(counted.position(), position);
-    List<SiteReport.Interval> intervals = countRequest.itemsets().stream().map(bounds).toList();
+    List<SiteReport.Interval> intervals =
+        hasCounts() ? countRequest.itemsets().stream().map(bounds).toList() : List.of();
     long basketCount =
         Math.min(
             position.getBasketCount(), widening.adjustBasketCount(counted.basketCount(), scope));

@@ -1,0 +1,48 @@
+/** Values and the adjusted lift. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  clickButton,
+  downloadFile,
+  getField,
+  openExactAnswer,
+  page,
+  saveView,
+  waitForText,
+} from "./browser.js";
+import { insertTemporaryBaskets } from "./cluster.js";
+
+test("adds, sorts, exports and saves values", async (context) => {
+  await insertTemporaryBaskets(context, "north", "2024-03-09", [
+    [10, { items: ["tea", "jam", "cake"], values: [120.5, 0.1, 3] }],
+  ]);
+  await openExactAnswer("threshold=30%", "administrator");
+  await getField("Values").check();
+  await waitForText("#result-table tbody", /^jam 1 85 77\.3% 1\.00 1,236\.00 /);
+  await waitForText("#measure-note", "100 baskets without amounts");
+  await clickButton("Value", "#result-table");
+  await waitForText(
+    "#result-table tbody",
+    /^jam.* 2 50 45\.5% 1,206\.00 1,236\.00 .* 1,205\.00 .* 1\.00 /,
+  );
+  const { lines } = await downloadFile("NDJSON");
+  assert.deepEqual(
+    lines.map((line) => JSON.parse(line).value),
+    [1206, 1205, 1],
+  );
+
+  await saveView(context, "earnings");
+  await page.goto(new URL("/?saved=earnings", page.url()).href);
+  await waitForText("#saved-description", "earnings");
+  await waitForText("#result-table tbody", /^jam.* 2 50 45\.5% 1,206\.00 1,236\.00 /);
+});
+
+test("gives an analyst the adjusted lift, and explains the refusal of values", async () => {
+  await openExactAnswer("threshold=30%&view=rules&antecedent=tea");
+  await page.getByRole("checkbox", { name: "Adjusted lift" }).check();
+  // Of the 60 baskets with two items, 40 have both; no item is independent of that size.
+  await waitForText("#result-table thead", "Lift Adjusted lift");
+  await waitForText("#result-table tbody", / 40% 100% 1\.33 1\.\d\d /);
+  await getField("Values").check();
+  await waitForText("#result-error", "use a token of the role trusted");
+});

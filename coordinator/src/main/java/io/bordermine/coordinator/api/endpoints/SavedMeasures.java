@@ -1,0 +1,100 @@
+package io.bordermine.coordinator.api.endpoints;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ExtraMeasures;
+import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.MeasureSource;
+import io.bordermine.core.analysis.SizeProfiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The extra measures of the rows that the view of a saved result selects. They are the start of its
+ * attachment, as gzipped JSON.
+ *
+ * @param itemsets empty without values
+ * @param sums for each of {@code itemsets}
+ * @param unvaluedBasketCount null without values
+ * @param profiles null without {@code adjustedLift}
+ */
+record SavedMeasures(
+    List<List<String>> itemsets,
+    List<ItemsetValues.Sums> sums,
+    @Nullable Long unvaluedBasketCount,
+    @Nullable Map<String, long[]> profiles)
+    implements MeasureSource {
+  static final SavedMeasures NONE = new SavedMeasures(List.of(), List.of(), null, null);
+
+  /** Fails unless every site has counted, because the outcome is stored. */
+  static SavedMeasures computeMeasures(
+      ItemsetSelection rows, ExtraMeasures measures, MeasureSource source) {
+    if (measures.values() && rows.getRowCount() > ExtraMeasures.MAX_SORTED_ITEMSETS) {
+      throw new BordermineException(
+          ErrorCode.RESULT_TOO_LARGE,
+          "a saved result has values for at most %d itemsets, but %d match; raise the threshold, or add a filter"
+              .formatted(ExtraMeasures.MAX_SORTED_ITEMSETS, rows.getRowCount()));
+    }
+    ItemsetTable table = rows.toTable();
+    List<List<String>> itemsets = measures.values() ? table.listItemsets() : List.of();
+    ItemsetValues values = measures.values() ? source.sumValues(itemsets) : null;
+    SizeProfiles profiles =
+        measures.adjustedLift()
+            ? SizeProfiles.countWithCommonItems(
+                Arrays.stream(table.items(), 0, table.offsets()[table.getRowCount()])
+                    .distinct()
+                    .mapToObj(item -> table.itemNames()[item])
+                    .toList(),
+                source)
+            : null;
+    MeasureRequest.checkComplete(values == null ? List.of() : values.uncountedSites());
+    MeasureRequest.checkComplete(profiles == null ? List.of() : profiles.uncountedSites());
+    return new SavedMeasures(
+        itemsets,
+        values == null ? List.of() : itemsets.stream().map(values::getSums).toList(),
+        values == null ? null : values.unvaluedBasketCount(),
+        profiles == null ? null : profiles.countsByItem());
+  }
+
+  static SavedMeasures decodeMeasures(byte[] bytes) throws IOException {
+    try (var input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+      return JsonMapper.shared().readValue(input, SavedMeasures.class);
+    }
+  }
+
+  @Override
+  public ItemsetValues sumValues(List<List<String>> requested) {
+    Map<List<String>, ItemsetValues.Sums> stored = new HashMap<>();
+    IntStream.range(0, itemsets.size())
+        .forEach(index -> stored.put(itemsets.get(index), sums.get(index)));
+    if (unvaluedBasketCount == null || !stored.keySet().containsAll(requested)) {
+      throw createMissingError("values");
+    }
+    return new ItemsetValues(stored, unvaluedBasketCount, List.of());
+  }
+
+  @Override
+  public SizeProfiles countSizes(List<String> items) {
+    if (profiles == null || !profiles.keySet().containsAll(items)) {
+      throw createMissingError("adjustedLift");
+    }
+    return new SizeProfiles(profiles, List.of());
+  }
+
+  private static BordermineException createMissingError(String parameter) {
+    return new BordermineException(
+        ErrorCode.RESULT_EXPIRED,
+        "the result was saved without %s for these rows; repeat the query, and save it with %1$s in its view"
+            .formatted(parameter));
+  }
+}

@@ -1,0 +1,136 @@
+package io.bordermine.core.analysis;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Divides a rule's lift by the lift that it would have if items were independent in the baskets of
+ * each size. See journal/decisions/adjusted-lift.md.
+ */
+final class AdjustedLift {
+  private final SizeProfiles profiles;
+  private final String[] itemNames;
+  private final long minCount;
+
+  /** A <em>stratum</em> is the size classes from one of these to before the next. */
+  private final int[] stratumStarts;
+
+  private final long[] basketCounts;
+  private final long totalCount;
+  private final double[] sizes;
+
+  /** The sum over all items of p(1 - p), where p is an item's share of the stratum's baskets. */
+  private final double[] variances;
+
+  private final Map<Integer, double[]> sharesByItem = new ConcurrentHashMap<>();
+
+  /** No result depends on a count of a size range that is below {@code minCount}. */
+  AdjustedLift(SizeProfiles profiles, String[] itemNames, long minCount) {
+    this.profiles = profiles;
+    this.itemNames = itemNames;
+    this.minCount = minCount;
+    long[] classCounts = profiles.getCounts(SizeProfiles.ALL_BASKETS);
+    stratumStarts = mergeRanges(classCounts, minCount);
+    basketCounts = sumRanges(classCounts, stratumStarts);
+    totalCount = Arrays.stream(basketCounts).sum();
+    sizes =
+        Arrays.stream(stratumStarts, 0, basketCounts.length)
+            .mapToDouble(SizeProfiles::getTypicalSize)
+            .toArray();
+    variances = sizes.clone();
+    for (String item : new TreeSet<>(profiles.countsByItem().keySet())) {
+      long count = Arrays.stream(profiles.getCounts(item)).sum();
+      if (!item.equals(SizeProfiles.ALL_BASKETS)
+          && count >= minCount
+          && SizeProfiles.isCommon(count, totalCount)) {
+        double[] shares = computeShares(item);
+        Arrays.setAll(variances, stratum -> variances[stratum] - shares[stratum] * shares[stratum]);
+      }
+    }
+  }
+
+  /**
+   * Returns the starts of ranges with at least {@code minCount} each, then the end. The first takes
+   * any remainder.
+   */
+  private static int[] mergeRanges(long[] counts, long minCount) {
+    IntArrayList starts = IntArrayList.of(counts.length);
+    long sum = 0;
+    for (int index = counts.length - 1; index >= 0; index--) {
+      sum += counts[index];
+      if (sum >= minCount) {
+        starts.add(0, index);
+        sum = 0;
+      }
+    }
+    if (starts.size() == 1) {
+      starts.add(0, 0);
+    }
+    return starts.toIntArray();
+  }
+
+  private static long[] sumRanges(long[] counts, int[] starts) {
+    return IntStream.range(0, starts.length - 1)
+        .mapToLong(
+            range -> Arrays.stream(counts, range == 0 ? 0 : starts[range], starts[range + 1]).sum())
+        .toArray();
+  }
+
+  /** Within a range of strata, a share is proportional to the size. */
+  private double[] computeShares(String item) {
+    long[] counts = sumRanges(profiles.getCounts(item), stratumStarts);
+    int[] starts = mergeRanges(counts, minCount);
+    long[] sums = sumRanges(counts, starts);
+    double[] shares = new double[counts.length];
+    for (int range = 0; range < sums.length; range++) {
+      int start = starts[range];
+      // Without masks, the strata after a range's first have no basket with the item.
+      int end = minCount == 1 ? start + 1 : starts[range + 1];
+      double lineCount =
+          IntStream.range(start, end)
+              .mapToDouble(stratum -> basketCounts[stratum] * sizes[stratum])
+              .sum();
+      for (int stratum = start; stratum < end && lineCount > 0; stratum++) {
+        shares[stratum] = Math.min(1, sums[range] * sizes[stratum] / lineCount);
+      }
+    }
+    return shares;
+  }
+
+  /** Returns the expected support of the itemset with the ids {@code items}. */
+  double computeExpectedSupport(int[] items) {
+    double[][] shares =
+        Arrays.stream(items)
+            .mapToObj(
+                item -> sharesByItem.computeIfAbsent(item, _ -> computeShares(itemNames[item])))
+            .toArray(double[][]::new);
+    int length = items.length;
+    double expectedCount = 0;
+    for (int stratum = 0; stratum < sizes.length; stratum++) {
+      double count = (double) basketCounts[stratum];
+      double absenceSum = 0;
+      double pairSum = 0;
+      for (double[] itemShares : shares) {
+        count *= itemShares[stratum];
+        pairSum += absenceSum * (1 - itemShares[stratum]);
+        absenceSum += 1 - itemShares[stratum];
+      }
+      // Each item leaves less room for the next. For a pair, this is Hajek's approximation.
+      double crowding =
+          pairSum == 0
+              ? 0
+              : pairSum
+                  / (length * (length - 1) / 2.0)
+                  / Math.max(Double.MIN_VALUE, variances[stratum]);
+      for (int index = 1; index < length; index++) {
+        count *= Math.max(0, 1 - index * crowding);
+      }
+      expectedCount += sizes[stratum] >= length ? count : 0;
+    }
+    return expectedCount / totalCount;
+  }
+}

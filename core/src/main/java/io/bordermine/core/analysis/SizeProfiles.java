@@ -1,0 +1,64 @@
+package io.bordermine.core.analysis;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The baskets with some items, by the <em>class</em> of their number of items. Each size up to 16
+ * is a class, and eight more classes double the size.
+ *
+ * @param countsByItem {@link #CLASS_COUNT} counts for each item, and for {@link #ALL_BASKETS}
+ * @param uncountedSites the unreachable sites
+ */
+public record SizeProfiles(Map<String, long[]> countsByItem, List<String> uncountedSites) {
+  public static final String ALL_BASKETS = "";
+  public static final int CLASS_COUNT = 64;
+  private static final int MAX_EXACT_SIZE = 16;
+  private static final double CLASSES_PER_DOUBLING = 8;
+  private static final int COMMON_SUPPORT_DIVISOR = 20;
+
+  public static int classifySize(int size) {
+    // The tolerance keeps a power of two in its class.
+    return size <= MAX_EXACT_SIZE
+        ? size
+        : Math.min(
+            CLASS_COUNT - 1,
+            MAX_EXACT_SIZE
+                + (int)
+                    Math.ceil(
+                        CLASSES_PER_DOUBLING
+                                * Math.log((double) size / MAX_EXACT_SIZE)
+                                / Math.log(2)
+                            - 1e-9));
+  }
+
+  static double getTypicalSize(int sizeClass) {
+    return sizeClass <= MAX_EXACT_SIZE
+        ? sizeClass
+        : MAX_EXACT_SIZE * Math.pow(2, (sizeClass - MAX_EXACT_SIZE - 0.5) / CLASSES_PER_DOUBLING);
+  }
+
+  /**
+   * Returns whether an item takes a noticeable part of a basket. One that is common in a chain is
+   * so at some site.
+   */
+  public static boolean isCommon(long itemCount, long basketCount) {
+    return itemCount > 0 && itemCount * COMMON_SUPPORT_DIVISOR >= basketCount;
+  }
+
+  /** Returns the profiles of {@code items} and of all common items. */
+  public static SizeProfiles countWithCommonItems(Collection<String> items, MeasureSource source) {
+    Set<String> names = new TreeSet<>(source.countSizes(List.of()).countsByItem.keySet());
+    names.addAll(items);
+    names.remove(ALL_BASKETS);
+    return source.countSizes(List.copyOf(names));
+  }
+
+  long[] getCounts(String item) {
+    long[] counts = countsByItem.get(item);
+    return counts == null ? new long[CLASS_COUNT] : counts;
+  }
+}

@@ -1,0 +1,42 @@
+# The adjusted lift
+
+In Complete Journey the median pair of categories has a lift of 2.53, only because large baskets hold everything. The adjusted lift divides a rule's lift by the lift that it would have if items were
+independent among baskets of equal size.
+
+## Choosing the model
+
+A right model gives 1 on data that has real basket sizes and item frequencies, and nothing else. A prototype computed the median over the frequent pairs of six data sets,
+each randomized in two ways: by permuting the items of all lines, and by swaps that keep both margins exactly.
+
+| Model of the expected count | Medians |
+|---|---|
+| From the histogram of sizes and the items' totals alone, in several forms | 0.69 to 1.83 |
+| The product of the items' shares in each size | 0.667 to 0.978 |
+| The same, times (s − 1) / s for the size s | 0.99 to 1.144 |
+| Hájek's approximation for sampling without replacement, with d = s | 0.849 to 1.014 |
+| The same, with d reduced by the rule's own items | 0.854 to 1.014 |
+| The same, with the true d = Σ p(1 − p) over all items | 0.969 to 1.015, but it needs the profile of every item |
+| The same, with d reduced by the items of at least 5% support (chosen) | 0.964 to 1.015 |
+
+The first would have needed no further scan. It fails because items differ in how they depend on the size: fuel is bought alone.
+
+| Data set, support | Permuted | Swapped |
+|---|---|---|
+| Complete Journey categories, 1% | 0.997 | 0.997 |
+| Its departments, 0.1% | 0.974 | 0.983 |
+| Its products, 0.05% | 1.015 | 1.013 |
+| Groceries, 0.5% | 1.007 | 1.010 |
+| Retail, 0.2% | 1.004 | 0.999 |
+| Bakery, 0.5% | 0.964 | 0.972 |
+
+On the real category pairs the median is 1.014. The extension of the correction to three or more items is a heuristic, and was not calibrated.
+
+## Counting
+
+Each site counts the baskets of each item in 64 size classes, at the answer's cut. The first round returns the items that are common at some site, which include those that are common in the chain.
+The second counts those and the rules' items everywhere. The result therefore does not depend on how baskets are divided among sites, and equals that of `mine`.
+
+## Disclosure
+
+The profiles never leave the coordinator, but a ratio can be solved for them. For a masked token, sizes are merged until each range has the minimum count of baskets, and again for each item,
+so no result depends on a smaller count.

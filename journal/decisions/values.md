@@ -1,0 +1,41 @@
+# Values
+
+A count ranks a pair of cheap items above a pair that earns ten times as much. A value is the amount of an itemset's own items in the baskets that contain it.
+Sums add up over sites as counts do, but they are neither monotone nor bounded by counts, so they cannot take part in the search. They are a second request, for the rows of an answer at its cut.
+
+## Storage
+
+| Option | Outcome |
+|---|---|
+| Floating point | A sum would depend on the order of baskets, sites and threads |
+| Cents | Wrong for currencies with three decimals, and for weights |
+| Millionths in a `long` (chosen) | Exact. A basket's absolute amounts must total less than 10¹², and sums use two accumulators of 32-bit halves, so nothing overflows. |
+| Amounts in the segments that the miner scans | An estimated 150 to 300 MB more at a site with 7.5M baskets, and a second reordering in every merge, for a rare request |
+| Amounts in the log only (chosen) | The segments, the tiers and the restart are unchanged. Each request reads and decodes the batches of its scope. |
+
+A batch stores its amounts in an optional field, divided by their largest common power of ten, as variable-length integers. They are part of its content hash, so a repeated load with other amounts is a conflict.
+Because they are in the batch's record, replication, expiry, backups and `erase` treat them like its items. A batch without amounts has the same bytes as before.
+
+The weakness is a site with millions of one-basket batches, where each request pays for each record.
+
+## Summing
+
+`ValueCounter` uses the tiles and intersections of the counting kernel. The amounts of one bitmap word are adjacent, so a basket's amount is at the rank of its bit.
+Its cost is one step for each item of each match, where a count costs one for each 64 baskets.
+
+## An absent site
+
+Its stored counts bound its itemsets' counts, but a return has a negative amount and a price has no maximum. Intervals would be infinite, and a sum in the usual column would look exact.
+So the columns are renamed `partialValue` and `partialBasketValue`, and a script that reads `value` fails.
+
+## Disclosure
+
+A count of 1,000 hides each of its baskets, and a sum does not.
+
+| Option, each judged by reasoning | Attack |
+|---|---|
+| Mask a sum when its count is masked | One of 1,000 baskets has amounts, or one has an amount of 10,000 among prices of 2 |
+| Also require 5 baskets with amounts, and no dominant one | With a fixed price, `value / price - count` is the extra quantity of a single basket. The refusal shows a masked count. |
+| Round to a grid | The analyst chooses scopes whose sum lies at a step of the grid, and finds the amount by bisection |
+| Add noise | Needs a privacy budget, and is no longer exact |
+| Refuse values to masked tokens (chosen) | Sound. The role `trusted` of [S184](../bugs/security/s184-item-group-with-a-rare-item.md) has them. |
