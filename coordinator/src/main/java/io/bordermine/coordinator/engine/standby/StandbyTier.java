@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,10 @@ public final class StandbyTier {
   private long requestedOffset;
 
   private long appliedOffset;
+
+  /** What the running update reads; null unless it only adds changes to finished sums. */
+  private @Nullable List<SiteVector> runningRecords;
+
   private boolean planChanged;
   private boolean updating;
   private boolean taken;
@@ -273,9 +278,15 @@ public final class StandbyTier {
     }
   }
 
-  /** Returns the offset before which no entry causes any more reads. */
+  /** Returns the offset before which entries cause only reads of {@link #streamUnreadRecords}. */
   long getAppliedOffset() {
-    return updating ? appliedOffset : Long.MAX_VALUE;
+    return updating && runningRecords == null ? appliedOffset : Long.MAX_VALUE;
+  }
+
+  Stream<SiteVector> streamUnreadRecords() {
+    return Stream.concat(
+        pending.stream().map(Change::records),
+        Stream.ofNullable(runningRecords).flatMap(List::stream));
   }
 
   /** Applies the entries so far, which include all before {@code endOffset}. */
@@ -301,11 +312,21 @@ public final class StandbyTier {
       computeSums();
     } else if (planChanged || !pending.isEmpty() || sums.state() != Future.State.SUCCESS) {
       List<Change> changes = List.copyOf(pending);
+      runningRecords = sums.isDone() ? listRecords(changes) : null;
       CompletableFuture<ReplayedSums> base = planChanged ? loadPlans(sums, changes) : sums;
       startUpdate(base, replayed -> replayed.applyChanges(changes), _ -> {});
     } else if (taken) {
       result.complete(sums.resultNow());
     }
+  }
+
+  private List<SiteVector> listRecords(List<Change> changes) {
+    Stream<StoredChunks> plans =
+        planChanged
+            ? Stream.concat(Stream.of(stored.getChain()), otherChains.stream())
+            : Stream.of();
+    return Stream.concat(plans.map(SiteVector::decode), changes.stream().map(Change::records))
+        .toList();
   }
 
   private void computeSums() {
@@ -365,10 +386,12 @@ public final class StandbyTier {
         sums.whenCompleteAsync(
             (_, failure) -> {
               updating = false;
+              runningRecords = null;
               appliedOffset = startOffset;
               if (failure != null && !closed) {
                 LOGGER.info("Cannot replay a tier from the reply log: {}", failure.toString());
                 sums = null;
+                pending.clear();
                 budget.releaseTier(id);
                 // The vectors would add up to the same size as the checkpoint.
                 MemoryLimitException.findIn(failure)

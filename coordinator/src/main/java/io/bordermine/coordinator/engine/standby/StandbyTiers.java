@@ -4,6 +4,7 @@ import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.context.WorkQueue;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.LogReplicator;
+import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.runtime.NodeRuntime;
 import java.util.LinkedHashMap;
@@ -52,6 +53,11 @@ public final class StandbyTiers implements LogReplicator.Listener {
     return replay.tiers.values().stream()
         .mapToLong(StandbyTier::getAppliedOffset)
         .reduce(replay.readOffset, Math::min);
+  }
+
+  @Override
+  public List<SiteVector> listUnreadRecords() {
+    return replay.tiers.values().stream().flatMap(StandbyTier::streamUnreadRecords).toList();
   }
 
   /** Returns the tiers at the end of the log, on the event loop; never if the term ends first. */

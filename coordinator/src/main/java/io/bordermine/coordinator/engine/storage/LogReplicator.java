@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -74,8 +75,10 @@ public final class LogReplicator {
     /** The copy has changed otherwise than at its end. */
     void onRewind();
 
-    /** Returns the offset before which no record causes any more reads. */
+    /** Returns the offset before which records cause only reads of {@link #listUnreadRecords}. */
     long getAppliedOffset();
+
+    List<SiteVector> listUnreadRecords();
   }
 
   public LogReplicator(
@@ -315,8 +318,11 @@ public final class LogReplicator {
       return (_, _) -> false;
     }
     deletionBasis = source;
+    // An expiry's replies take many seconds to add, while the cleaner goes on writing.
+    Set<PartId> unread = own.findParts(listener == null ? List.of() : listener.listUnreadRecords());
     return (segment, part) ->
         segment.getEnd() <= basis.getEnd()
+            && !unread.contains(new PartId(segment.getStart(), part))
             && Segments.getSize(basis.getCopy(segment), part) == 0
             && Segments.getSize(source.getCopy(segment), part) == 0;
   }

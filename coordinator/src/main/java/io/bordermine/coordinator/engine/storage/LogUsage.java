@@ -1,7 +1,6 @@
 package io.bordermine.coordinator.engine.storage;
 
 import io.bordermine.protocol.wire.LogSegment;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -19,17 +18,7 @@ public record LogUsage(
     long headerOffset, long payloadOffset, List<Long> groupOffsets, List<SiteVector> vectors) {
   /** Returns a test of whether a part of one of {@code segments} can be deleted. */
   BiPredicate<LogSegment, Integer> findUnusedParts(Segments segments) {
-    Set<PartId> used = new HashSet<>();
-    for (SiteVector vector : vectors) {
-      for (Chunk chunk : vector.chunks()) {
-        segments
-            .findContaining(chunk)
-            .ifPresent(segment -> {
-              used.add(new PartId(segment.getStart(), LogParts.MAIN));
-              used.add(new PartId(segment.getStart(), chunk.part()));
-            });
-      }
-    }
+    Set<PartId> used = segments.findParts(vectors);
     long[] neededOffsets =
         IntStream.rangeClosed(0, LogParts.TIERS).mapToLong(this::computeNeededOffset).toArray();
     return (segment, part) ->

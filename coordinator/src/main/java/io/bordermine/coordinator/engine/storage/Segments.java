@@ -5,8 +5,10 @@ import io.bordermine.protocol.wire.LogSegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
@@ -170,5 +172,20 @@ record Segments(List<LogSegment> list) {
       }
     }
     return false;
+  }
+
+  /** Returns the files that a read of {@code vectors} needs. */
+  Set<PartId> findParts(List<SiteVector> vectors) {
+    Set<PartId> parts = new HashSet<>();
+    for (SiteVector vector : vectors) {
+      for (Chunk chunk : vector.chunks()) {
+        findContaining(chunk)
+            .ifPresent(segment -> {
+              parts.add(new PartId(segment.getStart(), LogParts.MAIN));
+              parts.add(new PartId(segment.getStart(), chunk.part()));
+            });
+      }
+    }
+    return parts;
   }
 }
