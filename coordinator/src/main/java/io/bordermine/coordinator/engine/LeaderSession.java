@@ -126,9 +126,13 @@ final class LeaderSession implements ChildRegistry.Listener {
   }
 
   void start(StandbyTiers standby, ClusterStateStore.LeaderState state) {
-    updateMembership(state);
+    applyMembership(state);
     store.setChangeListener(children::sendAssignments);
-    tiers.restoreTiers(standby, state.term(), children::sendAssignments);
+    // After a failover, a message to every copy would delay the queries that have waited.
+    Runnable announcement =
+        publisher.isCertain() ? children::sendUrgentAssignments : children::sendAssignments;
+    announcement.run();
+    tiers.restoreTiers(standby, state.term(), announcement);
     runMaintenance();
   }
 
@@ -136,6 +140,11 @@ final class LeaderSession implements ChildRegistry.Listener {
    * Keeps the tiers, and starts the open requests again, because an answer covers one membership.
    */
   void updateMembership(ClusterStateStore.LeaderState state) {
+    applyMembership(state);
+    children.sendAssignments();
+  }
+
+  private void applyMembership(ClusterStateStore.LeaderState state) {
     Set<Site> previousSites = new LinkedHashSet<>(directory.getSites());
     directory.updateMembership(state);
     publisher.updateMembership(state, previousSites);

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,15 +93,30 @@ public final class ChildRegistry {
   public void setListener(@Nullable Listener listener) {
     this.listener = listener;
     sentDirectives.clear();
-    sendAssignments();
   }
 
   /** Sends changed assignments now, because the next heartbeat is up to one interval away. */
   public void sendAssignments() {
+    sendAssignmentsTo(_ -> true);
+  }
+
+  /** Leaves the copies that replicate, and the spares, until their next heartbeat. */
+  public void sendUrgentAssignments() {
+    sendAssignmentsTo(ChildRegistry::mayAwaitDirective);
+  }
+
+  private void sendAssignmentsTo(Predicate<CopyStatus> filter) {
     runtime
         .loop()
         .execute(() ->
-            streamCopies().filter(SiteCopy::isConnected).forEach(this::sendAssignmentIfNeeded));
+            streamCopies()
+                .filter(copy -> copy.isConnected() && filter.test(copy.status()))
+                .forEach(this::sendAssignmentIfNeeded));
+  }
+
+  private static boolean mayAwaitDirective(CopyStatus status) {
+    return (status.getHealth() != CopyHealth.REPLICATING && status.getHealth() != CopyHealth.SPARE)
+        || status.hasWait();
   }
 
   private void sendAssignmentIfNeeded(SiteCopy copy) {
@@ -119,9 +135,8 @@ public final class ChildRegistry {
 
   /** A voter that has the current directive gets no message for its heartbeats. */
   private boolean needsDirective(CopyStatus status, SiteDirective directive) {
-    return (status.getHealth() != CopyHealth.REPLICATING && status.getHealth() != CopyHealth.SPARE)
+    return mayAwaitDirective(status)
         || status.hasSiteEpoch()
-        || status.hasWait()
         || status.getEpoch() != directive.getKnownEpoch().getNumber()
         || directive.getHandoverMemberId() != 0
         || !Objects.equals(removePosition(directive), sentDirectives.get(new Key(status)));
