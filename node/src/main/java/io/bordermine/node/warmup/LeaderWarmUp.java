@@ -53,9 +53,9 @@ public final class LeaderWarmUp {
   private static final long MIN_HEAP_BYTES = 1L << 30;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final int ROUND_COUNT = 120;
+  private static final int ROUND_COUNT = 600;
   private static final int ITEM_COUNT = 300;
-  private static final int INITIAL_BASKET_COUNT = 3000;
+  private static final int INITIAL_BASKET_COUNT = 750;
   private static final Pattern RESULT_ID = Pattern.compile("\"resultId\":\"([^\"]+)\"");
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -70,7 +70,7 @@ public final class LeaderWarmUp {
     this.audit = audit;
   }
 
-  /** Runs in the background unless this coordinator leads by then. A failure is only logged. */
+  /** Runs in the background until this coordinator leads. A failure is only logged. */
   public static void startUnless(BooleanSupplier isLeading, Path directory) {
     CompletableFuture.delayedExecutor(
             START_DELAY.toMillis(),
@@ -78,15 +78,15 @@ public final class LeaderWarmUp {
             Thread.ofPlatform().name("warm-up").daemon()::start)
         .execute(() -> {
           if (Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES && !isLeading.getAsBoolean()) {
-            runAndLog(directory);
+            runAndLog(directory, isLeading);
           }
         });
   }
 
-  private static void runAndLog(Path directory) {
+  private static void runAndLog(Path directory, BooleanSupplier isLeading) {
     long startNanos = System.nanoTime();
     try {
-      runRequests(directory);
+      runRequests(directory, ROUND_COUNT, isLeading);
       LOGGER.info(
           "Warmed up the leader's code in {} ms", (System.nanoTime() - startNanos) / 1_000_000);
     } catch (Exception e) {
@@ -95,7 +95,8 @@ public final class LeaderWarmUp {
   }
 
   /** Blocks the caller. It deletes {@code directory} before and after. */
-  static void runRequests(Path directory) throws Exception {
+  static void runRequests(Path directory, int roundCount, BooleanSupplier isCancelled)
+      throws Exception {
     deleteDirectory(directory);
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try (var _ = MDC.putCloseable(LOG_CONTEXT_KEY, "true");
@@ -120,7 +121,8 @@ public final class LeaderWarmUp {
                   QueryApi.Limits.createDefault(),
                   metrics);
           var server = HttpServer.startWithoutPort(api::registerRoutes)) {
-        new LeaderWarmUp(cluster, server, new AuditLog(directory.resolve("audit.log"))).runRounds();
+        new LeaderWarmUp(cluster, server, new AuditLog(directory.resolve("audit.log")))
+            .runRounds(roundCount, isCancelled);
       }
     } finally {
       metrics.close();
@@ -138,26 +140,26 @@ public final class LeaderWarmUp {
     }
   }
 
-  private void runRounds() throws Exception {
+  private void runRounds(int roundCount, BooleanSupplier isCancelled) throws Exception {
     awaitReadiness();
     for (int site = 0; site < ScratchCluster.SITE_COUNT; site++) {
       insertBatch(site, INITIAL_BASKET_COUNT);
     }
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      if (round == ROUND_COUNT / 2) {
+    for (int round = 0; round < roundCount && !isCancelled.getAsBoolean(); round++) {
+      if (round == roundCount / 2) {
         stopSite(ScratchCluster.SITE_COUNT - 1);
       }
       insertBatch(round % (ScratchCluster.SITE_COUNT - 1), 10);
       // The threshold falls slowly, so that the tier also grows.
-      runQuery("\"minSupport\": " + 1.0 / (100 + round), round % 4 == 0 ? "ndjson" : "tree");
+      runQuery("\"minSupport\": " + 1.0 / (100 + round / 5), round % 4 == 0 ? "ndjson" : "tree");
       if (round % 20 == 0) {
-        runQuery("\"topK\": 20, \"include\": [\"i" + round + "\"]", "ndjson");
+        runQuery("\"topK\": 20, \"include\": [\"i" + round / 5 + "\"]", "ndjson");
         sendRequest(
             "POST /v1/counts", "{\"itemsets\": [[\"i1\", \"i2\"]], \"allowLag\": \"unreachable\"}");
         sendRequest("GET /v1/status", "");
       }
     }
-    for (int site = 0; site < ScratchCluster.SITE_COUNT - 1; site++) {
+    for (int site = 0; site < ScratchCluster.SITE_COUNT; site++) {
       stopSite(site);
     }
   }

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 /** A coordinator and a few empty sites. All their work runs on one thread, as in the simulation. */
 final class ScratchCluster {
   static final String COORDINATOR_ID = "coordinator";
-  static final int SITE_COUNT = 4;
+  static final int SITE_COUNT = 16;
 
   private static final List<String> SITE_PROCESS_IDS = List.of("primaries", "replicas");
   private static final long HEAP_BYTES = 256 << 20;

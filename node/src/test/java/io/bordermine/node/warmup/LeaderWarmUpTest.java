@@ -14,7 +14,7 @@ final class LeaderWarmUpTest {
     Path directory = dataDirectory.resolve("warm-up");
     Files.createDirectories(directory.resolve("primaries-site-0"));
     Files.writeString(directory.resolve("primaries-site-0/000000000001.log"), "interrupted");
-    LeaderWarmUp.runRequests(directory);
+    LeaderWarmUp.runRequests(directory, 42, () -> false);
     assertFalse(Files.exists(directory));
   }
 }
