@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -43,7 +44,11 @@ final class DeferredExcesses {
   private boolean isAdding;
   private long increaseLimit = Long.MAX_VALUE;
 
-  private record Changes(ByteString excesses, long maxIncrease) {}
+  private record Changes(ByteString excesses, long maxIncrease) {
+    Reply toReply() {
+      return Reply.newBuilder().setExcesses(excesses).build();
+    }
+  }
 
   /** {@code adder} queues the addition of a reply to the sums. */
   DeferredExcesses(EngineContext context, Function<Reply, CompletableFuture<Void>> adder) {
@@ -85,6 +90,11 @@ final class DeferredExcesses {
     return pending.size();
   }
 
+  /** Returns what the sums will lack after the queued additions. */
+  List<Reply> listReplies() {
+    return pending.stream().map(Changes::toReply).toList();
+  }
+
   /** Queues all additions. */
   void flushReplies() {
     while (!pending.isEmpty()) {
@@ -123,6 +133,6 @@ final class DeferredExcesses {
     Changes changes = pending.remove();
     maxIncrease -= changes.maxIncrease();
     byteCount -= changes.excesses().size();
-    return adder.apply(Reply.newBuilder().setExcesses(changes.excesses()).build());
+    return adder.apply(changes.toReply());
   }
 }

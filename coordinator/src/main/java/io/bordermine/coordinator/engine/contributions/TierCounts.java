@@ -164,14 +164,29 @@ public final class TierCounts {
     deferredExcesses.setIncreaseLimit(limit);
   }
 
-  /** Returns whether {@link #copySums} would delay the tier's queries. */
+  /** Returns whether a copy of the sums would take seconds. */
   public boolean hasManyDeferredExcesses() {
     return deferredExcesses.getReplyCount() > MAX_FLUSHED_REPLY_COUNT;
   }
 
-  public CompletableFuture<CountSums> copySums() {
+  private CompletableFuture<CountSums> copySums() {
     flushDeferredExcesses();
     return readSums(CountSums::copy);
+  }
+
+  /** Adds many deferred excesses only to the copy, so that the tier's queries need not wait. */
+  public CompletableFuture<CountSums> copySumsInBackground() {
+    if (!hasManyDeferredExcesses()) {
+      return copySums();
+    }
+    List<Reply> deferred = deferredExcesses.listReplies();
+    return readSums(CountSums::copy)
+        .thenApplyAsync(
+            copy -> {
+              deferred.forEach(copy::addEncoded);
+              return copy;
+            },
+            context.runtime().backgroundWorkers());
   }
 
   /** Runs {@code reader} on a worker, with the sums of exactly the contributions so far. */
@@ -290,12 +305,13 @@ public final class TierCounts {
 
   public void addVector(Contribution contribution, int sign) {
     if (!contribution.getSummedState().version().isEmpty()) {
+      Supplier<CompletableFuture<SiteReport>> reader = createReportReader(contribution);
       vectors.retainUntil(
           contribution.vector(),
           queue.submit(
               SumsQueue.Mode.ADD,
               sums ->
-                  createReportReader(contribution)
+                  reader
                       .get()
                       .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), executor)));
     }

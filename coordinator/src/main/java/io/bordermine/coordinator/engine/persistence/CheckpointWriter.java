@@ -177,7 +177,7 @@ final class CheckpointWriter {
     replayOffset = Math.min(replayOffset, manifestOffset);
     backlog = Backlog.NONE;
     return tier.getCounts()
-        .copySums()
+        .copySumsInBackground()
         .thenApplyAsync(CountSums::encodeParts, context.runtime().backgroundWorkers())
         .thenAcceptAsync(parts -> saveParts(parts, manifestOffset), context.loop())
         .handleAsync(

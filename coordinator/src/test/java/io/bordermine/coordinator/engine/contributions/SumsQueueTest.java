@@ -1,6 +1,8 @@
 package io.bordermine.coordinator.engine.contributions;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
@@ -47,6 +49,31 @@ class SumsQueueTest {
   void otherAdditionsLeaveOneThreadFree() {
     submitOperations(Mode.ADD, 100);
     assertEquals(Math.max(1, context.runtime().parallelism() - 1), countStartedOperations());
+  }
+
+  @Test
+  void nextOperationStartsWithoutTheEventLoopButResultsCompleteOnIt() {
+    var work = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> result = queue.submit(Mode.ADD, _ -> work);
+    submitOperations(Mode.READ, 1);
+    assertEquals(0, countStartedOperations());
+
+    work.complete(true);
+    assertEquals(List.of(1, false), List.of(startedOperations.size(), result.isDone()));
+    simulation.runFor(Duration.ofMillis(10));
+    assertTrue(result.isDone());
+  }
+
+  @Test
+  void noOperationFollowsAFailedOne() {
+    submitOperations(Mode.ADD, 1);
+    CompletableFuture<Boolean> read = queue.submit(Mode.READ, _ -> fail("the sums are invalid"));
+    assertEquals(1, countStartedOperations());
+
+    var cause = new IllegalStateException("malformed reply");
+    startedOperations.getFirst().completeExceptionally(cause);
+    simulation.runFor(Duration.ofMillis(10));
+    assertEquals(cause, read.exceptionNow());
   }
 
   private void submitOperations(Mode mode, int count) {
