@@ -11,9 +11,7 @@ import io.bordermine.site.border.SharedResources;
 import io.bordermine.site.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 
 /** The running site nodes of one process. */
 public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
@@ -79,14 +77,11 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
         context.metrics());
   }
 
-  /** The nodes of a site share one order of aggregators, and each starts at another index. */
   private static Uplink.Parents selectParents(NodeContext context, SiteConfiguration site) {
-    List<Address> aggregators = new ArrayList<>(context.listUplinkAddresses(Role.AGGREGATOR));
-    if (aggregators.isEmpty()) {
-      return context.getCoordinatorParents();
-    }
-    Collections.shuffle(aggregators, new SplittableRandom(site.id().hashCode()));
-    Collections.rotate(aggregators, site.getProcessIds().indexOf(context.processId()));
-    return new Uplink.Parents(aggregators, false);
+    List<Address> aggregators = context.cluster().listUplinkAddresses(Role.AGGREGATOR);
+    return aggregators.isEmpty()
+        ? context.getCoordinatorParents()
+        : Uplink.Parents.ofAggregators(
+            aggregators, site.id(), site.getProcessIds().indexOf(context.processId()));
   }
 }

@@ -11,9 +11,11 @@ import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +53,15 @@ public final class Uplink {
    * @param connectToAll true for coordinators; false for aggregators, which are tried in order. The
    *     node returns to the first once that hears a leader again.
    */
-  public record Parents(List<Address> addresses, boolean connectToAll) {}
+  public record Parents(List<Address> addresses, boolean connectToAll) {
+    /** The nodes of a site share one order of aggregators, and each starts at another index. */
+    public static Parents ofAggregators(List<Address> aggregators, String site, int nodeIndex) {
+      List<Address> ordered = new ArrayList<>(aggregators);
+      Collections.shuffle(ordered, new SplittableRandom(site.hashCode()));
+      Collections.rotate(ordered, nodeIndex);
+      return new Parents(ordered, false);
+    }
+  }
 
   private enum LinkState {
     /** Carries the heartbeats, and is replaced when it closes. */

@@ -5,12 +5,10 @@ import com.sun.net.httpserver.HttpServer;
 import io.bordermine.client.ResponseReader;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
-import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.UpstreamMessage;
-import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.Network;
@@ -85,12 +83,6 @@ final class Multiplier implements Callable<Integer> {
   }
 
   private void createClones(Topology topology) throws IOException, GeneralSecurityException {
-    var parents =
-        new Uplink.Parents(
-            topology.cluster().listProcesses(Role.COORDINATOR).stream()
-                .map(peer -> new Address(peer.getHost(), peer.nodePort(), Uplink.SERVICE))
-                .toList(),
-            true);
     var composer =
         new RefreshComposer(Executors.newCachedThreadPool(), new JoinCoding(this::sendToLeader));
     FileDisk disk = new FileDisk(directory);
@@ -111,6 +103,7 @@ final class Multiplier implements Callable<Integer> {
         EventLoop loop = real.loop;
         var random = new SplittableRandom(2L * index + clone.copies.size());
         var runtime = new NodeRuntime(loop, link, disk, loop, loop, loop, 1, random);
+        Uplink.Parents parents = topology.selectParents(site.id(), clone.copies.size());
         clone.copies.add(new CloneCopy(clone, clone.copies.size(), node, runtime, parents));
       }
     }

@@ -4,13 +4,16 @@ import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
+import io.bordermine.protocol.Uplink;
+import io.bordermine.runtime.Address;
 import io.bordermine.runtime.transport.LinkLimit;
 import java.net.URI;
+import java.util.List;
 
 /**
- * A deployment of {@code create-multiplied-deployment}. Its aggregator stands for the multiplier,
- * and the hosts of all but the first {@code realSiteCount} sites do not exist. The site with the
- * flash sale and the added site are presented only once.
+ * A deployment of {@code create-multiplied-deployment}. Its first aggregator stands for the
+ * multiplier, and the hosts of all but the first {@code realSiteCount} sites do not exist. The site
+ * with the flash sale and the added site are presented only once.
  */
 record Topology(ClusterConfiguration cluster, int realSiteCount) {
   static final int SALE_INDEX = 0;
@@ -55,6 +58,14 @@ record Topology(ClusterConfiguration cluster, int realSiteCount) {
 
   ProcessConfiguration getMultiplier() {
     return cluster.listProcesses(Role.AGGREGATOR).getFirst();
+  }
+
+  /** Returns the parents of a clone's copy: the other aggregators, or else the coordinators. */
+  Uplink.Parents selectParents(String site, int copyIndex) {
+    List<Address> aggregators = cluster.listUplinkAddresses(Role.AGGREGATOR);
+    return aggregators.size() == 1
+        ? new Uplink.Parents(cluster.listUplinkAddresses(Role.COORDINATOR), true)
+        : Uplink.Parents.ofAggregators(aggregators.subList(1, aggregators.size()), site, copyIndex);
   }
 
   URI getControlUrl() {

@@ -5,7 +5,9 @@ import static io.bordermine.core.Validation.checkUnique;
 
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.core.Validation;
+import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.Address;
 import io.bordermine.runtime.security.Loopback;
 import java.net.URI;
 import java.nio.file.Files;
@@ -115,6 +117,12 @@ public record ClusterConfiguration(
                         FILE_NAME,
                         id,
                         processes.stream().map(ProcessConfiguration::id).limit(5).toList())));
+  }
+
+  public List<Address> listUplinkAddresses(Role role) {
+    return listProcesses(role).stream()
+        .map(peer -> new Address(peer.getHost(), peer.nodePort(), Uplink.SERVICE))
+        .toList();
   }
 
   public List<ProcessConfiguration> listProcesses(Role role) {
