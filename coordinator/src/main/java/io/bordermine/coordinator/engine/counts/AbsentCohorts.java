@@ -105,8 +105,8 @@ public final class AbsentCohorts {
       int item = bounds.tree.getItem(origin + offset);
       residuals[offset] =
           parent == Plan.ROOT
-              ? sums.itemExcesses.getOrDefault(bounds.tree.getItemNames().get(item), 0L)
-              : sums.excesses.getSum(parent, item);
+              ? sums.getItemExcesses().getOrDefault(bounds.tree.getItemNames().get(item), 0L)
+              : sums.getExcesses().getSum(parent, item);
     }
     return residuals;
   }

@@ -19,7 +19,9 @@ import java.util.function.ObjLongConsumer;
  * candidate, or is tracked but not expanded.
  */
 final class CandidateSearch {
-  private final CountSums sums;
+  private final Totals totals;
+  private final ExcessTable excesses;
+  private final Map<String, Long> itemExcesses;
   private final TierLayout layout;
   private final Plan plan;
   private final PlanVersion settled;
@@ -41,7 +43,9 @@ final class CandidateSearch {
 
   private CandidateSearch(
       CountSums sums, TierLayout layout, IntToLongFunction counts, long quotaSum, long maxSurplus) {
-    this.sums = sums;
+    totals = sums.totals;
+    excesses = sums.getExcesses();
+    itemExcesses = sums.getItemExcesses();
     this.layout = layout;
     this.plan = layout.plan();
     this.settled = layout.settled();
@@ -82,14 +86,14 @@ final class CandidateSearch {
     for (int index = settled.size(); index < plan.size(); index++) {
       int parent = plan.getParent(index);
       int item = plan.getItem(index);
-      long cap = waitingQuotaSum + sums.totals.getTotal(index);
+      long cap = waitingQuotaSum + totals.getTotal(index);
       if (parent == Plan.ROOT) {
         String name = plan.getItemNames().get(item);
         cutoff =
             Math.max(
                 cutoff,
                 cap
-                    + sums.itemExcesses.getOrDefault(name, 0L)
+                    + itemExcesses.getOrDefault(name, 0L)
                     + layout.absent().getItemExcesses().getOrDefault(name, 0L));
       } else if (settled.isExpanded(parent)) {
         cutoff = Math.max(cutoff, boundJoin(parent, item, cap + sumExcesses(parent, item)));
@@ -133,12 +137,12 @@ final class CandidateSearch {
             visitor.accept(name, quotaSum + excess);
           }
         };
-    sums.itemExcesses.forEach(filter);
+    itemExcesses.forEach(filter);
     layout
         .absent()
         .getItemExcesses()
-        .forEach((name, excess) ->
-            filter.accept(name, excess + sums.itemExcesses.getOrDefault(name, 0L)));
+        .forEach(
+            (name, excess) -> filter.accept(name, excess + itemExcesses.getOrDefault(name, 0L)));
   }
 
   /**
@@ -191,7 +195,7 @@ final class CandidateSearch {
   private void visitRows(int start, int end, JoinVisitor visitor) {
     Arrays.fill(minSums, Long.MAX_VALUE);
     boolean hasOpenRow = false;
-    long rowBound = quotaSum + sums.excesses.getPageBound(start);
+    long rowBound = quotaSum + excesses.getPageBound(start);
     for (int parent = start; parent < end && rowBound + maxSurplus > cutoff; parent++) {
       long surplus =
           surplusRows.get(parent) ? Math.min(maxSurplus, layout.absent().getRowSurplus(parent)) : 0;
@@ -203,7 +207,7 @@ final class CandidateSearch {
       }
     }
     if (hasOpenRow) {
-      sums.excesses.visitPage(
+      excesses.visitPage(
           start, minSums, (parent, item, sum) -> visitJoin(parent, item, sum, visitor));
     }
   }
@@ -226,8 +230,8 @@ final class CandidateSearch {
       int parent = Plan.getKeyParent(borrowed.keys()[offset]);
       int item = Plan.getKeyItem(borrowed.keys()[offset]);
       long excess = borrowed.values()[offset];
-      if (quotaSum + maxSurplus + sums.excesses.getPageBound(parent) + excess > cutoff) {
-        visitJoin(parent, item, sums.excesses.getSum(parent, item) + excess, visitor);
+      if (quotaSum + maxSurplus + excesses.getPageBound(parent) + excess > cutoff) {
+        visitJoin(parent, item, excesses.getSum(parent, item) + excess, visitor);
       }
     }
   }
@@ -238,7 +242,7 @@ final class CandidateSearch {
       int found = surplusRows.nextSetBit(start);
       nextSurplusRow = found < 0 ? end : Math.min(found, end);
     }
-    return sums.excesses.findRowAbove(start, nextSurplusRow, cutoff - quotaSum);
+    return excesses.findRowAbove(start, nextSurplusRow, cutoff - quotaSum);
   }
 
   private void visitJoin(int parent, int item, long excessSum, JoinVisitor visitor) {
@@ -252,7 +256,7 @@ final class CandidateSearch {
   private long sumExcesses(int parent, int item) {
     SparseVector absent = layout.absent().getExcesses();
     int offset = Arrays.binarySearch(absent.keys(), Plan.createKey(parent, item));
-    return sums.excesses.getSum(parent, item) + (offset < 0 ? 0 : absent.values()[offset]);
+    return excesses.getSum(parent, item) + (offset < 0 ? 0 : absent.values()[offset]);
   }
 
   /** Returns 0 if the bound is of no interest, or if the settled version has no such join. */

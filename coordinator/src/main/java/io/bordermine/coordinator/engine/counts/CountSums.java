@@ -9,8 +9,6 @@ import io.bordermine.protocol.wire.Reply;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,8 +29,12 @@ public final class CountSums {
   private static final int MIN_PART_SIZE = 1 << 15;
 
   final Totals totals;
-  final ExcessTable excesses;
-  final Map<String, Long> itemExcesses;
+  private final ExcessTable excesses;
+  private final Map<String, Long> itemExcesses;
+
+  /** The first read subtracts these from both. */
+  private final PolledExcesses polledExcesses = new PolledExcesses();
+
   private volatile LongConsumer sizeCheck = _ -> {};
 
   public CountSums(int planSize) {
@@ -47,7 +49,7 @@ public final class CountSums {
   }
 
   public CountSums copy() {
-    return new CountSums(totals.copy(), excesses.copy(), itemExcesses);
+    return new CountSums(totals.copy(), getExcesses().copy(), itemExcesses);
   }
 
   /**
@@ -64,6 +66,8 @@ public final class CountSums {
   }
 
   public void ensureCapacity(int planSize) {
+    // A follower may read nothing between many steps.
+    retractPolledExcesses();
     if (totals.getCapacity() < planSize) {
       // The headroom spares most growth steps a copy.
       totals.setCapacity(planSize + planSize / 32);
@@ -105,35 +109,34 @@ public final class CountSums {
         reply.getCounts(),
         part -> {
           totals.addVector(part, 1);
-          if (part.keys()[part.size() - 1] >= base.size()) {
-            add(derivePolledExcesses(tree, base, target.basketCount(), part), -1);
-          }
+          polledExcesses.addCounts(tree, base, target.basketCount(), part);
         });
     addExcesses(reply);
   }
 
-  /**
-   * An excess is a function of the count, so a site does not retract those of polled candidates.
-   */
-  private static CountChanges derivePolledExcesses(
-      Plan tree, PlanVersion base, long basketCount, SparseVector counts) {
-    long quota = base.getQuota(basketCount);
-    LongArrayList keys = new LongArrayList();
-    LongArrayList excesses = new LongArrayList();
-    Map<String, Long> itemExcesses = new HashMap<>();
-    int first = Arrays.binarySearch(counts.keys(), base.size());
-    for (int offset = first < 0 ? -first - 1 : first; offset < counts.size(); offset++) {
-      long excess = Plan.computeExcess(counts.values()[offset], quota);
-      int parent = tree.getParent((int) counts.keys()[offset]);
-      int item = tree.getItem((int) counts.keys()[offset]);
-      if (excess > 0 && parent == Plan.ROOT) {
-        itemExcesses.put(tree.getItemNames().get(item), excess);
-      } else if (excess > 0 && base.isJoin(tree, parent, item)) {
-        keys.add(Plan.createKey(parent, item));
-        excesses.add(excess);
-      }
+  /** Returns the sums of the joins' excesses. Several readers may call it at once. */
+  ExcessTable getExcesses() {
+    retractPolledExcesses();
+    return excesses;
+  }
+
+  Map<String, Long> getItemExcesses() {
+    retractPolledExcesses();
+    return itemExcesses;
+  }
+
+  /** It may overlap with additions. */
+  long countExcessBytes() {
+    return excesses.getByteSize() + polledExcesses.getByteSize();
+  }
+
+  private void retractPolledExcesses() {
+    if (!polledExcesses.isEmpty()) {
+      polledExcesses.drainSums(polled -> {
+        excesses.add(polled.excesses(), -1);
+        CountChanges.addItemExcesses(polled.itemExcesses(), -1, itemExcesses);
+      });
     }
-    return new CountChanges(SparseVector.EMPTY, createVector(keys, excesses), itemExcesses);
   }
 
   static SparseVector createVector(LongArrayList keys, LongArrayList values) {
@@ -150,6 +153,7 @@ public final class CountSums {
 
   /** Returns encoded parts that add up to these sums, and can be decoded in parallel. */
   public List<Reply> encodeParts() {
+    retractPolledExcesses();
     List<Reply> parts = new ArrayList<>();
     int capacity = totals.getCapacity();
     int partSize = (int) Math.max(MIN_PART_SIZE, (capacity + excesses.countEntries()) / PART_COUNT);

@@ -149,7 +149,7 @@ public final class StepPlanner {
   }
 
   public static long estimateByteSize(CountSums sums, long planSize) {
-    return sums.excesses.getByteSize() + BYTES_PER_ITEMSET * planSize;
+    return sums.countExcessBytes() + BYTES_PER_ITEMSET * planSize;
   }
 
   /** A step also polls what will reach the tier's support soon, at the rates of {@code trend}. */

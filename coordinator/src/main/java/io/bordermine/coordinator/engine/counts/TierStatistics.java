@@ -31,7 +31,7 @@ public record TierStatistics(
         new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), trend)
             .areDue(),
         layout.settled().size(),
-        sums.excesses.countEntries(),
+        sums.getExcesses().countEntries(),
         StepPlanner.estimateByteSize(sums, layout.plan().size()));
   }
 

@@ -40,8 +40,10 @@ final class CountSumsTest {
     assertArrayEquals(sums.totals.toArray(PLAN_SIZE), restored.totals.toArray(PLAN_SIZE));
     assertArrayEquals(
         values,
-        LongStream.of(indexes).map(index -> restored.excesses.getSum((int) index, 5)).toArray());
-    assertEquals(indexes.length, restored.excesses.countEntries());
-    assertEquals(Map.of("tea", 3L), restored.itemExcesses);
+        LongStream.of(indexes)
+            .map(index -> restored.getExcesses().getSum((int) index, 5))
+            .toArray());
+    assertEquals(indexes.length, restored.getExcesses().countEntries());
+    assertEquals(Map.of("tea", 3L), restored.getItemExcesses());
   }
 }
