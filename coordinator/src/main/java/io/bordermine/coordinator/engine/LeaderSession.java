@@ -348,10 +348,11 @@ final class LeaderSession implements ChildRegistry.Listener {
     }
     context.loop().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
     followClockCorrection();
-    for (Site site : directory.getSites()) {
-      directory.updateReachability(site);
-      context.metrics().siteVisits().increment((double) site.takeVisitCount());
-    }
+    directory.checkSilence();
+    context
+        .metrics()
+        .siteVisits()
+        .increment((double) directory.getSites().stream().mapToLong(Site::takeVisitCount).sum());
     if (context.hasElapsed(activeUntilNanos, IDLE_REFRESH_INTERVAL)) {
       idleRefresh = true;
       activeUntilNanos = context.nanoTime() + Site.UNREACHABLE_SILENCE.toNanos();

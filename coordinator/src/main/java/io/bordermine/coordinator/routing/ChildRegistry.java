@@ -6,6 +6,7 @@ import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
+import io.bordermine.protocol.wire.Heartbeat;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -14,9 +15,7 @@ import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,8 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -42,8 +40,7 @@ public final class ChildRegistry {
   private final NodeRuntime runtime;
   private final Set<ChildLink> links = new LinkedHashSet<>();
 
-  /** The last heartbeat of each machine of each node, by site. */
-  private final Map<String, SortedMap<Key, SiteCopy>> copiesBySite = new LinkedHashMap<>();
+  private final Map<String, SiteCopies> copiesBySite = new LinkedHashMap<>();
 
   /** The last directive that each machine was sent over its current connection. */
   private final Map<Key, SiteDirective> sentDirectives = new HashMap<>();
@@ -53,11 +50,7 @@ public final class ChildRegistry {
   private UnaryOperator<List<CopyStatus>> reportExchange = _ -> List.of();
   private @Nullable Listener listener;
 
-  /** A replaced machine may still run, with the node id of its successor. */
   private record Key(String site, String node, long memberId) {
-    static final Comparator<Key> ORDER =
-        Comparator.comparing(Key::node).thenComparingLong(Key::memberId);
-
     Key(CopyStatus status) {
       this(status.getSite(), status.getNode(), status.getMemberId());
     }
@@ -153,8 +146,14 @@ public final class ChildRegistry {
   }
 
   /** Returns the copies of {@code site} that have ever connected, ordered by node id. */
-  public Collection<SiteCopy> getCopies(String site) {
-    return copiesBySite.getOrDefault(site, Collections.emptySortedMap()).values();
+  public List<SiteCopy> getCopies(String site) {
+    SiteCopies copies = copiesBySite.get(site);
+    return copies == null ? List.of() : copies.getCopies();
+  }
+
+  /** Returns the one instance that follows the heartbeats of {@code site}. */
+  public SiteCopies trackSite(String site) {
+    return copiesBySite.computeIfAbsent(site, _ -> new SiteCopies());
   }
 
   /** Returns the highest position that the site has reported in {@code historyId}. */
@@ -185,7 +184,7 @@ public final class ChildRegistry {
   }
 
   public Stream<SiteCopy> streamCopies() {
-    return copiesBySite.values().stream().flatMap(copies -> copies.values().stream());
+    return copiesBySite.values().stream().flatMap(copies -> copies.getCopies().stream());
   }
 
   public void broadcast(DownstreamMessage message) {
@@ -199,6 +198,11 @@ public final class ChildRegistry {
     /** The last node that reported for each site; on a link from a site copy, the only one. */
     private final Map<String, String> nodesBySite = new LinkedHashMap<>();
 
+    /** Most heartbeats repeat the previous one, and need no parsing. */
+    private byte @Nullable [] lastHeartbeatBytes;
+
+    private Heartbeat lastHeartbeat = Heartbeat.getDefaultInstance();
+
     LinkHandler(Connection connection) {
       link = new ChildLink(connection, runtime.loop()::nanoTime);
       links.add(link);
@@ -206,6 +210,10 @@ public final class ChildRegistry {
 
     @Override
     public void onMessage(byte[] bytes) {
+      if (Arrays.equals(bytes, lastHeartbeatBytes)) {
+        recordHeartbeat(lastHeartbeat);
+        return;
+      }
       UpstreamMessage message;
       try {
         message = UpstreamMessage.parseFrom(bytes);
@@ -214,10 +222,11 @@ public final class ChildRegistry {
         link.close();
         return;
       }
-      message.getHeartbeat().getLastCommitsList().stream()
-          .filter(report -> checkPermission(report.getSite()))
-          .forEach(committedReports::recordStatus);
-      message.getHeartbeat().getCopiesList().forEach(status -> recordStatus(checkVersion(status)));
+      if (message.hasHeartbeat()) {
+        lastHeartbeatBytes = bytes;
+        lastHeartbeat = message.getHeartbeat();
+        recordHeartbeat(lastHeartbeat);
+      }
       if (listener == null) {
         return;
       }
@@ -231,6 +240,15 @@ public final class ChildRegistry {
         listener.onMissingPlan(
             link, message.getMissingPlanVersion(), message.getKnownPlanVersionsList());
       }
+    }
+
+    private void recordHeartbeat(Heartbeat heartbeat) {
+      for (CopyStatus report : heartbeat.getLastCommitsList()) {
+        if (checkPermission(report.getSite())) {
+          committedReports.recordStatus(report);
+        }
+      }
+      heartbeat.getCopiesList().forEach(status -> recordStatus(checkVersion(status)));
     }
 
     private boolean checkPermission(String site) {
@@ -256,32 +274,33 @@ public final class ChildRegistry {
       if (!checkPermission(status.getSite())) {
         return;
       }
-      Map<Key, SiteCopy> copies =
-          copiesBySite.computeIfAbsent(status.getSite(), _ -> new TreeMap<>(Key.ORDER));
-      var key = new Key(status);
-      SiteCopy previous = copies.get(key);
+      SiteCopies copies = trackSite(status.getSite());
+      SiteCopy previous = copies.findCopy(status);
       boolean sameLink = previous != null && previous.link() == link;
       if (status.getDisconnected() && !sameLink) {
         // The copy has already moved to another aggregator.
         return;
       }
       long now = runtime.loop().nanoTime();
-      SiteCopy copy =
-          new SiteCopy(
-              status,
-              link,
-              now,
-              previous != null && sameLink && previous.status().hasCommitted()
-                  ? previous.servingSinceNanos()
-                  : now);
       committedReports.recordStatus(status);
-      copies.put(key, copy);
       nodesBySite.put(status.getSite(), status.getNode());
       if (!sameLink || status.getDisconnected()) {
-        sentDirectives.remove(key);
+        sentDirectives.remove(new Key(status));
       }
-      if (listener != null && !(previous != null && sameLink && previous.status().equals(status))) {
-        listener.onCopyChanged(copy);
+      SiteCopy copy;
+      if (previous != null && sameLink && previous.status().equals(status)) {
+        copy = previous;
+        copies.recordContact(copy, now);
+      } else {
+        long servingSinceNanos =
+            previous != null && sameLink && previous.status().hasCommitted()
+                ? previous.servingSinceNanos()
+                : now;
+        copy = new SiteCopy(status, link, new AtomicLong(now), servingSinceNanos);
+        copies.putCopy(copy);
+        if (listener != null) {
+          listener.onCopyChanged(copy);
+        }
       }
       if (copy.isConnected()) {
         sendAssignmentIfNeeded(copy);
@@ -289,24 +308,33 @@ public final class ChildRegistry {
     }
 
     private void deliverReply(Reply reply, Listener receiver) {
-      Reply.Builder named = reply.toBuilder().clearRanges();
-      for (SiteRange received : reply.getRangesList()) {
-        SiteRange.Builder range = received.toBuilder();
+      boolean isNamed = true;
+      for (SiteRange range : reply.getRangesList()) {
         if (!checkPermission(range.getSite())) {
           return;
         }
+        isNamed &= !range.getNode().isEmpty() && range.getMemberId() == 0;
+      }
+      receiver.onReply(isNamed ? reply : nameNodes(reply));
+    }
+
+    private Reply nameNodes(Reply reply) {
+      Reply.Builder named = reply.toBuilder().clearRanges();
+      for (SiteRange received : reply.getRangesList()) {
+        SiteRange.Builder range = received.toBuilder();
         if (range.getNode().isEmpty()) {
           range.setNode(nodesBySite.getOrDefault(range.getSite(), ""));
         }
         named.addRanges(range.clearMemberId());
       }
-      receiver.onReply(named.build());
+      return named.build();
     }
 
     @Override
     public void onClose(String reason) {
       link.close();
       links.remove(link);
+      nodesBySite.keySet().forEach(site -> trackSite(site).recordClosedLink());
       if (listener != null) {
         nodesBySite.keySet().stream()
             .flatMap(site -> getCopies(site).stream())

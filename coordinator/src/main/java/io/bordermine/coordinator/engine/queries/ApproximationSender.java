@@ -6,7 +6,6 @@ import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import java.time.Duration;
 import java.util.Comparator;
@@ -67,8 +66,13 @@ final class ApproximationSender {
 
   /** Suppresses approximate answers from {@code tier} until the unreachable sites change. */
   void recordConvergence(Tier tier) {
-    lastSource =
-        new Source(tier.getId(), SiteDirectory.listNames(execution.sites, Site::isUnreachable));
+    lastSource = new Source(tier.getId(), listUnreachableSites());
+  }
+
+  private List<String> listUnreachableSites() {
+    return sources.directory().selectUnreachableSites(execution.sites).stream()
+        .map(Site::getName)
+        .toList();
   }
 
   void sendConverged(Tier tier, AnswerBasis basis, Lag lag, Runnable onEnd) {
@@ -107,10 +111,7 @@ final class ApproximationSender {
     if (serving.isEmpty() && sources.tiers().expectsRefusal(demand)) {
       return;
     }
-    Source source =
-        new Source(
-            tier.map(Tier::getId).orElse(0L),
-            SiteDirectory.listNames(execution.sites, Site::isUnreachable));
+    Source source = new Source(tier.map(Tier::getId).orElse(0L), listUnreachableSites());
     if (source.equals(lastSource)
         || (request.lastApproximation != null && tier.isPresent() && !reserveCopy(tier.get()))) {
       return;

@@ -29,6 +29,9 @@ public abstract class Execution {
 
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
 
+  /** A report visits all sites, in about a thousandth of this time. */
+  private static final long PROGRESS_INTERVAL_NANOS_PER_SITE = 200_000;
+
   final QuerySources sources;
   final EngineContext context;
   final ClientRequest request;
@@ -210,7 +213,7 @@ public abstract class Execution {
       case CONFIRMING -> sources.publisher().getUncertainSites();
       case PROBING -> sites.stream().filter(site -> !hasAnsweredProbe(site)).toList();
       case REFRESHING, COUNTING -> sites.stream().filter(selectAwaitedSites()).toList();
-      case WAITING_FOR_SITES -> sites.stream().filter(Site::isUnreachable).toList();
+      case WAITING_FOR_SITES -> sources.directory().selectUnreachableSites(sites);
       case CHECKING, ANSWERING, DELIVERING -> List.of();
     };
   }
@@ -218,7 +221,9 @@ public abstract class Execution {
   /** Visits the sites only when the stage has changed, or the last report is old. */
   private void reportProgress() {
     Progress.Stage stage = getCurrentStage();
-    if (stage != reportedStage || context.hasElapsed(reportNanos, PROGRESS_INTERVAL)) {
+    long intervalNanos =
+        Math.max(PROGRESS_INTERVAL.toNanos(), PROGRESS_INTERVAL_NANOS_PER_SITE * sites.size());
+    if (stage != reportedStage || context.nanoTime() - reportNanos > intervalNanos) {
       reportStage(stage);
     }
   }

@@ -312,11 +312,12 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   private static boolean hasReachableSiteWithoutSettledVersion(TierCounts counts) {
-    return counts.getContributions().keySet().stream()
-        .filter(site -> !site.isUnreachable() && site.getVerified().getSequence() > 0)
-        .map(counts::getContribution)
-        .anyMatch(contribution ->
-            contribution.state().version().isEmpty() || counts.lacksSettledVersion(contribution));
+    return counts.getContributions().entrySet().stream()
+        .filter(entry ->
+            entry.getValue().state().version().isEmpty()
+                || counts.lacksSettledVersion(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .anyMatch(site -> !site.isUnreachable() && site.getVerified().getSequence() > 0);
   }
 
   /** Runs {@code onEnd}, and then {@code action} unless the tier has been discarded meanwhile. */

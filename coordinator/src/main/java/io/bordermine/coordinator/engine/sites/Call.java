@@ -42,6 +42,9 @@ public final class Call {
 
   private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A tick's sweep takes about a hundredth of this for each pending site. */
+  private static final long SWEEP_INTERVAL_NANOS_PER_SITE = 25_000;
+
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
 
@@ -56,6 +59,7 @@ public final class Call {
   private Request request;
   private OutgoingRequest outgoing;
   private long lastProgressNanos;
+  private long lastSweepNanos;
 
   /**
    * Which copy to ask, and when to ask again.
@@ -234,8 +238,14 @@ public final class Call {
     dispatcher.unregister(request.getId());
   }
 
+  /** Returns false while so many sites are pending that not every tick should visit them. */
+  boolean isSweepDue(long nowNanos) {
+    return nowNanos - lastSweepNanos >= SWEEP_INTERVAL_NANOS_PER_SITE * pendingSites.size();
+  }
+
   void sendDueRequests() {
     long now = context.nanoTime();
+    lastSweepNanos = now;
     Map<ChildLink, List<SiteRange>> rangesByLink = new LinkedHashMap<>();
     for (PendingSite pending : pendingSites.values()) {
       selectCopy(pending, now)
@@ -324,11 +334,15 @@ public final class Call {
         : 0;
   }
 
-  int countLateSites() {
+  /** Counts at most {@code limit} sites. */
+  int countLateSites(int limit) {
     return !request.getBackground()
             && context.hasElapsed(startNanos, routing.retryDelay().dividedBy(2))
         ? (int)
-            pendingSites.values().stream().filter(pending -> !pending.site.isUnreachable()).count()
+            pendingSites.values().stream()
+                .filter(pending -> !pending.site.isUnreachable())
+                .limit(limit)
+                .count()
         : 0;
   }
 
@@ -348,10 +362,15 @@ public final class Call {
       accepted.keySet().forEach(pending -> pending.askedCopy = null);
       return;
     }
-    for (SiteRange range : accepted.values()) {
-      pendingSites.remove(range.getSite());
-      routing.preferredNodes().put(range.getSite(), range.getNode());
-    }
+    List<Site> sites = new ArrayList<>(accepted.size());
+    accepted.forEach((pending, range) -> {
+      sites.add(pending.site);
+      pendingSites.remove(pending.site.getName());
+      // The collector would copy each repeated name.
+      if (!range.getNode().equals(routing.preferredNodes().get(pending.site.getName()))) {
+        routing.preferredNodes().put(pending.site.getName(), range.getNode());
+      }
+    });
     lastProgressNanos = context.nanoTime();
     if (!request.hasProbe()) {
       accepted.keySet().forEach(this::recordReplyEvent);
@@ -359,8 +378,10 @@ public final class Call {
     cancelIfComplete();
     context.metrics().replyBytes().increment(reply.getSerializedSize());
     handler.onReply(
-        reply.toBuilder().clearRanges().addAllRanges(accepted.values()).build(),
-        accepted.keySet().stream().map(pending -> pending.site).toList());
+        accepted.size() == reply.getRangesCount()
+            ? reply
+            : reply.toBuilder().clearRanges().addAllRanges(accepted.values()).build(),
+        sites);
     context.onProgress().run();
   }
 

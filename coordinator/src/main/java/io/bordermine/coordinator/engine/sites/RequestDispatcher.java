@@ -5,6 +5,7 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,12 +70,20 @@ public final class RequestDispatcher {
 
   /** Returns whether so many sites are late that the work itself must be long. */
   boolean areManySitesLate() {
-    return lateRequestCount > 2 + responsiveNodes.size() / 20;
+    return lateRequestCount > getMaxLateRequestCount();
+  }
+
+  private int getMaxLateRequestCount() {
+    return 2 + responsiveNodes.size() / 20;
   }
 
   public void sendDueRequests() {
-    lateRequestCount = dueCalls.stream().mapToInt(Call::countLateSites).sum();
-    dueCalls.forEach(Call::sendDueRequests);
+    lateRequestCount = 0;
+    for (Iterator<Call> calls = dueCalls.iterator(); calls.hasNext() && !areManySitesLate(); ) {
+      lateRequestCount += calls.next().countLateSites(getMaxLateRequestCount() + 1);
+    }
+    long now = context.nanoTime();
+    dueCalls.stream().filter(call -> call.isSweepDue(now)).forEach(Call::sendDueRequests);
   }
 
   /** Stops asking a site that is no longer a member. */

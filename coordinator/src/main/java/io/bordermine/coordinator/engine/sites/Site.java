@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine.sites;
 
 import io.bordermine.coordinator.SiteEpochs;
 import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.SiteCopies;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
@@ -14,11 +15,10 @@ import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * One member, and which of its copies can be asked. The instance outlasts membership changes until
@@ -27,15 +27,15 @@ import java.util.function.Consumer;
 public final class Site {
   public static final Duration UNREACHABLE_SILENCE = Duration.ofSeconds(10);
 
-  /** Silence and unchanged heartbeats raise no event, so cached copies also expire. */
-  private static final Duration MAX_CACHE_AGE = Duration.ofSeconds(1);
-
   private static final int MAX_EARLIER_POSITIONS = 64;
 
   private final EventLoop loop;
   private final ChildRegistry children;
+  private final SiteCopies copies;
 
-  private final Consumer<Site> onVerified;
+  /** Receives the previous verified position. */
+  private final BiConsumer<Site, SitePosition> onVerified;
+
   private final List<VerifiedPosition> earlierPositions = new ArrayList<>();
   private Membership.Member member;
   private VerifiedPosition verified = new VerifiedPosition(SitePosition.ORIGIN, 0);
@@ -43,6 +43,10 @@ public final class Site {
   /** A cache, because every waiting query and call visits all sites many times a second. */
   private List<SiteCopy> servingCopies = List.of();
 
+  /** The {@link SiteCopies#getRevision} of that cache. */
+  private long cacheRevision = -1;
+
+  /** No serving copy falls silent before this time. */
   private long cacheExpiryNanos;
 
   /** Every sweep reads a site's position or copies, so this measures the loop's work. */
@@ -64,12 +68,12 @@ public final class Site {
       ChildRegistry children,
       Membership.Member member,
       SiteDirective logged,
-      Consumer<Site> onVerified) {
+      BiConsumer<Site, SitePosition> onVerified) {
 
     this.onVerified = onVerified;
     this.loop = loop;
     this.children = children;
-
+    copies = children.trackSite(member.site());
     this.member = member;
     loggedDirective = logged;
     knownEpoch = logged.getKnownEpoch();
@@ -134,9 +138,10 @@ public final class Site {
       return rememberPosition(new VerifiedPosition(position, timeMillis));
     }
     if (position.sequence() > verified.getSequence()) {
+      SitePosition previous = verified.getPosition();
       // A later position is at least as fresh as its predecessor.
       verified = rememberPosition(verified).createSuccessor(position);
-      onVerified.accept(this);
+      onVerified.accept(this, previous);
     }
     verified.confirm(0, timeMillis);
     return verified;
@@ -245,7 +250,7 @@ public final class Site {
 
   /** Takes the site's epoch from its last heartbeats, and selects the serving copies again. */
   void followCopies() {
-    servingCopies = List.of();
+    cacheRevision = -1;
     for (SiteCopy copy : getCopies()) {
       SiteEpochs.findEstablishedEpoch(copy.status())
           .filter(epoch -> SiteEpochs.isSuccessor(epoch, knownEpoch))
@@ -254,8 +259,8 @@ public final class Site {
     }
   }
 
-  public Collection<SiteCopy> getCopies() {
-    return children.getCopies(getName());
+  public List<SiteCopy> getCopies() {
+    return copies.getCopies();
   }
 
   public long findHighestHistoryId() {
@@ -271,12 +276,29 @@ public final class Site {
 
   public List<SiteCopy> getServingCopies() {
     visitCount++;
-    long now = loop.nanoTime();
-    if (servingCopies.isEmpty() || now - cacheExpiryNanos >= 0) {
-      cacheExpiryNanos = now + MAX_CACHE_AGE.toNanos();
-      servingCopies = getCopies().stream().filter(this::isServing).toList();
+    if (cacheRevision != copies.getRevision()) {
+      selectServingCopies();
     }
     return servingCopies;
+  }
+
+  /** Drops the serving copies that have fallen silent, which raises no event. */
+  void checkSilence(long nowNanos) {
+    if (!servingCopies.isEmpty() && nowNanos - cacheExpiryNanos >= 0) {
+      selectServingCopies();
+    }
+  }
+
+  private void selectServingCopies() {
+    List<SiteCopy> serving = new ArrayList<>(getCopies());
+    serving.removeIf(copy -> !isServing(copy));
+    long contactNanos = Long.MAX_VALUE;
+    for (SiteCopy copy : serving) {
+      contactNanos = Math.min(contactNanos, copy.lastContactNanos());
+    }
+    servingCopies = serving.size() == getCopies().size() ? getCopies() : List.copyOf(serving);
+    cacheRevision = copies.getRevision();
+    cacheExpiryNanos = contactNanos + UNREACHABLE_SILENCE.toNanos();
   }
 
   public boolean isUnreachable() {

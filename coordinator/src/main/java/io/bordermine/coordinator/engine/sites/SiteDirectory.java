@@ -9,6 +9,7 @@ import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.EventLoop;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,10 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The current membership, and which of its sites have changed. */
 public final class SiteDirectory {
@@ -37,8 +38,10 @@ public final class SiteDirectory {
   private Map<String, Site> sitesByName = Map.of();
   private List<Site> sites = List.of();
 
-  /** The verified baskets of all sites. Each waiting query reads them in each pass. */
-  private OptionalLong basketCount = OptionalLong.empty();
+  /** The sums of all verified positions. Each waiting query reads them in each pass. */
+  private long insertedBaskets;
+
+  private long expiredBaskets;
 
   public SiteDirectory(EventLoop loop, ChildRegistry children, ClusterStateStore store) {
     this.loop = loop;
@@ -67,7 +70,8 @@ public final class SiteDirectory {
     membership = state.membership();
     sitesByName = updated;
     sites = List.copyOf(updated.values());
-    basketCount = OptionalLong.empty();
+    insertedBaskets = sumPositions(sites, SitePosition::insertedBaskets);
+    expiredBaskets = sumPositions(sites, SitePosition::expiredBaskets);
     unreachableSites.keySet().retainAll(Set.copyOf(sites));
     sites.forEach(this::updateReachability);
   }
@@ -92,12 +96,25 @@ public final class SiteDirectory {
         .filter(site -> site.continuesFrom(logged) && removeJoiningSite(site));
   }
 
-  private void onVerified(Site site) {
+  private void onVerified(Site site, SitePosition previous) {
     changedSites.add(site);
-    basketCount = OptionalLong.empty();
+    if (site.equals(sitesByName.get(site.getName()))) {
+      insertedBaskets += site.getVerifiedPosition().insertedBaskets() - previous.insertedBaskets();
+      expiredBaskets += site.getVerifiedPosition().expiredBaskets() - previous.expiredBaskets();
+    }
   }
 
-  /** Records whether {@code site} is reachable. Silence raises no event, so call it regularly. */
+  /** Finds the sites that have fallen silent. That raises no event, so call it regularly. */
+  public void checkSilence() {
+    long now = loop.nanoTime();
+    joiningSites.values().forEach(site -> site.checkSilence(now));
+    for (Site site : sites) {
+      site.checkSilence(now);
+      updateReachability(site);
+    }
+  }
+
+  /** Records whether {@code site} is reachable. */
   public void updateReachability(Site site) {
     Boolean previous = unreachableSites.get(site);
     if (!Objects.equals(
@@ -114,6 +131,17 @@ public final class SiteDirectory {
     List<Site> changed = List.copyOf(changedSites);
     changedSites.clear();
     return changed;
+  }
+
+  /** Returns the unreachable ones of {@code members}, which are ordered by id. */
+  public List<Site> selectUnreachableSites(List<Site> members) {
+    if (members.size() < sites.size()) {
+      return members.stream().filter(Site::isUnreachable).toList();
+    }
+    return unreachableSites.keySet().stream()
+        .filter(Site::isUnreachable)
+        .sorted(Comparator.comparing(Site::getName))
+        .toList();
   }
 
   public Membership getMembership() {
@@ -154,25 +182,30 @@ public final class SiteDirectory {
   }
 
   public static Cut createCut(List<Site> sites, Function<Site, SitePosition> positions) {
-    Map<String, SitePosition> bySite = new LinkedHashMap<>();
-    sites.forEach(site -> bySite.put(site.getName(), positions.apply(site)));
-    return new Cut(bySite);
+    return Cut.ofSites(sites, Site::getName, positions);
   }
 
   /** Returns the verified baskets of the members among {@code names}, or of all if it is empty. */
   public long countVerifiedBaskets(Set<String> names) {
-    if (!names.isEmpty()) {
-      return countVerifiedBaskets(selectSites(names));
-    }
-    if (basketCount.isEmpty()) {
-      basketCount = OptionalLong.of(countVerifiedBaskets(sites));
-    }
-    return basketCount.getAsLong();
+    return names.isEmpty()
+        ? insertedBaskets - expiredBaskets
+        : countVerifiedBaskets(selectSites(names));
+  }
+
+  /** Returns the baskets that those members have ever expired. */
+  public long countExpiredBaskets(Set<String> names) {
+    return names.isEmpty()
+        ? expiredBaskets
+        : sumPositions(selectSites(names), SitePosition::expiredBaskets);
   }
 
   public static long countVerifiedBaskets(List<Site> sites) {
+    return sumPositions(sites, SitePosition::getBasketCount);
+  }
+
+  private static long sumPositions(List<Site> sites, ToLongFunction<SitePosition> getter) {
     return sites.stream()
-        .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
+        .mapToLong(site -> getter.applyAsLong(site.getVerified().getPosition()))
         .sum();
   }
 }

@@ -60,9 +60,7 @@ final class ClusterObserver {
 
   /** Returns the baskets that the sites of {@code space} have ever expired. */
   long countExpiredBaskets(SearchSpace space) {
-    return directory.selectSites(space.sites()).stream()
-        .mapToLong(site -> site.getVerified().getPosition().expiredBaskets())
-        .sum();
+    return directory.countExpiredBaskets(space.sites());
   }
 
   ClusterView createView(BuildHistory history, Map<SearchSpace, SizeCurve> restrictedCurves) {

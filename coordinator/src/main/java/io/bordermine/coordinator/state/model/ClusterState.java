@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class ClusterState {
   public static final ClusterState EMPTY =
       new ClusterState(
-          new Members(new Membership(0, List.of()), List.of(), Map.of(), List.of()),
+          new Members(new Membership(0, List.of()), List.of(), List.of(), Map.of(), List.of()),
           new SitePosition[0],
           Set.of(),
           LeadershipHistory.EMPTY,
@@ -40,10 +40,14 @@ public final class ClusterState {
   private final DocumentSet documents;
   private final ChangeHistory changes;
 
-  /** The part that a publish does not change. {@code indexes} refers to {@code sites}. */
+  /**
+   * The part that a publish does not change. {@code indexes} refers to {@code sites}, and to their
+   * {@code directives}, which lack the position.
+   */
   private record Members(
       Membership membership,
       List<SiteRecord> sites,
+      List<SiteDirective> directives,
       Map<String, Integer> indexes,
       List<MembershipEvent> events) {}
 
@@ -82,18 +86,21 @@ public final class ClusterState {
   /** Returns what the log holds for the nodes of a member. */
   public Optional<SiteAssignment> findAssignment(String site) {
     return Optional.ofNullable(members.indexes.get(site))
-        .map(index -> {
-          SiteRecord record = members.sites.get(index);
-          return SiteAssignment.newBuilder()
-              .setSite(site)
-              .setDirective(
-                  SiteDirective.newBuilder()
-                      .setKnownEpoch(getLoggedEpoch(record))
-                      .setKnownPosition(Positions.encode(positions[index]))
-                      .addAllEndedMemberships(record.getEndedMembershipsList())
-                      .addAllNodes(SiteNodes.fromRecord(record).listNodes()))
-              .build();
-        });
+        .map(index ->
+            SiteAssignment.newBuilder()
+                .setSite(site)
+                .setDirective(
+                    members.directives.get(index).toBuilder()
+                        .setKnownPosition(Positions.encode(positions[index])))
+                .build());
+  }
+
+  private static SiteDirective createDirective(SiteRecord record) {
+    return SiteDirective.newBuilder()
+        .setKnownEpoch(getLoggedEpoch(record))
+        .addAllEndedMemberships(record.getEndedMembershipsList())
+        .addAllNodes(SiteNodes.fromRecord(record).listNodes())
+        .build();
   }
 
   public static SiteEpoch getLoggedEpoch(SiteRecord record) {
@@ -240,6 +247,7 @@ public final class ClusterState {
     return new Members(
         new Membership(events.getLast().getVersion(), memberList),
         List.copyOf(sites.values()),
+        sites.values().stream().map(ClusterState::createDirective).toList(),
         indexes,
         events);
   }
