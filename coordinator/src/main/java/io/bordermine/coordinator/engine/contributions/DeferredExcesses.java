@@ -22,6 +22,9 @@ final class DeferredExcesses {
   /** A reply is deferred from the size of a large plan divided by this. */
   private static final int MIN_SIZE_DIVISOR = 8;
 
+  /** The same for an expiry behind a backlog, because thousands of small replies add up. */
+  private static final int BURST_MIN_SIZE_DIVISOR = 512;
+
   /** One rounding step is at most the quota divided by this. */
   private static final int MAX_INCREASE_DIVISOR = 8;
 
@@ -56,12 +59,17 @@ final class DeferredExcesses {
     this.adder = adder;
   }
 
-  /** Returns the part of a refresh that must be added at once, and keeps the rest. */
-  Reply deferExcesses(Reply reply, long quota) {
+  /**
+   * Returns the part of a refresh that must be added at once, and keeps the rest.
+   *
+   * @param isExpiryBurst whether the reply has an expiry, and would wait behind other replies
+   */
+  Reply deferExcesses(Reply reply, long quota, boolean isExpiryBurst) {
+    int sizeDivisor = isExpiryBurst ? BURST_MIN_SIZE_DIVISOR : MIN_SIZE_DIVISOR;
     ByteString excesses = reply.getExcesses();
     if (!reply.hasMaxExcessIncrease()
         || reply.getMaxExcessIncrease() > quota / MAX_INCREASE_DIVISOR
-        || VectorCodec.readSize(excesses) <= context.tuning().largePlanSize() / MIN_SIZE_DIVISOR
+        || VectorCodec.readSize(excesses) <= context.tuning().largePlanSize() / sizeDivisor
         || byteCount + excesses.size() > context.tuning().memoryBytes() / MAX_MEMORY_DIVISOR) {
       return reply;
     }

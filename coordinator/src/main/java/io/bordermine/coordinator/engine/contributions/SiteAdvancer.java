@@ -72,6 +72,7 @@ public final class SiteAdvancer {
    */
   private final Map<Site, Advance> longPolls = new LinkedHashMap<>();
 
+  private final HeldReplies heldReplies;
   private final Set<Site> unappliedSites = new HashSet<>();
 
   /** The sites that are free for an advance, and lack the newest version. */
@@ -125,6 +126,7 @@ public final class SiteAdvancer {
     this.tierId = tierId;
     this.counts = counts;
     this.forecasts = forecasts;
+    heldReplies = new HeldReplies(context);
   }
 
   /** Returns how requests that make a site scan its window are routed. */
@@ -177,6 +179,9 @@ public final class SiteAdvancer {
     changedSites.remove(site);
     currentSites.remove(site);
     Contribution contribution = counts.getContributions().get(site);
+    if (contribution != null && heldReplies.hasReply(site) && !canAnswerWithoutStep(site)) {
+      heldReplies.releaseReply(site);
+    }
     if (contribution == null || !site.canCount()) {
       abandonAdvance(site);
     } else if (longPolls.containsKey(site)) {
@@ -198,6 +203,14 @@ public final class SiteAdvancer {
     } else if (!from.version().isEmpty() && !site.isUnreachable()) {
       currentSites.add(site);
     }
+  }
+
+  /** Returns whether answers need nothing from the reply of {@code site} to a step. */
+  private boolean canAnswerWithoutStep(Site site) {
+    SiteState counted = counts.getContribution(site).getSummedState();
+    return counted.version().equals(counts.getSettled())
+        && counted.position().sequence() == site.getVerified().getSequence()
+        && site.canCount();
   }
 
   private void updateLongPoll(Site site, SitePosition from) {
@@ -358,6 +371,7 @@ public final class SiteAdvancer {
 
   /** Drops the advance of {@code site}, so that it later catches up in one step. */
   private void abandonAdvance(Site site) {
+    heldReplies.dropReply(site);
     Advance advance = removeAdvance(site);
     if (advance != null) {
       pendingBytes -= advance.expectedBytes();
@@ -413,10 +427,10 @@ public final class SiteAdvancer {
 
   /** Applies a reply that {@code site} has sent before it became a member. */
   void applyStagedReply(Site site, PlanVersion version, VerifiedPosition position, Reply reply) {
-    applyReply(site, version, position, reply, Optional.empty(), 0);
+    var _ = applyReply(site, version, position, reply, Optional.empty(), 0);
   }
 
-  private void applyReply(
+  private CompletableFuture<Void> applyReply(
       Site site,
       PlanVersion version,
       VerifiedPosition verified,
@@ -440,8 +454,10 @@ public final class SiteAdvancer {
             tierId, StoredForms.encodeAdvance(site, from, target, verified), reply, forecast);
     unappliedSites.add(site);
     long requestId = reply.getRequestId();
+    CompletableFuture<Void> addition =
+        counts.applyAdvance(site, target, verified, reply, chunk, forecast);
     context.continueWith(
-        counts.applyAdvance(site, target, verified, reply, chunk, forecast),
+        addition,
         _ -> {
           ReplyAppliedEvent.recordReply(
               requestId, site.getName(), version.size(), !from.version().equals(version));
@@ -453,6 +469,7 @@ public final class SiteAdvancer {
     if (!from.version().isEmpty() && !from.position().equals(position)) {
       context.metrics().siteRefreshes().increment();
     }
+    return addition;
   }
 
   private final class ReplyHandler implements Call.Handler {
@@ -461,23 +478,34 @@ public final class SiteAdvancer {
       Site site = sites.getFirst();
       if (!reply.getJoinCodedCounts().isEmpty()) {
         transcodeReply(site, reply);
-        return;
+      } else if (advances.containsKey(site)
+          && !advances.get(site).isRefresh()
+          && canAnswerWithoutStep(site)) {
+        heldReplies.holdReply(site, () -> completeAdvance(site, reply));
+      } else {
+        var _ = completeAdvance(site, reply);
       }
+    }
+
+    private CompletableFuture<Void> completeAdvance(Site site, Reply reply) {
       Advance advance = requireNonNull(removeAdvance(site));
       SiteState from = counts.getContribution(site).getSummedState();
-      Optional.ofNullable(advance.position())
-          .or(() ->
-              site.verifySuccessor(from.position(), Positions.decode(reply.getRanges(0).getTo())))
-          .ifPresentOrElse(
-              verified ->
-                  applyReply(
-                      site,
-                      advance.version(),
-                      verified,
-                      reply,
-                      advance.forecast(),
-                      advance.expectedBytes()),
-              () -> updateSite(site));
+      Optional<VerifiedPosition> verified =
+          Optional.ofNullable(advance.position())
+              .or(() ->
+                  site.verifySuccessor(
+                      from.position(), Positions.decode(reply.getRanges(0).getTo())));
+      if (verified.isEmpty()) {
+        updateSite(site);
+        return CompletableFuture.completedFuture(null);
+      }
+      return applyReply(
+          site,
+          advance.version(),
+          verified.get(),
+          reply,
+          advance.forecast(),
+          advance.expectedBytes());
     }
 
     /** The log's readers have no plan, so it stores the counts in their usual encoding. */

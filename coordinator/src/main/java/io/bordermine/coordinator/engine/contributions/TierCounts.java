@@ -13,7 +13,6 @@ import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.sites.VerifiedPosition;
 import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.storage.SiteVector;
@@ -374,7 +373,11 @@ public final class TierCounts {
     // Only the candidates of the newest version are certain not to be tracked by any site.
     Reply added =
         base.equals(plan.getVersion())
-            ? deferredExcesses.deferExcesses(reply, target.getQuota())
+            ? deferredExcesses.deferExcesses(
+                reply,
+                target.getQuota(),
+                target.position().expiredBaskets() > old.state().position().expiredBaskets()
+                    && queue.isBacklogged())
             : reply;
     return queue.submit(
         isBackground ? SumsQueue.Mode.ADD : SumsQueue.Mode.QUEUED_ADD,
@@ -597,8 +600,10 @@ public final class TierCounts {
   }
 
   public Cut getCut() {
-    return SiteDirectory.createCut(
-        List.copyOf(contributions.keySet()), site -> getContribution(site).state().position());
+    return Cut.ofSites(
+        List.copyOf(contributions.entrySet()),
+        entry -> entry.getKey().getName(),
+        entry -> entry.getValue().state().position());
   }
 
   private CompletableFuture<?> prepareAbsentBounds() {

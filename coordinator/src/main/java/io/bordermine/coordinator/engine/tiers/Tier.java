@@ -244,6 +244,7 @@ public final class Tier implements PersistentTier {
     sites.addAll(changed);
 
     for (Site site : sites) {
+      advancer.updateSite(site);
       Contribution contribution = counts.getContributions().get(site);
       SiteTotals previous = totalsBySite.remove(site);
       totals = previous == null ? totals : totals.add(previous, -1);
@@ -252,7 +253,6 @@ public final class Tier implements PersistentTier {
         totalsBySite.put(site, current);
         totals = totals.add(current, 1);
       }
-      advancer.updateSite(site);
     }
   }
 

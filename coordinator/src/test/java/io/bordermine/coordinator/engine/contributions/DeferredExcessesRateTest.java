@@ -61,7 +61,7 @@ class DeferredExcessesRateTest {
             .setMaxExcessIncrease(8)
             .build();
     return LongStream.range(0, SITE_COUNT)
-        .filter(_ -> deferred.deferExcesses(reply, 87).getExcesses().isEmpty())
+        .filter(_ -> deferred.deferExcesses(reply, 87, false).getExcesses().isEmpty())
         .count();
   }
 }
