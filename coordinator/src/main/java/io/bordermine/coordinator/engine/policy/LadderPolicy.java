@@ -22,6 +22,12 @@ final class LadderPolicy {
   /** A window below the least size for this many sites is quick to count when a query asks. */
   private static final long MIN_SITE_COUNT = 3;
 
+  /**
+   * The most tracked itemsets times sites of a rung. Each takes about a byte in the reply log, and
+   * 40 ns of the leader, however small the site.
+   */
+  private static final double MAX_STORED_COUNTS = 1.2e10;
+
   private final List<TierView> tiers;
   private final ClusterView cluster;
   private final EngineSettings settings;
@@ -89,7 +95,9 @@ final class LadderPolicy {
     double planSize =
         Math.min(
             Math.min(
-                LIMIT_FRACTION * settings.maxTrackedItemsets(),
+                Math.min(
+                    LIMIT_FRACTION * settings.maxTrackedItemsets(),
+                    MAX_STORED_COUNTS / cluster.siteCount()),
                 getFreeBytes() / statistics.byteSize() * statistics.planSize()),
             (double) cluster.siteCapacity() - tiers.stream().mapToLong(TierView::size).sum());
     double resultSize =

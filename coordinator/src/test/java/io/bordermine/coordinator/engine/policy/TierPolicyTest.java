@@ -36,6 +36,7 @@ class TierPolicyTest {
           .withTuning(EngineTuning.createForHeap(12L << 30));
 
   private final List<TierView> tiers = new ArrayList<>();
+  private int siteCount = 600;
   private long siteCapacity = Long.MAX_VALUE;
   private long expiredCount;
   private long nowNanos;
@@ -91,7 +92,8 @@ class TierPolicyTest {
   }
 
   private List<TierAction> decideActions(List<Demand> demands) {
-    var cluster = new ClusterView(600, _ -> BASKET_COUNT, false, siteCapacity, history, Map.of());
+    var cluster =
+        new ClusterView(siteCount, _ -> BASKET_COUNT, false, siteCapacity, history, Map.of());
     return TierPolicy.decideActions(tiers, demands, cluster, SETTINGS);
   }
 
@@ -112,6 +114,15 @@ class TierPolicyTest {
     double deepest = getForkSupport(decideActions());
     assertEquals(0.0000175, deepest, 0.0000015);
     addTier(SearchSpace.DEFAULT, TierState.SERVING, deepest);
+    assertEquals(List.of(), decideActions());
+  }
+
+  @Test
+  void countAheadOmitsTheDeepRungAt6000Sites() {
+    siteCount = 6000;
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    assertEquals(0.00005, getForkSupport(decideActions()), 1e-9);
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
     assertEquals(List.of(), decideActions());
   }
 
