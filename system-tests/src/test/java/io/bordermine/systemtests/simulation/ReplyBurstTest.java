@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
@@ -22,7 +23,10 @@ class ReplyBurstTest {
   /** The step's 120 replies take the leader 12 s. */
   @Test
   void warmQueryPassesTheRepliesToAStep() {
-    var cluster = new SimulatedCluster(1, Shape.createFlat(120));
+    EngineSettings engine =
+        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+            .withTuning(SimulatedTuning.createEngineTuning(100, 1 << 20));
+    var cluster = new SimulatedCluster(1, Shape.createFlat(120).withEngine(engine));
     var client = new RecordingClient(cluster);
     cluster.sites.stream()
         .map(site ->

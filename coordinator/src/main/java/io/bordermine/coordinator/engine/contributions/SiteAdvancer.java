@@ -481,7 +481,7 @@ public final class SiteAdvancer {
       } else if (advances.containsKey(site)
           && !advances.get(site).isRefresh()
           && canAnswerWithoutStep(site)) {
-        heldReplies.holdReply(site, () -> completeAdvance(site, reply));
+        heldReplies.holdReply(site, reply.getSerializedSize(), () -> completeAdvance(site, reply));
       } else {
         var _ = completeAdvance(site, reply);
       }
