@@ -3,7 +3,7 @@ package io.bordermine.protocol;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
 
-/** The order in which a site's replies share its uplink. */
+/** The order in which the replies of a site or an aggregator share its uplink. */
 public final class ReplyOrder {
   /** A shorter reply delays a probe by at most 30 ms on the slowest link. */
   private static final int MIN_BULK_BYTES = 8 << 10;

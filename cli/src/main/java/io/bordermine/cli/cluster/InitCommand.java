@@ -28,6 +28,9 @@ import picocli.CommandLine.Option;
         "Writes a bundle of configuration and credentials for each host. Run it again with a"
             + " changed host list to add sites or replace hosts; existing credentials are kept.")
 final class InitCommand implements Callable<Integer> {
+  private static final int MAX_SITES_WITHOUT_AGGREGATORS = 2000;
+  private static final int SITES_PER_AGGREGATOR = 500;
+
   @Mixin private SettingsOptions settingsOptions;
 
   @Option(
@@ -90,6 +93,11 @@ final class InitCommand implements Callable<Integer> {
     if (hosts.coordinators().size() == 1) {
       System.err.println(
           "A chain should run three coordinators. A single one loses the catalog, site groups and saved results with its disk, and waits for every site after a reboot.");
+    }
+    if (hosts.aggregators().isEmpty() && hosts.sites().size() > MAX_SITES_WITHOUT_AGGREGATORS) {
+      System.err.printf(
+          "With %d sites, the leader spends a core on their connections. Add %d aggregators to the hosts file.%n",
+          hosts.sites().size(), Math.ceilDiv(hosts.sites().size(), SITES_PER_AGGREGATOR));
     }
     return 0;
   }

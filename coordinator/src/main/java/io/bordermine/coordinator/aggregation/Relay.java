@@ -5,6 +5,7 @@ import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.OutgoingRequest;
 import io.bordermine.coordinator.routing.ReplySum;
 import io.bordermine.coordinator.routing.SiteCopy;
+import io.bordermine.protocol.ReplyOrder;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
@@ -31,17 +32,16 @@ final class Relay {
   /** How long replies wait for others, so that a slow site does not delay its group. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(20);
 
-  private static final int MIN_BULK_REPLY_BYTES = 256 << 10;
-
   private final NodeRuntime runtime;
   private final ChildRegistry children;
-  private final Request request;
-
   private final Runnable onFinished;
   private final Set<String> pendingSites = new HashSet<>();
   private final Set<ChildLink> askedLinks = new LinkedHashSet<>();
   private final Map<String, Reply> bufferedReplies = new LinkedHashMap<>();
   private Uplink.Link parent;
+
+  /** The last attempt, which may have raised the priority. */
+  private Request request;
 
   Relay(
       NodeRuntime runtime,
@@ -60,6 +60,7 @@ final class Relay {
   /** Sends the request to the copies that {@code attempt} names. */
   void forward(Uplink.Link sender, Request attempt) {
     parent = sender;
+    request = attempt;
     OutgoingRequest outgoing = new OutgoingRequest(attempt);
     for (SiteRange range : attempt.getRangesList()) {
       Optional<SiteCopy> copy =
@@ -136,10 +137,10 @@ final class Relay {
 
   private void sendReply(Reply reply) {
     UpstreamMessage message = UpstreamMessage.newBuilder().setReply(reply).build();
-    if (reply.getSerializedSize() >= MIN_BULK_REPLY_BYTES) {
-      parent.sendBulk(message);
-    } else {
+    if (request.hasProbe()) {
       parent.send(message);
+    } else {
+      ReplyOrder.sendReply(parent, request, message);
     }
   }
 }
