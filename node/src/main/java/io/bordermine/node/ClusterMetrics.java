@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMetrics {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
+  /** A status takes the engine's event loop about a hundredth of this for each site. */
+  private static final long POLL_INTERVAL_NANOS_PER_SITE = 2_500_000;
+
   private final QueryEngine engine;
   private final EventLoop loop;
   private final MeterRegistry registry;
@@ -96,6 +99,8 @@ final class ClusterMetrics {
           .ifPresent(seconds -> rows.add(MultiGauge.Row.of(Tags.of("site", site.site()), seconds)));
     }
     lastInserts.register(rows, /* overwrite= */ true);
-    loop.schedule(POLL_INTERVAL, this::pollStatus);
+    long sitesNanos = status == null ? 0 : POLL_INTERVAL_NANOS_PER_SITE * status.sites().size();
+    loop.schedule(
+        Duration.ofNanos(Math.max(POLL_INTERVAL.toNanos(), sitesNanos)), this::pollStatus);
   }
 }

@@ -29,6 +29,9 @@ import java.util.function.Predicate;
 public final class ExpiryForecasts implements Call.Handler {
   private static final int MAX_CONCURRENT_REQUESTS = 64;
 
+  /** After a search that found no missing forecast, the next waits this long for each site. */
+  private static final long IDLE_NANOS_PER_SITE = 500_000;
+
   private final EngineContext context;
   private final RequestDispatcher dispatcher;
   private final VectorStore vectors;
@@ -36,6 +39,7 @@ public final class ExpiryForecasts implements Call.Handler {
 
   private final Map<Site, Decline> declines = new HashMap<>();
   private final Map<Site, Call> requests = new LinkedHashMap<>();
+  private long nextSearchNanos;
 
   /** The site is asked again when it has expired as many baskets, or its window has as many. */
   private record Decline(long expiredBaskets, long basketCount) {
@@ -50,6 +54,7 @@ public final class ExpiryForecasts implements Call.Handler {
     this.context = context;
     this.dispatcher = dispatcher;
     this.vectors = vectors;
+    nextSearchNanos = context.nanoTime();
   }
 
   /** Returns the forecast that a site may use when it moves between two positions. */
@@ -66,6 +71,9 @@ public final class ExpiryForecasts implements Call.Handler {
 
   public void requestMissingForecasts(
       TierCounts counts, Call.Routing routing, Predicate<Site> isBusy) {
+    if (context.nanoTime() - nextSearchNanos < 0) {
+      return;
+    }
     Map<Site, Contribution> contributions = counts.getContributions();
     cancelRequests(site -> site.isUnreachable() || !contributions.containsKey(site));
     declines.keySet().retainAll(contributions.keySet());
@@ -99,6 +107,9 @@ public final class ExpiryForecasts implements Call.Handler {
         call.start();
       }
     });
+    if (requests.isEmpty()) {
+      nextSearchNanos = context.nanoTime() + IDLE_NANOS_PER_SITE * contributions.size();
+    }
   }
 
   /** Only the copy that will be asked for the expiry can use the forecast. */
