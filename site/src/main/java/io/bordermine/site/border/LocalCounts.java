@@ -426,7 +426,7 @@ final class LocalCounts {
   /** Returns whether {@link #tightenBounds} would count the whole plan. */
   boolean isRecountDue() {
     ImplicitBounds implicit = counts.getImplicitBounds();
-    return implicit.getOverflowCount() > budget.getSuspectLimit() / 8
+    return implicit.getOverflowCount() > budget.getOverflowLimit()
         || implicit.getOmittedIncrease() > counts.getQuota() / 4
         || (implicit.getWatermark() > 0 && counts.getQuota() < peakQuota - peakQuota / 8);
   }

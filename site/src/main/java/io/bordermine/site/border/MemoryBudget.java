@@ -117,8 +117,14 @@ final class MemoryBudget {
     budgetedBytes = usedBytes - Math.min(transientBytes, budgetBytes / 2);
   }
 
+  /** Returns the number of suspects beyond which a refresh must recount the plan. */
   long getSuspectLimit() {
-    return Math.clamp(budgetBytes / 256, 16, 1 << 18);
+    return Math.clamp(budgetBytes / 256, 16, 1 << 20);
+  }
+
+  /** Returns the number of collisions in the sketch that start a recount in the background. */
+  long getOverflowLimit() {
+    return Math.min(getSuspectLimit() / 8, 1 << 15);
   }
 
   /** Leaves watermark 0 before a scan that would exceed the limit, which saves discarded output. */
