@@ -160,19 +160,9 @@ public final class StepPlanner {
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
     // These bounds leave out the absent sites' widths, which use up the margin first.
     long requiredBound = minCount - allowedWidth;
-    long target =
-        Math.min(
-            (long) Math.ceil(MAX_TARGET_FRACTION * goal.triggerFactor() * requiredBound),
-            Floor.toCount(goal.targetSupport(), basketCount));
-    // Close above the quotas, nearly every named candidate would be polled.
-    target =
-        Math.min(
-            requiredBound,
-            Math.max(target, layout.getPresentQuotaSum() + 1 + (minCount - reservedCount) / 2));
     EarlyPolls early =
         new EarlyPolls(sums, snapshot, Floor.toCount(goal.support(), basketCount), trend);
-    if (snapshot.getPollableBound()
-        < Math.max((double) target, goal.triggerFactor() * requiredBound)) {
+    if (snapshot.getPollableBound() < computeTriggerBound()) {
 
       return early.areDue() && goal.maxExpansions() > 0
           ? createStep(SparseVector.EMPTY, requiredBound, requiredBound, early)
@@ -188,7 +178,32 @@ public final class StepPlanner {
       return new Step(
           createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
     }
-    return planPolls(target, requiredBound, early);
+    return planPolls(computeTargetBound(), requiredBound, early);
+  }
+
+  /** Returns whether only the deferred excesses can tell if a step is due. */
+  public boolean needsDeferredExcesses() {
+    double triggerBound = computeTriggerBound();
+    return snapshot.getPollableBound() >= triggerBound
+        && snapshot.getPollableBound() - snapshot.getDeferredIncrease() < triggerBound;
+  }
+
+  /** Returns the bound from which a step is due. */
+  private double computeTriggerBound() {
+    return Math.max(
+        (double) computeTargetBound(), goal.triggerFactor() * (minCount - allowedWidth));
+  }
+
+  /** Returns the bound from which a step polls. */
+  private long computeTargetBound() {
+    long requiredBound = minCount - allowedWidth;
+    long quotaSum = layout.getPresentQuotaSum();
+    long target =
+        Math.min(
+            (long) Math.ceil(MAX_TARGET_FRACTION * goal.triggerFactor() * requiredBound),
+            Floor.toCount(goal.targetSupport(), basketCount));
+    // Close above the quotas, nearly every named candidate would be polled.
+    return Math.min(requiredBound, Math.max(target, quotaSum + 1 + (requiredBound - quotaSum) / 2));
   }
 
   private TooLarge describeRefusal() {

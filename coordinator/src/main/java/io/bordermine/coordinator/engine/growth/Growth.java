@@ -218,15 +218,7 @@ public final class Growth {
     reservedSize = 0;
     timer = new StepTimer(context::nanoTime);
     continueWith(
-        counts.inspect(
-            /* flushes= */ true,
-            (sums, snapshot) -> {
-              ItemTrend trend = earlierTrend.addSample(sums, snapshot, context.nanoTime());
-              return new Outcome(
-                  snapshot,
-                  new StepPlanner(sums, snapshot, goal, context.settings()).planStep(trend),
-                  TierStatistics.compute(sums, snapshot, goal.support(), goal.widening(), trend));
-            }),
+        decideStep(goal, earlierTrend, /* flushes= */ false),
         outcome -> {
           timer.endStage("deciding");
           listener.onDecision(outcome.decision(), outcome.statistics());
@@ -241,6 +233,31 @@ public final class Growth {
             pollCandidates(outcome, step, goal, strategy);
           }
         });
+  }
+
+  /** Adding the deferred excesses can take seconds, so it is done only if they decide. */
+  private CompletableFuture<Outcome> decideStep(
+      StepPlanner.Goal goal, ItemTrend earlierTrend, boolean flushes) {
+    return counts
+        .<Optional<Outcome>>inspect(
+            flushes,
+            (sums, snapshot) -> {
+              StepPlanner planner = new StepPlanner(sums, snapshot, goal, context.settings());
+              if (planner.needsDeferredExcesses()) {
+                return Optional.empty();
+              }
+              ItemTrend trend = earlierTrend.addSample(sums, snapshot, context.nanoTime());
+              return Optional.of(
+                  new Outcome(
+                      snapshot,
+                      planner.planStep(trend),
+                      TierStatistics.compute(
+                          sums, snapshot, goal.support(), goal.widening(), trend)));
+            })
+        .thenCompose(outcome ->
+            outcome
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> decideStep(goal, earlierTrend, /* flushes= */ true)));
   }
 
   private void pollCandidates(
