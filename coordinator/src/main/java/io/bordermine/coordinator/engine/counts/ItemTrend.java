@@ -93,9 +93,11 @@ public final class ItemTrend {
       tracked[item] = snapshot.getLowerBound(plan.findChild(Plan.ROOT, item)) / basketCount;
     }
     Map<String, Double> named = new HashMap<>();
+    // Without the absent sites' quotas, every cap would seem to rise when those sites arrive.
+    long absentQuotaSum = layout.quotaSum() - layout.getPresentQuotaSum();
     CandidateSearch.createWithoutWidths(sums, snapshot)
         .sumItemCaps()
-        .forEach((name, cap) -> named.put(name, cap / basketCount));
+        .forEach((name, cap) -> named.put(name, (cap + absentQuotaSum) / basketCount));
     Sample sample =
         new Sample(
             timeNanos,
@@ -106,7 +108,7 @@ public final class ItemTrend {
                 .count(),
             tracked,
             named,
-            layout.getPresentQuotaSum() / basketCount);
+            layout.quotaSum() / basketCount);
     int firstCount = current == null ? itemCount : firstItemCount;
     Arrivals latest = measureArrivals(sample, plan.getItemNames());
     if (nextBaseline == null || timeNanos - nextBaseline.timeNanos() > SAMPLE_PERIOD.toNanos()) {
