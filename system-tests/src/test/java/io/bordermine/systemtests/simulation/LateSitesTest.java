@@ -122,6 +122,32 @@ class LateSitesTest extends SimulatedClusterTest {
             .collect(Collectors.toSet()));
   }
 
+  /** The leader asks only as many sites at once as their replies fit in its memory. */
+  @Test
+  void slowestSiteOfALargeStepIsAskedFirstForTheNext() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(5)
+            .withEngine(
+                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withTuning(SimulatedTuning.createEngineTuning(20, 1 << 20))));
+    insertAtEverySite("900x a b c d e f / 90x " + createBundle(8) + " / 900x rye");
+    var slowMachine = cluster.sites.getLast().nodes().getFirst().machine;
+    slowMachine.setMaxWorkerDelay(Duration.ofMillis(300));
+    client.queryCounts("40%");
+    List<String> askedSites = new ArrayList<>();
+    dropRequests(
+        5,
+        request ->
+            request.getAdvance().getDeltasCount() > 0
+                && !askedSites.add(request.getRanges(0).getSite()));
+    client.queryCounts("4%");
+    assertEquals(cluster.sites.getLast().id(), askedSites.getFirst(), askedSites.toString());
+  }
+
+  private static Request parseRequest(byte[] payload) {
+    return assertDoesNotThrow(() -> DownstreamMessage.parseFrom(payload)).getRequest();
+  }
+
   /** Drops the selected requests to the first {@code siteCount} sites. */
   private void dropRequests(int siteCount, Predicate<Request> filter) {
     Set<String> hosts =
@@ -135,9 +161,7 @@ class LateSitesTest extends SimulatedClusterTest {
         .setDropFilter(message ->
             message.service().equals(Uplink.SERVICE)
                 && hosts.contains(message.target())
-                && filter.test(
-                    assertDoesNotThrow(() -> DownstreamMessage.parseFrom(message.payload()))
-                        .getRequest()));
+                && filter.test(parseRequest(message.payload())));
   }
 
   @Test

@@ -91,6 +91,7 @@ public final class SiteAdvancer {
   private long pendingBytes;
 
   private long preparedVersion;
+  private long sortedVersion;
   private boolean holdsCut;
   private @Nullable String refusal;
 
@@ -293,6 +294,7 @@ public final class SiteAdvancer {
       boolean refreshes, boolean holdsCut, Priority newStepPriority, Priority newRefreshPriority) {
     this.holdsCut = holdsCut;
     updatePriorities(newStepPriority, newRefreshPriority);
+    sortOutdatedSites();
     Map<CallKey, Call> calls = new LinkedHashMap<>();
     for (Iterator<Site> sites = outdatedSites.iterator(); sites.hasNext() && hasMemoryForStep(); ) {
       if (addAdvance(sites.next(), refreshes, calls)) {
@@ -303,6 +305,17 @@ public final class SiteAdvancer {
       changedSites.removeIf(site -> addAdvance(site, true, calls));
     }
     calls.values().forEach(Call::start);
+  }
+
+  /** If not all replies fit in memory at once, a slow link must not also start last. */
+  private void sortOutdatedSites() {
+    long version = counts.getPlan().getVersion().id();
+    if (sortedVersion != version && !outdatedSites.isEmpty()) {
+      sortedVersion = version;
+      List<Site> sorted = dispatcher.sortSlowestFirst(outdatedSites);
+      outdatedSites.clear();
+      outdatedSites.addAll(sorted);
+    }
   }
 
   private boolean hasMemoryForStep() {
@@ -331,9 +344,12 @@ public final class SiteAdvancer {
     }
     Contribution contribution = counts.getContribution(site);
     SiteState from = contribution.getSummedState();
-    VerifiedPosition to = selectTarget(site, contribution);
     PlanVersion newest = counts.getPlan().getVersion();
     boolean isRefresh = from.version().equals(newest);
+    VerifiedPosition to =
+        refreshes && !isRefresh && canStepInPlace(site, from)
+            ? contribution.position()
+            : selectTarget(site, contribution);
     boolean isBulk = isRefresh && isBulkRange(from.position(), to.getPosition());
     // A site that catches up delays queries, whatever the tier's own work is.
     Priority priority =
@@ -358,6 +374,19 @@ public final class SiteAdvancer {
         new Advance(
             call, isRefresh, isBulk, newest, to, forecast, expectedBytes, context.nanoTime()));
     return true;
+  }
+
+  /**
+   * Returns whether {@code site} takes a step at its counted position, and then a refresh. The
+   * step's reply is then short, and the refresh can use the join codec. After an expiry, the log
+   * may have reclaimed batches of that position.
+   */
+  private boolean canStepInPlace(Site site, SiteState from) {
+    SitePosition verified = site.getVerified().getPosition();
+    return from.version().equals(counts.getSettled())
+        && verified.sequence() > from.position().sequence()
+        && from.position().sequence() > 0
+        && verified.expiredBaskets() == from.position().expiredBaskets();
   }
 
   /** Returns the position to which the next advance of {@code site} leads. */
@@ -476,11 +505,14 @@ public final class SiteAdvancer {
     @Override
     public void onReply(Reply reply, List<Site> sites) {
       Site site = sites.getFirst();
+      Advance advance = advances.get(site);
+      if (advance != null
+          && advance.expectedBytes() / REPLY_BYTES_PER_ITEMSET > context.tuning().largePlanSize()) {
+        dispatcher.recordLargeStep(site, context.nanoTime() - advance.startNanos());
+      }
       if (!reply.getJoinCodedCounts().isEmpty()) {
         transcodeReply(site, reply);
-      } else if (advances.containsKey(site)
-          && !advances.get(site).isRefresh()
-          && canAnswerWithoutStep(site)) {
+      } else if (advance != null && !advance.isRefresh() && canAnswerWithoutStep(site)) {
         heldReplies.holdReply(site, reply.getSerializedSize(), () -> completeAdvance(site, reply));
       } else {
         var _ = completeAdvance(site, reply);

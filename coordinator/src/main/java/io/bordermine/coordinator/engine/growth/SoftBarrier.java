@@ -21,6 +21,11 @@ final class SoftBarrier {
   /** Such a step has the least timeout divided by this. */
   private static final int WARM_TIMEOUT_DIVISOR = 3;
 
+  /**
+   * It gets that timeout only while the other sites have this many times the late ones' baskets.
+   */
+  private static final int MIN_ARRIVED_RATIO = 20;
+
   /** While one site is known to be awaited, the others are visited this rarely. */
   private static final long SCAN_INTERVAL_NANOS_PER_SITE = 50_000;
 
@@ -70,7 +75,8 @@ final class SoftBarrier {
     });
     List<Site> awaited = remainingSites.stream().filter(site -> !site.isUnreachable()).toList();
     long now = context.nanoTime();
-    if (medianNanos.isEmpty() && SiteDirectory.countVerifiedBaskets(awaited) < arrivedBaskets) {
+    long lateBaskets = SiteDirectory.countVerifiedBaskets(awaited);
+    if (medianNanos.isEmpty() && lateBaskets < arrivedBaskets) {
       onMajority.run();
       medianNanos = OptionalLong.of(now - startNanos);
     }
@@ -78,12 +84,12 @@ final class SoftBarrier {
     return awaited.isEmpty()
         || (medianNanos.isPresent()
             && now - startNanos
-                > computeTimeoutNanos(priority) + awaited.size() * delayPerSiteNanos);
+                > computeTimeoutNanos(priority, lateBaskets) + awaited.size() * delayPerSiteNanos);
   }
 
-  private long computeTimeoutNanos(Priority priority) {
+  private long computeTimeoutNanos(Priority priority, long lateBaskets) {
     long minNanos = context.tuning().minStepTimeout().toNanos();
-    return priority == Priority.WARM
+    return priority == Priority.WARM && MIN_ARRIVED_RATIO * lateBaskets <= arrivedBaskets
         ? MAX_WARM_DELAY_RATIO * medianNanos.getAsLong() + minNanos / WARM_TIMEOUT_DIVISOR
         : MAX_DELAY_RATIO * medianNanos.getAsLong() + minNanos;
   }

@@ -4,6 +4,8 @@ import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -23,6 +25,9 @@ public final class RequestDispatcher {
 
   /** By site id, the node that last answered a probe. */
   final Map<String, String> responsiveNodes = new HashMap<>();
+
+  /** How long each site took for its last large step, in any tier. */
+  private final Map<Site, Long> stepNanosBySite = new HashMap<>();
 
   /** Starts at random, so that a reply to another coordinator or process matches no request. */
   private long nextRequestId;
@@ -89,6 +94,19 @@ public final class RequestDispatcher {
   /** Stops asking a site that is no longer a member. */
   public void removeSite(Site site) {
     List.copyOf(calls.values()).forEach(call -> call.removeSite(site));
+    stepNanosBySite.remove(site);
+  }
+
+  public void recordLargeStep(Site site, long durationNanos) {
+    stepNanosBySite.put(site, durationNanos);
+  }
+
+  /** Returns {@code sites}, the slowest in its last large step first. */
+  public List<Site> sortSlowestFirst(Collection<Site> sites) {
+    return sites.stream()
+        .sorted(
+            Comparator.comparingLong(site -> -stepNanosBySite.getOrDefault(site, Long.MAX_VALUE)))
+        .toList();
   }
 
   /**
