@@ -1,5 +1,10 @@
 package io.bordermine.coordinator.api.disclosure;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Token;
@@ -36,6 +41,10 @@ public final class AuditLog {
 
   private static final int MAX_NAME_LENGTH = 100;
 
+  /** Each request waits for its line, so the limits on requests bound the threads. */
+  private static final Executor WRITERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("audit-", 0).daemon().factory());
+
   private final AuditQuota quota = new AuditQuota(System::nanoTime);
   private final Path file;
   private final long maxFileBytes;
@@ -57,15 +66,37 @@ public final class AuditLog {
     this.maxFileBytes = maxFileBytes;
   }
 
+  /** A line that another thread writes. Closing it waits until it is durable, or throws. */
+  public record PendingLine(CompletableFuture<Void> write) implements AutoCloseable {
+    @Override
+    public void close() {
+      try {
+        write.join();
+      } catch (CompletionException e) {
+        // Each call needs its own instance, because an exception cannot suppress itself.
+        throw e.getCause() instanceof BordermineException error
+            ? new BordermineException(error.getCode(), requireNonNull(error.getMessage()))
+            : new IllegalStateException(e);
+      }
+    }
+  }
+
   /** Does nothing in a cluster without tokens. */
-  public void recordRequest(Context context, JsonNode body) {
-    Requests.findToken(context)
-        .ifPresent(
-            token -> recordRequest(token, context.req().getRemoteAddr(), context.path(), body));
+  public PendingLine startRecording(Context context, JsonNode body) {
+    return new PendingLine(
+        Requests.findToken(context)
+            .map(token -> formatLine(token, context.req().getRemoteAddr(), context.path(), body))
+            .map(text -> CompletableFuture.runAsync(() -> appendLine(text), WRITERS))
+            .orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
 
   /** Fails with {@code UNAVAILABLE} if the line cannot be written. */
   public void recordRequest(Token token, String address, String path, JsonNode body) {
+    appendLine(formatLine(token, address, path, body));
+  }
+
+  /** Also charges the line to the client's quota. */
+  private String formatLine(Token token, String address, String path, JsonNode body) {
     var line =
         new Line(
             Instant.now().toString(),
@@ -76,13 +107,7 @@ public final class AuditLog {
             truncateFields(body, true));
     String text = JsonMapper.shared().writeValueAsString(line) + "\n";
     quota.chargeBytes(line.serial() + "@" + address, text.getBytes(StandardCharsets.UTF_8).length);
-    try {
-      appendLine(text);
-    } catch (IOException e) {
-      LOGGER.warn("cannot append to {}: {}", file, e.toString());
-      throw new BordermineException(
-          ErrorCode.UNAVAILABLE, "the coordinator cannot write its audit log; see its log");
-    }
+    return text;
   }
 
   /** Truncates each field by itself, so that padding in one cannot hide another. */
@@ -119,9 +144,13 @@ public final class AuditLog {
   }
 
   /** Syncs outside the lock, so that concurrent requests share a flush of the disk. */
-  private void appendLine(String line) throws IOException {
+  private void appendLine(String line) {
     try (RandomAccessFile output = writeLine(line)) {
       output.getChannel().force(false);
+    } catch (IOException e) {
+      LOGGER.warn("cannot append to {}: {}", file, e.toString());
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "the coordinator cannot write its audit log; see its log");
     }
   }
 

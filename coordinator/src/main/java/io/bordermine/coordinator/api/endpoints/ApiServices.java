@@ -23,15 +23,19 @@ public record ApiServices(
     AuditLog audit) {
   /** Reads the body of a request for counts, and records it before it is checked. */
   RequestParameters readAuditedBody(Context context) throws IOException {
-    RequestParameters parameters;
+    RequestParameters parameters = readBody(context);
+    audit.startRecording(context, parameters.getFields()).close();
+    return parameters;
+  }
+
+  /** Records only a body that cannot be read. The caller must record any other. */
+  RequestParameters readBody(Context context) throws IOException {
     try {
-      parameters = RequestParameters.readBody(context);
+      return RequestParameters.readBody(context);
     } catch (BordermineException e) {
-      audit.recordRequest(context, JsonMapper.shared().createObjectNode());
+      audit.startRecording(context, JsonMapper.shared().createObjectNode()).close();
       throw e;
     }
-    audit.recordRequest(context, parameters.getFields());
-    return parameters;
   }
 
   /** Leases a result that the current request has just stored. */

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
+import io.bordermine.coordinator.api.disclosure.AuditLog;
 import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.RequestParameters;
@@ -80,16 +81,28 @@ public final class QueryEndpoint {
 
   public void handleQuery(Context context)
       throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = services.readAuditedBody(context);
-    var request =
-        QueryRequest.readParameters(
-            parameters, services.scopes().readScope(context, parameters, "scope"));
-    if (request.values()) {
-      services.disclosure().checkValues(context);
+    RequestParameters parameters = services.readBody(context);
+    try (var auditLine = services.audit().startRecording(context, parameters.getFields())) {
+      var request =
+          QueryRequest.readParameters(
+              parameters, services.scopes().readScope(context, parameters, "scope"));
+      if (request.values()) {
+        services.disclosure().checkValues(context);
+      }
+      // Other queries wait for the sites, and send heartbeats, before they are submitted.
+      if (request.threshold().isEmpty() || parameters.getFields().has("scope")) {
+        auditLine.close();
+      }
+      runExecution(new Execution(context, request, auditLine));
     }
-    Execution execution = new Execution(context, request);
-    try (var _ = execution.stream) {
-      services.results().checkCapacity(ClientConnection.of(context).getClientId(), request.view());
+  }
+
+  private void runExecution(Execution execution) {
+    try (var _ = execution.stream;
+        var _ = execution.auditLine) {
+      services
+          .results()
+          .checkCapacity(execution.connection.getClientId(), execution.request.view());
       execution.runQuery();
     } catch (RuntimeException e) {
       BordermineException error = ErrorResponses.toPublicError(e);
@@ -122,6 +135,7 @@ public final class QueryEndpoint {
     private final long startNanos = System.nanoTime();
     private final StageTimer stages = new StageTimer();
     private final Context context;
+    private final AuditLog.PendingLine auditLine;
     private final ClientConnection connection;
     private final JsonLineStream stream;
     private final QueryRequest request;
@@ -134,7 +148,8 @@ public final class QueryEndpoint {
     /** The result of the last line, which the client may need if the query fails much later. */
     private ResultStore.@Nullable Lease sentResult;
 
-    Execution(Context context, QueryRequest request) {
+    Execution(Context context, QueryRequest request, AuditLog.PendingLine auditLine) {
+      this.auditLine = auditLine;
       this.context = context;
       this.request = request;
       restriction = request.createRestriction();
@@ -274,6 +289,8 @@ public final class QueryEndpoint {
               : services.engine().continueQuery(lastQuery, query, answers);
       lastQuery = running;
       try {
+        // The write overlaps the probe.
+        auditLine.close();
         while (true) {
           StoredAnswer answer = storeAnswer(query, awaitCheckedAnswer(query, answers));
           if (answer.last() || endsEarly.test(answer)) {
