@@ -348,7 +348,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O103 | [A dated load got 503 while the site's clocks disagreed](loading/o103-dated-load-needed-clocks.md) | Gone | `ReceiptLoadingTest.nightlyFileSendsTheSameRequestsToAFullWindowAsToAnEmptyOne` |
 | O107 | [`getBatch` with an empty id returned another batch](clients/o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
 | O109 | [Another site's equal baskets refuse a replacement](loading/o109-unrelated-replacement-refused.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
-| O122 | [A restricted query exceeded the result limit](queries/o122-restricted-result-limit.md) | Fixed, except in approximate lines | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier`; expected to fail: `approximateAnswerStaysWithinTheResultLimit` |
+| O122 | [A restricted query exceeded the result limit](queries/o122-restricted-result-limit.md) | Fixed | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier`, `approximateAnswerStaysWithinTheResultLimit` |
 | O108 | [Eight standing orders refused a dated backfill](loading/o108-standing-orders-refused-backfill.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
 | O120 | [A packed site that an earlier release had retired could not return](membership/o120-retired-packed-site.md) | Open | Expected to fail: `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
 | O121 | [A click on a tab was lost after a typed threshold](console/o121-lost-tab-click.md) | Fixed | `input.test.js` |

@@ -12,4 +12,5 @@ The steps of a `topK` search remain exempt, because they send only the top rows.
 
 **Test.** `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier`.
 
-**Not changed.** An approximate line before the refusal may list more rows than the limit. Expected to fail: `OutdatedCountsTest.approximateAnswerStaysWithinTheResultLimit`.
+**Approximate lines** before the refusal also listed more rows than the limit. Such a line is now omitted by the rule of the refusal, applied to its own snapshot.
+A listing that only its allowance makes larger is still sent, because its query will be answered. Test: `OutdatedCountsTest.approximateAnswerStaysWithinTheResultLimit`.

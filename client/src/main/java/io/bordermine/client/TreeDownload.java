@@ -11,13 +11,14 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Downloads the whole result of one query as a packed tree. While the query waits for late sites,
- * it fetches a large approximate result, so that only the differences follow the last answer. See
- * journal/decisions/packed-trees.md. Confined to the thread of the query.
+ * it fetches the large approximate results, so that only the differences follow the last answer.
+ * See journal/decisions/packed-trees.md. Confined to the thread of the query.
  *
  * @param <T> what the reader makes of a tree
  */
@@ -28,11 +29,15 @@ public final class TreeDownload<T> implements AutoCloseable {
   /** Most queries end sooner. The largest base still arrives before sites may lag, at 1.8 s. */
   private static final Duration BASE_DELAY = Duration.ofSeconds(1);
 
+  /** The first answer, and the two that a coordinator may prepare before sites may lag. */
+  private static final int MAX_BASE_COUNT = 3;
+
   private final BordermineClient client;
   private final Reader<T> reader;
   private final long minBaseRowCount;
   private final long baseStartNanos;
   private final CountDownLatch ended = new CountDownLatch(1);
+  private final Semaphore events = new Semaphore(0);
   private volatile String latestResultId = "";
   private volatile String baseResultId = "";
   private @Nullable FutureTask<@Nullable Base<T>> prefetch;
@@ -65,19 +70,28 @@ public final class TreeDownload<T> implements AutoCloseable {
       return;
     }
     latestResultId = answer.resultId();
+    events.release();
     if (prefetch == null) {
       prefetch = new FutureTask<>(this::fetchBase);
       Thread.startVirtualThread(prefetch);
     }
   }
 
+  /** Each base is sent as its differences from the previous one. */
   private @Nullable Base<T> fetchBase() throws InterruptedException {
-    if (ended.await(baseStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-      return null;
+    var _ = ended.await(baseStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    Base<T> base = null;
+    for (int count = 0; count < MAX_BASE_COUNT; count++) {
+      events.acquire();
+      events.drainPermits();
+      if (ended.getCount() == 0) {
+        break;
+      }
+      String resultId = latestResultId;
+      baseResultId = resultId;
+      base = new Base<>(resultId, downloadTree(resultId, true, base));
     }
-    String resultId = latestResultId;
-    baseResultId = resultId;
-    return new Base<>(resultId, downloadTree(resultId, Map.of("keep", true), null));
+    return base;
   }
 
   /**
@@ -87,10 +101,7 @@ public final class TreeDownload<T> implements AutoCloseable {
   public Optional<T> findTree(String resultId) {
     Base<T> base = awaitBase(resultId);
     try {
-      return Optional.of(
-          base == null
-              ? downloadTree(resultId, Map.of(), null)
-              : downloadTree(resultId, Map.of("base", base.resultId()), base.tree()));
+      return Optional.of(downloadTree(resultId, false, base));
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT && e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
         throw e;
@@ -102,6 +113,7 @@ public final class TreeDownload<T> implements AutoCloseable {
   /** The rest of a base is shorter than the whole tree, unless its coordinator has failed. */
   private @Nullable Base<T> awaitBase(String resultId) {
     ended.countDown();
+    events.release();
     if (prefetch == null || !getCoordinatorId(resultId).equals(getCoordinatorId(baseResultId))) {
       close();
       return null;
@@ -121,11 +133,14 @@ public final class TreeDownload<T> implements AutoCloseable {
     return resultId.substring(0, resultId.lastIndexOf('_') + 1);
   }
 
-  private T downloadTree(String resultId, Map<String, ?> options, @Nullable T base) {
-    Map<String, Object> parameters = new HashMap<>(options);
-    parameters.put("format", "tree");
-    parameters.put("packed", true);
-    return client.downloadResult(resultId, parameters, body -> reader.readTree(body, base));
+  private T downloadTree(String resultId, boolean keep, @Nullable Base<T> base) {
+    Map<String, Object> parameters =
+        new HashMap<>(Map.of("format", "tree", "packed", true, "keep", keep));
+    if (base != null) {
+      parameters.put("base", base.resultId());
+    }
+    return client.downloadResult(
+        resultId, parameters, body -> reader.readTree(body, base == null ? null : base.tree()));
   }
 
   /** Cancels the download of a base. */

@@ -84,12 +84,14 @@ public final class SharedTreeWriter {
         () -> startEncoding(builder.get(), result.rows(), options, base, owner.executor());
     int byteCount = estimateBytes(result.rows(), options);
     EncodedTree tree;
-    if (options.keep()) {
-      tree = shareTree(new BaseId(owner.clientId(), options.resultId()), byteCount, encoder);
-    } else if (base == null) {
-      tree = shareTree(List.of(identifyRows(result), options.packed()), byteCount, encoder);
-    } else {
+    if (options.keep() || base != null) {
       tree = encoder.get();
+    } else {
+      tree = shareTree(List.of(identifyRows(result), options.packed()), byteCount, encoder);
+    }
+    if (options.keep()) {
+      evictOldestTrees(byteCount);
+      trees.synchronous().put(new BaseId(owner.clientId(), options.resultId()), tree);
     }
     boolean exact = result.rows().exact();
     output.write(

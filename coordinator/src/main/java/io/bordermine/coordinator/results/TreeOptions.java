@@ -18,7 +18,6 @@ public record TreeOptions(
   public TreeOptions {
     Validation.checkArgument(
         packed || (!keep && baseResultId == null), "keep and base need packed=true");
-    Validation.checkArgument(!keep || baseResultId == null, "keep and base exclude each other");
   }
 
   public TreeOptions withMetadata(@Nullable String newMetadata) {

@@ -270,7 +270,7 @@ final class TreeResultTest {
   }
 
   @Test
-  void clientFetchesTheApproximateResultWhileItWaits(@TempDir Path directory) throws Exception {
+  void clientFetchesTheApproximateResultsWhileItWaits(@TempDir Path directory) throws Exception {
     long[] counts = createMonotoneCounts();
     var earlier = ItemsetListing.ofExact(new CountSnapshot(PLAN, counts), 5);
     long[] laterCounts = Arrays.stream(counts).map(count -> count + 1).toArray();
@@ -284,8 +284,9 @@ final class TreeResultTest {
         (body, base) -> {
           byte[] bytes = body.readAllBytes();
           bodyLengths.add(bytes.length);
-          if (base == null) {
-            open.listeners.getLast().onAnswer(createAnswer(later, BASKET_COUNT, false));
+          if (bodyLengths.size() < 3) {
+            ItemsetListing next = base == null ? later.widen(0, 0, BASKET_COUNT) : later;
+            open.listeners.getLast().onAnswer(createAnswer(next, BASKET_COUNT, false));
           }
           return parseTree(bytes, base);
         };
@@ -297,18 +298,14 @@ final class TreeResultTest {
 
       assertSameTable(later.toTable(), download.findTree(resultId).orElseThrow().toTable());
     }
-    assertEquals(2, bodyLengths.size());
-    assertTrue(bodyLengths.getLast() < bodyLengths.getFirst() / 5, bodyLengths.toString());
+    assertEquals(3, bodyLengths.size());
+    assertTrue(bodyLengths.get(1) < bodyLengths.getFirst() / 5, bodyLengths.toString());
+    assertTrue(bodyLengths.get(2) < bodyLengths.get(1), bodyLengths.toString());
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "format=tree&keep=true",
-        "format=tree&base=a",
-        "format=tree&packed=true&keep=true&base=a",
-        "format=arrow&packed=true"
-      })
+      strings = {"format=tree&keep=true", "format=tree&base=a", "format=arrow&packed=true"})
   void refusesContradictoryParameters(String parameters) throws Exception {
     api.role = Token.Role.ADMINISTRATOR;
     assertEquals(

@@ -41,7 +41,7 @@ public final class CountSnapshot {
   private final int firstBoundedIndex;
   private final Map<Long, Integer> countsByMinEstimate = new ConcurrentHashMap<>();
 
-  /** Packing and encoding a result then take one pass over the estimates together. */
+  /** Counting, packing and encoding a result then take one pass over the estimates together. */
   private volatile @Nullable RecentSelection recentSelection;
 
   private record RecentSelection(long minEstimate, PlanSelection selection) {}
@@ -137,8 +137,11 @@ public final class CountSnapshot {
   /** Returns the highest estimate below {@code limit} before the first bounded index, or -1. */
   public long findHighestExactCountBelow(long limit) {
     long highest = -1;
-    for (int index = 1; index < firstBoundedIndex; index++) {
-      highest = Math.max(highest, estimates[index] | ((limit - 1 - estimates[index]) >> 63));
+    // A large plan nearly always has the count just below the limit.
+    for (int start = 1; start < firstBoundedIndex && highest < limit - 1; start += FLAG_COUNT) {
+      for (int index = start, end = Math.min(firstBoundedIndex, start + FLAG_COUNT); index < end; index++) {
+        highest = Math.max(highest, estimates[index] | ((limit - 1 - estimates[index]) >> 63));
+      }
     }
     return highest;
   }
@@ -146,7 +149,7 @@ public final class CountSnapshot {
   /** Returns the number of itemsets with at least {@code minEstimate}, and remembers it. */
   public int countItemsets(long minEstimate) {
     return countsByMinEstimate.computeIfAbsent(
-        minEstimate, _ -> countItemsets(minEstimate, Long.MAX_VALUE));
+        minEstimate, _ -> selectItemsets(minEstimate, Long.MAX_VALUE).getCount());
   }
 
   /** Returns the number of itemsets with an estimate in the inclusive range. */

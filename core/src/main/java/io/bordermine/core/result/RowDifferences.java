@@ -62,9 +62,19 @@ public record RowDifferences(int rowCount, List<long[]> columns) {
       wideItems[row] = items[row];
     }
     List<long[]> columns =
-        new ArrayList<>(List.of(baseSteps, parentSteps, wideItems, countChanges));
+        new ArrayList<>(
+            List.of(removeRepeatedEnd(baseSteps), parentSteps, wideItems, countChanges));
     columns.addAll(offsets);
     return new RowDifferences(countChanges.length, columns);
+  }
+
+  /** Equal trees have only the step 1 after the first, and then take almost no time or bytes. */
+  private static long[] removeRepeatedEnd(long[] values) {
+    int length = values.length;
+    while (length > 1 && values[length - 2] == values[length - 1]) {
+      length--;
+    }
+    return length > values.length / 2 ? values : Arrays.copyOf(values, length);
   }
 
   /** Returns the columns that only an approximate result has. */

@@ -268,7 +268,7 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     assertError(ErrorCode.RESULT_TOO_LARGE, awaitEnd(stream));
     int rowCount =
         stream.answers.stream().mapToInt(answer -> answer.listing().countRows()).max().orElse(0);
-    expectFailure("O122", () -> assertTrue(rowCount <= 1000, rowCount + " rows"));
+    assertTrue(rowCount <= 1000, rowCount + " rows");
   }
 
   @Test

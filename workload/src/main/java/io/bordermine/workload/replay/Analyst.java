@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One analyst, with an HTTP client of its own so that downloads share no selector thread. */
@@ -138,11 +139,13 @@ final class Analyst implements AutoCloseable {
       download = new TreeDownload<>(client, this::readBody);
     }
 
-    /** Returns the body of {@code base}, if there is one, followed by this one. */
+    /** Returns the bodies of {@code base}, if there is one, followed by this one. */
     private List<List<Chunk>> readBody(InputStream body, @Nullable List<List<Chunk>> base)
         throws IOException {
       List<Chunk> chunks = retain ? spool.readBody(body) : spool.discardBody(body);
-      return base == null ? List.of(chunks) : List.of(base.getFirst(), chunks);
+      return base == null
+          ? List.of(chunks)
+          : Stream.concat(base.stream(), Stream.of(chunks)).toList();
     }
 
     void addAnswer(QueryAnswer line, boolean last) {

@@ -64,7 +64,7 @@ final class ResultSpool {
     return Objects.requireNonNullElseGet(freeChunks.poll(), () -> new byte[CHUNK_BYTES]);
   }
 
-  /** Stores the body of a result, which may follow that of its base. */
+  /** Stores the body of a result, which may follow those of its bases. */
   Supplier<ItemsetTable> storeResult(String resultId, List<List<Chunk>> bodies) {
     List<CompletableFuture<Path>> stored =
         bodies.stream().map(chunks -> storeBody(resultId, chunks)).toList();

@@ -164,6 +164,17 @@ public final class SiteAdvancer {
         getRefreshRetryDelay().multipliedBy(3).plus(isBulk ? BULK_COUNTING_TIME : Duration.ZERO));
   }
 
+  /**
+   * Returns whether {@code site} counts a bulk load or a step, or has been asked {@code age} ago.
+   */
+  public boolean hasLongAdvance(Site site, Duration age) {
+    Advance advance = advances.get(site);
+    return advance != null
+        && (advance.isBulk()
+            || !advance.isRefresh()
+            || context.hasElapsed(advance.startNanos(), age));
+  }
+
   public boolean hasBulkAdvance(Site site) {
     Advance advance = advances.get(site);
     return advance != null && advance.isBulk();

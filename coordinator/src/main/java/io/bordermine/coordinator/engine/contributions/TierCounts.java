@@ -23,7 +23,9 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The plan of a tier, each site's contribution, and their sums. */
@@ -87,6 +90,9 @@ public final class TierCounts {
 
   /** Completes when the last queued snapshot does, or has waited long for earlier replies. */
   private CompletableFuture<?> snapshotTurn = CompletableFuture.completedFuture(true);
+
+  /** The last snapshot that has been taken, and those that are queued after it. */
+  private final Deque<QueuedSnapshot> recentSnapshots = new ArrayDeque<>();
 
   private @Nullable TierSnapshot lastSnapshot;
   private long lastSnapshotNanos;
@@ -268,6 +274,7 @@ public final class TierCounts {
   private void recordStructureChange() {
     structureRevision++;
     lastSnapshot = null;
+    recentSnapshots.clear();
     recordChange();
   }
 
@@ -510,6 +517,8 @@ public final class TierCounts {
                   .plusNanos(SNAPSHOT_INTERVAL_NANOS_PER_ITEMSET * planSize)
                   .multipliedBy(1L << Math.min(queuedSnapshotCount++, MAX_INTERVAL_EXPONENT)),
               () -> turn.complete(true));
+      var queued = new QueuedSnapshot(this, snapshot);
+      recentSnapshots.add(queued);
       long takenStructure = structureRevision;
       context
           .loop()
@@ -519,10 +528,16 @@ public final class TierCounts {
                 queuedSnapshotCount--;
                 lastSnapshot = takenStructure == structureRevision ? taken : null;
                 lastSnapshotNanos = context.nanoTime();
+                recentSnapshots.removeIf(earlier -> earlier.getRevision() < queued.getRevision());
               },
               _ -> {});
     }
     return snapshot;
+  }
+
+  /** Returns the snapshots that are available without a new one, the soonest first. */
+  public Stream<QueuedSnapshot> streamRecentSnapshots() {
+    return recentSnapshots.stream();
   }
 
   /** Returns a snapshot of any age, for a prediction that must not wait for the tier's queue. */

@@ -11,7 +11,6 @@ import io.bordermine.coordinator.engine.counts.SubspaceSearch;
 import io.bordermine.coordinator.engine.counts.TierLayout;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
-import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.tiers.AbsentItemBounds;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
@@ -45,36 +44,26 @@ record AnswerBasis(
       Threshold threshold,
       AbsentItemBounds itemBounds) {
     TierLayout layout = snapshot.getLayout();
-    boolean isSnapshotCut = sites.size() == layout.cut().positions().size();
-    long timeMillis = sites.isEmpty() ? 0 : Long.MAX_VALUE;
+    AnswerCut selected = AnswerCut.select(layout.cut(), sites, minimumCut);
     CutChanges widening = CutChanges.NONE;
-    for (Site site : sites) {
+    for (Site site : selected.isCounted() ? List.<Site>of() : sites) {
       SitePosition counted = layout.cut().getPosition(site.getName());
-      SitePosition position = site.selectAnswerPosition(counted, minimumCut);
-      timeMillis = site.limitToConfirmedMillis(position, timeMillis);
+      SitePosition position = selected.cut().getPosition(site.getName());
       if (counted.sequence() == 0 || !position.equals(counted)) {
-        isSnapshotCut = false;
         widening =
             widening.add(
                 itemBounds.limitChanges(
                     CutChanges.between(counted, position), site, position, layout.space().scope()));
       }
     }
-    Cut cut =
-        isSnapshotCut
-            ? layout.cut()
-            : SiteDirectory.createCut(
-                sites,
-                site ->
-                    site.selectAnswerPosition(
-                        layout.cut().getPosition(site.getName()), minimumCut));
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
     CountInterval bounds =
         layout.space().scope().limitsBaskets()
             ? new CountInterval(
                 Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted())
             : CountInterval.ofCount(basketCount);
-    return new AnswerBasis(snapshot, cut, timeMillis, widening, basketCount, bounds, threshold);
+    return new AnswerBasis(
+        snapshot, selected.cut(), selected.timeMillis(), widening, basketCount, bounds, threshold);
   }
 
   /** Keeps what the stream's {@code previous} answer knew of the basket count at the same cut. */
@@ -171,10 +160,7 @@ record AnswerBasis(
       SearchSpace space, EngineSettings settings, long provenCount, boolean isTopKStep) {
     ItemsetListing listing = ItemsetListing.ofExact(snapshot.getCounts(), minCount());
     int maxSize = settings.maxResultItemsets();
-    if (snapshot.getLayout().plan().size() > maxSize
-        && (!isTopKStep || snapshot.getLayout().space().equals(space))
-        && listing.countRows() > maxSize
-        && countRows(space, minCount()) > maxSize) {
+    if (exceedsResultLimit(listing, space, maxSize, isTopKStep)) {
       if (provenCount > minCount() && countRows(space, provenCount) <= maxSize) {
         return Optional.empty();
       }
@@ -185,6 +171,15 @@ record AnswerBasis(
           settings);
     }
     return Optional.of(listing);
+  }
+
+  /** Returns whether {@code listing} and the frequent itemsets of {@code space} exceed the limit. */
+  boolean exceedsResultLimit(
+      ItemsetListing listing, SearchSpace space, int maxSize, boolean isTopKStep) {
+    return snapshot.getLayout().plan().size() > maxSize
+        && (!isTopKStep || snapshot.getLayout().space().equals(space))
+        && listing.countRows() > maxSize
+        && countRows(space, minCount()) > maxSize;
   }
 
   /** The limit refers to the restricted result, which is smaller than a wider tier's listing. */

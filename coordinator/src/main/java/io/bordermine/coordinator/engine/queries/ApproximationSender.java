@@ -1,17 +1,22 @@
 package io.bordermine.coordinator.engine.queries;
 
+import java.util.function.Predicate;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.Approximation;
+import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.core.Cut;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the approximate and the converged answers of one query. */
@@ -28,6 +33,9 @@ final class ApproximationSender {
    */
   private static final Duration RESTORATION_DELAY = Duration.ofSeconds(2);
 
+  /** A late site that arrives outdates a preview, which is retained like any result. */
+  private static final int MAX_PREVIEW_COUNT = 2;
+
   private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final QueryExecution execution;
@@ -35,6 +43,7 @@ final class ApproximationSender {
   private final EngineContext context;
   private final ClientRequest request;
   private final boolean masksSmallCounts;
+  private final boolean isTopKStep;
   private boolean approximating;
   private long nextCheckNanos;
   private @Nullable Source lastSource;
@@ -42,12 +51,39 @@ final class ApproximationSender {
   /** Counts the answers begun, so that one which a later one has overtaken is dropped. */
   private int answerCount;
 
+  private @Nullable Content preparedContent;
+  private int remainingPreviewCount;
+
+  /** All that the content of a converged answer depends on. */
+  private record ContentKey(
+      TierSnapshot snapshot,
+      Cut cut,
+      CutChanges widening,
+      long minCount,
+      long minDisclosedCount,
+      @Nullable SentApproximation previous) {
+    ContentKey withPrevious(SentApproximation later) {
+      return new ContentKey(snapshot, cut, widening, minCount, minDisclosedCount, later);
+    }
+  }
+
+  private enum Kind {
+    INTERIM,
+    /** An interim answer with the content of a converged one. */
+    PREVIEW,
+    CONVERGED
+  }
+
+  private record Content(ContentKey key, CompletableFuture<Approximation> result) {}
+
   /** What an approximate answer was based on. Another one is sent when this changes. */
   private record Source(long tierId, List<String> unreachableSites) {}
 
-  ApproximationSender(QueryExecution execution, boolean masksSmallCounts) {
+  ApproximationSender(QueryExecution execution, QueryEngine.Query query) {
     this.execution = execution;
-    this.masksSmallCounts = masksSmallCounts;
+    masksSmallCounts = query.masksSmallCounts();
+    isTopKStep = query.expectsFewRows();
+    remainingPreviewCount = query.exactOnly() || isTopKStep ? 0 : MAX_PREVIEW_COUNT;
     sources = execution.sources;
     context = execution.context;
     request = execution.request;
@@ -75,8 +111,32 @@ final class ApproximationSender {
         .toList();
   }
 
+  /**
+   * Starts the listing that {@link #sendConverged} will need if it gets the same basis. That of a
+   * deep tier is also sent as an approximate answer, which the client can download while it waits.
+   */
+  void prepareLaggingAnswer(Tier tier, AnswerBasis basis, Lag lag) {
+    if (remainingPreviewCount > 0
+        && tier.isDeep()
+        && execution.isIdle()
+        && listsNoLess(tier.getSupport(), basis)) {
+      remainingPreviewCount--;
+      approximating = true;
+      sendApproximation(
+          basis,
+          tier.getSupport(),
+          new Lag(List.of(), lag.unreachableSites(), false),
+          new float[0],
+          Kind.PREVIEW,
+          () -> approximating = false);
+    } else if (!lag.permitsExact()) {
+      preparedContent =
+          computeContent(basis.narrowBasketCount(request.lastApproximation), new float[0], true);
+    }
+  }
+
   void sendConverged(Tier tier, AnswerBasis basis, Lag lag, Runnable onEnd) {
-    sendApproximation(basis, tier.getSupport(), lag, new float[0], true, onEnd);
+    sendApproximation(basis, tier.getSupport(), lag, new float[0], Kind.CONVERGED, onEnd);
   }
 
   /** Sends an approximate answer if the best tier or the unreachable sites have changed. */
@@ -131,19 +191,25 @@ final class ApproximationSender {
             return;
           }
           lastSource = source;
-          // A shallower tier would list less. Its newer cut would also make a tier that is being
-          // built at a fixed cut too old for the exact answer.
-          if (support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets()) {
+          if (listsNoLess(support, basis)) {
             approximating = true;
             sendApproximation(
                 basis,
                 support,
                 new Lag(List.of(), source.unreachableSites(), false),
                 estimates,
-                false,
+                Kind.INTERIM,
                 () -> approximating = false);
           }
         });
+  }
+
+  /**
+   * A shallower tier would list less. Its newer cut would also make a tier that is being built at a
+   * fixed cut too old for the exact answer.
+   */
+  private boolean listsNoLess(double support, AnswerBasis basis) {
+    return support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets();
   }
 
   /** Predicted estimates need a copy of the intervals, and so does refining an earlier answer. */
@@ -159,52 +225,60 @@ final class ApproximationSender {
         : request.lastApproximation.tierSupport();
   }
 
+  private Content computeContent(AnswerBasis basis, float[] estimates, boolean converged) {
+    long minCount = basis.getListedMinCount();
+    long minDisclosedCount =
+        masksSmallCounts
+            ? context.settings().minDisclosedCount()
+            : basis.getMinDisclosedCount(context.settings(), converged);
+    SentApproximation previous = request.lastApproximation;
+    var key =
+        new ContentKey(
+            basis.snapshot(), basis.cut(), basis.widening(), minCount, minDisclosedCount, previous);
+    if (converged && preparedContent != null && preparedContent.key().equals(key)) {
+      return preparedContent;
+    }
+    SearchSpace space = execution.getCurrentDemand().space();
+    Supplier<Approximation> task =
+        () -> {
+          Approximation current =
+              converged
+                  ? Approximation.createConverged(
+                      basis.snapshot(), basis.widening(), minCount, minDisclosedCount)
+                  : Approximation.create(
+                      basis.snapshot(), basis.widening(), minCount, minDisclosedCount, estimates);
+          return previous == null ? current : previous.refineSuccessor(basis.cut(), current, space);
+        };
+    return new Content(key, CompletableFuture.supplyAsync(task, execution.getExecutor(basis)));
+  }
+
   private void sendApproximation(
-      AnswerBasis selected,
-      double support,
-      Lag lag,
-      float[] estimates,
-      boolean converged,
-      Runnable onEnd) {
+      AnswerBasis selected, double support, Lag lag, float[] estimates, Kind kind, Runnable onEnd) {
     int answerNumber = ++answerCount;
     SentApproximation previous = request.lastApproximation;
     AnswerBasis basis = selected.narrowBasketCount(previous);
-    SearchSpace space = execution.getCurrentDemand().space();
-    long maskedCountLimit = context.settings().minDisclosedCount();
-    long minDisclosedCount =
-        masksSmallCounts
-            ? maskedCountLimit
-            : basis.getMinDisclosedCount(context.settings(), converged);
+    Content content = computeContent(basis, estimates, kind != Kind.INTERIM);
+    preparedContent = kind == Kind.PREVIEW ? content : null;
     boolean unmasked =
-        minDisclosedCount < maskedCountLimit
+        content.key().minDisclosedCount() < context.settings().minDisclosedCount()
             || (previous != null && previous.unmasked() && previous.cut().equals(basis.cut()));
-    CompletableFuture<Approximation> content =
-        CompletableFuture.supplyAsync(
-            () -> {
-              Approximation current =
-                  converged
-                      ? Approximation.createConverged(
-                          basis.snapshot(),
-                          basis.widening(),
-                          basis.getListedMinCount(),
-                          minDisclosedCount)
-                      : Approximation.create(
-                          basis.snapshot(),
-                          basis.widening(),
-                          basis.getListedMinCount(),
-                          minDisclosedCount,
-                          estimates);
-              return previous == null
-                  ? current
-                  : previous.refineSuccessor(basis.cut(), current, space);
-            },
-            execution.getExecutor(basis));
+    SearchSpace space = execution.getCurrentDemand().space();
+    int maxSize = context.settings().maxResultItemsets();
+    // The query will probably be refused, and otherwise gets its last answer.
+    Predicate<Approximation> isTooLarge =
+        approximation ->
+            kind != Kind.CONVERGED
+                && basis.exceedsResultLimit(approximation.getListing(), space, maxSize, isTopKStep);
     execution.continueWith(
-        content.thenCombine(
-            execution.publishCut(basis.cut(), basis.cutTimeMillis()), (result, _) -> result),
-        approximation -> {
+        content
+            .result()
+            .thenApply(result -> Optional.of(result).filter(isTooLarge.negate()))
+            .thenCombine(
+                execution.publishCut(basis.cut(), basis.cutTimeMillis()), (result, _) -> result),
+        result -> {
           onEnd.run();
-          if (answerNumber == answerCount) {
+          if (answerNumber == answerCount && result.isPresent()) {
+            Approximation approximation = result.get();
             long unlistedUpperBound =
                 basis.raiseIfIncomplete(approximation.getUnlistedBound(), previous);
             request.lastApproximation =
@@ -215,6 +289,12 @@ final class ApproximationSender {
                     approximation,
                     unlistedUpperBound,
                     unmasked);
+            if (kind == Kind.PREVIEW) {
+              // Refining the same content by itself would change nothing.
+              preparedContent =
+                  new Content(
+                      content.key().withPrevious(request.lastApproximation), content.result());
+            }
             execution.deliverAnswer(
                 basis.createAnswer(
                     execution.membership,
@@ -222,7 +302,7 @@ final class ApproximationSender {
                     approximation.getSpace(),
                     approximation.getListing(),
                     unlistedUpperBound,
-                    converged,
+                    kind == Kind.CONVERGED,
                     unmasked));
           }
         });

@@ -1,107 +1,111 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.coordinator.engine.contributions.TierCounts;
-import io.bordermine.coordinator.engine.counts.PlanVersion;
-import io.bordermine.coordinator.engine.counts.TierSnapshot;
+import io.bordermine.coordinator.engine.contributions.QueuedSnapshot;
 import io.bordermine.coordinator.engine.tiers.Tier;
-import io.bordermine.core.Cut;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the snapshot for a lagging answer, and publishes its cut, shortly before sites may lag. It
- * is used only if none of the late sites has arrived by then, so no site lags that otherwise would
- * not. See journal/decisions/early-snapshot.md.
+ * Prepares a lagging answer before sites may lag: its snapshot, its durable cut and its listing.
+ * They are used only if none of the late sites has arrived by then, so no site lags that otherwise
+ * would not. See journal/decisions/early-snapshot.md.
  */
 final class EarlySnapshot {
-  /** A snapshot and a durable cut take about this long at a loaded leader. */
-  private static final Duration LEAD_TIME = Duration.ofMillis(250);
+  /** A snapshot and a durable cut take about the remaining 250 ms at a loaded leader. */
+  private static final Duration START_DELAY = Execution.SLOW_SITE_DELAY.minusMillis(250);
 
-  private static final Duration START_DELAY = Execution.SLOW_SITE_DELAY.minus(LEAD_TIME);
+  /** The start if no late site is expected in time. Bulk loads delay snapshots by a second too. */
+  private static final Duration PREDICTED_START_DELAY = Duration.ofMillis(700);
 
   private final QueryExecution query;
+  private final ApproximationSender approximations;
   private final LagFinder lagFinder;
   private final boolean allowsLag;
   private @Nullable Attempt attempt;
-  private boolean isReading;
+  private boolean isPassScheduled;
 
-  /** The query's minimum cut after the attempt. Another answer may raise it above the snapshot. */
-  private Cut minimumCut = Cut.EMPTY;
+  private record Attempt(Tier tier, Lag lag, QueuedSnapshot snapshot) {}
 
-  private record Attempt(
-      Tier tier,
-      PlanVersion settled,
-      long structureRevision,
-      Lag lag,
-      CompletableFuture<TierSnapshot> snapshot) {
-    boolean matches(Tier otherTier, Lag otherLag) {
-      return tier.equals(otherTier)
-          && settled.equals(tier.getCounts().getSettled())
-          && structureRevision == tier.getCounts().getStructureRevision()
-          && lag.sites().equals(otherLag.sites());
-    }
-  }
-
-  EarlySnapshot(QueryExecution query, QueryEngine.AllowLag allowLag) {
+  EarlySnapshot(
+      QueryExecution query, ApproximationSender approximations, QueryEngine.AllowLag allowLag) {
     this.query = query;
+    this.approximations = approximations;
     lagFinder = new LagFinder(query, allowLag);
     allowsLag = allowLag != QueryEngine.AllowLag.NONE;
   }
 
   void takeIfDue(Tier tier) {
     if (allowsLag
-        && !isReading
-        && query.context.hasElapsed(query.startNanos, START_DELAY)
+        && query.context.hasElapsed(query.startNanos, PREDICTED_START_DELAY)
         && !query.isPastSlowSiteDelay()
         && query.isInteractive()
-        && query.isWaiting()
+        && query.isIdle()
         && query.getDemand().isEmpty()) {
       lagFinder
           .predictLag(tier)
           .filter(lag -> lag.sites().size() > lag.unreachableSites().size())
-          .filter(lag -> attempt == null || !attempt.matches(tier, lag))
-          .ifPresent(lag -> takeSnapshot(tier, lag));
+          .filter(lag -> attempt == null || !attempt.tier.equals(tier) || !attempt.lag.equals(lag))
+          .filter(lag ->
+              query.context.hasElapsed(query.startNanos, START_DELAY) || isLikelyFinal(tier, lag))
+          .ifPresent(lag -> startAttempt(tier, lag));
     }
   }
 
-  private void takeSnapshot(Tier tier, Lag lag) {
-    if (attempt == null) {
-      // The next regular pass could be 20 ms later.
+  private boolean isLikelyFinal(Tier tier, Lag lag) {
+    return lag.sites().stream()
+        .flatMap(name -> query.sources.directory().findSite(name).stream())
+        .allMatch(site ->
+            site.isUnreachable()
+                || !query.hasAnsweredProbe(site)
+                || tier.hasLongAdvance(site, Execution.SLOW_SITE_DELAY));
+  }
+
+  private void startAttempt(Tier tier, Lag lag) {
+    schedulePassAtDeadline();
+    // A snapshot that waits for its turn is found in a later pass.
+    query
+        .findSnapshot(tier, getSnapshot(tier))
+        .or(() -> query.queueSnapshot(tier))
+        .ifPresent(snapshot -> {
+          var started = new Attempt(tier, lag, snapshot);
+          attempt = started;
+          query.publishCutEarly(snapshot);
+          query.readSnapshot(
+              snapshot.getResult(),
+              () -> {},
+              basis -> {
+                if (started.equals(attempt) && !basis.needsGrowth()) {
+                  approximations.prepareLaggingAnswer(tier, basis, lag);
+                }
+              });
+        });
+  }
+
+  /** The next regular pass could be 20 ms later. */
+  private void schedulePassAtDeadline() {
+    if (!isPassScheduled) {
+      isPassScheduled = true;
+      long elapsedNanos = query.context.nanoTime() - query.startNanos;
       query
           .context
           .loop()
           .schedule(
-              Execution.SLOW_SITE_DELAY.minusNanos(query.context.nanoTime() - query.startNanos - 1),
-              query.context.onProgress());
+              Execution.SLOW_SITE_DELAY.minusNanos(elapsedNanos - 1), query.context.onProgress());
     }
-    TierCounts counts = tier.getCounts();
-    attempt =
-        new Attempt(
-            tier, counts.getSettled(), counts.getStructureRevision(), lag, counts.takeSnapshot());
-    minimumCut = query.getMinimumCut();
-    isReading = true;
-    query.readSnapshot(
-        attempt.snapshot(),
-        () -> isReading = false,
-        basis -> {
-          if (query.isIdle()
-              && !query.isPastSlowSiteDelay()
-              && minimumCut.equals(query.getMinimumCut())) {
-            query.publishCutEarly(basis.cut(), basis.cutTimeMillis());
-            minimumCut = basis.cut();
-          }
-        });
   }
 
-  /** Returns the snapshot, at most once, if a new one would have the same {@code lag}. */
-  Optional<CompletableFuture<TierSnapshot>> claimSnapshot(Tier tier, Lag lag) {
-    Optional<Attempt> last = Optional.ofNullable(attempt);
-    attempt = null;
-    return last.filter(
-            taken -> taken.matches(tier, lag) && minimumCut.equals(query.getMinimumCut()))
+  private Optional<QueuedSnapshot> getSnapshot(Tier tier) {
+    return Optional.ofNullable(attempt)
+        .filter(last -> last.tier.equals(tier))
         .map(Attempt::snapshot);
+  }
+
+  /** Returns the last attempt's snapshot, at most once. */
+  Optional<QueuedSnapshot> claimSnapshot(Tier tier) {
+    Optional<QueuedSnapshot> snapshot = getSnapshot(tier);
+    attempt = null;
+    return snapshot;
   }
 }

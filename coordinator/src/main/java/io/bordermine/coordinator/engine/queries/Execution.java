@@ -4,9 +4,11 @@ import io.bordermine.coordinator.ClusterStateStore;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.QueuedSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The work for one client request under one membership. It starts by probing every site. */
@@ -166,9 +169,25 @@ public abstract class Execution {
     return sources.publisher().publish(cut, timeMillis);
   }
 
-  /** Publishes {@code cut} now, so that an answer that names it later needs no further write. */
-  final void publishCutEarly(Cut cut, long timeMillis) {
-    earlyPublication = new Publication(cut, publishCut(cut, timeMillis));
+  /** Publishes the cut of {@code snapshot} while that is taken, and not when its answer is due. */
+  final void publishCutEarly(QueuedSnapshot snapshot) {
+    AnswerCut selected = AnswerCut.select(snapshot.getCut(), sites, getMinimumCut());
+    earlyPublication =
+        new Publication(selected.cut(), publishCut(selected.cut(), selected.timeMillis()));
+  }
+
+  /**
+   * Returns the soonest of the tier's snapshots, or {@code preferred}, that lacks only commits from
+   * after this request. A new one would wait for their addition too.
+   */
+  final Optional<QueuedSnapshot> findSnapshot(Tier tier, Optional<QueuedSnapshot> preferred) {
+    return Stream.concat(preferred.stream(), tier.getCounts().streamRecentSnapshots())
+        .filter(snapshot ->
+            snapshot.canReplaceNewSnapshot((site, counted) ->
+                counted.position().isFresh(probeRound)
+                    && counted.position().getSequence()
+                        >= getMinimumCut().getPosition(site.getName()).sequence()))
+        .findFirst();
   }
 
   final boolean hasAnsweredProbe(Site site) {

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.QueuedSnapshot;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
@@ -51,6 +52,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private List<String> convergedWithout = List.of();
 
   private boolean subsetReplaced;
+  private boolean isFirstEvaluation = true;
 
   private enum State {
     /** The sites or the tiers have more to count. Approximate answers may be sent. */
@@ -82,8 +84,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             : createDemand(query);
     this.demand = new QueryDemand(this, initial, lagFinder, evaluationsByTier::clear);
     this.onAnswer = onAnswer;
-    this.earlySnapshot = new EarlySnapshot(this, query.allowLag());
-    this.approximations = new ApproximationSender(this, query.masksSmallCounts());
+    this.approximations = new ApproximationSender(this, query);
+    this.earlySnapshot = new EarlySnapshot(this, approximations, query.allowLag());
   }
 
   static Demand createDemand(QueryEngine.Query query) {
@@ -282,18 +284,25 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   private void evaluateTier(Tier tier, Lag lag, boolean isSmallest) {
     TierCounts counts = tier.getCounts();
-    long revision = counts.getRevision();
     PlanVersion settled = counts.getSettled();
     state = State.EVALUATING;
     boolean isStepIncomplete = hasReachableSiteWithoutSettledVersion(counts);
+    Optional<QueuedSnapshot> queued = selectFirstSnapshot(tier);
+    long revision = queued.map(QueuedSnapshot::getRevision).orElse(counts.getRevision());
+    boolean isReused = revision != counts.getRevision();
     readSnapshot(
-        earlySnapshot.claimSnapshot(tier, lag).orElseGet(counts::takeSnapshot),
+        queued.map(QueuedSnapshot::getResult).orElseGet(counts::takeSnapshot),
         () -> {
           state = State.WAITING;
           evaluationsByTier.put(
               tier.getId(), new Evaluation(revision, settled, lag, context.nanoTime()));
         },
         basis -> {
+          if (isReused && (lag.permitsExact() ? !basis.isExact() : basis.needsGrowth())) {
+            // A new snapshot may have lower bounds, because deferred excesses have been added.
+            evaluationsByTier.remove(tier.getId());
+            return;
+          }
           if (isSmallest) {
             demand.setDeclared(basis.needsGrowth());
           }
@@ -309,6 +318,24 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             sendConvergedAnswer(tier, basis, lag);
           }
         });
+  }
+
+  /** The first evaluation usually gives the answer, so it starts the publication of its cut too. */
+  private Optional<QueuedSnapshot> selectFirstSnapshot(Tier tier) {
+    Optional<QueuedSnapshot> early = earlySnapshot.claimSnapshot(tier);
+    if ((!isFirstEvaluation && early.isEmpty()) || demand.isDeclared()) {
+      return Optional.empty();
+    }
+    isFirstEvaluation = false;
+    Optional<QueuedSnapshot> snapshot = findSnapshot(tier, early).or(() -> queueSnapshot(tier));
+    snapshot.filter(found -> !found.getResult().isDone()).ifPresent(this::publishCutEarly);
+    return snapshot;
+  }
+
+  /** Requests a new snapshot, and returns it unless it waits for its turn. */
+  final Optional<QueuedSnapshot> queueSnapshot(Tier tier) {
+    var _ = tier.getCounts().takeSnapshot();
+    return findSnapshot(tier, Optional.empty());
   }
 
   private static boolean hasReachableSiteWithoutSettledVersion(TierCounts counts) {

@@ -211,6 +211,13 @@ public final class Tier implements PersistentTier {
     return advancer.isOverdue(site);
   }
 
+  /**
+   * Returns whether {@code site} counts a bulk load or a step, or has been asked {@code age} ago.
+   */
+  public boolean hasLongAdvance(Site site, Duration age) {
+    return advancer.hasLongAdvance(site, age);
+  }
+
   /** Returns whether {@code site} has yet to do its part of the next or the current step. */
   public boolean isStepWaitingFor(Site site) {
     return growth.isWaitingFor(site);
@@ -380,7 +387,7 @@ public final class Tier implements PersistentTier {
         : Priority.WARM;
   }
 
-  private boolean isDeep() {
+  public boolean isDeep() {
     return counts.getSettled().size() / DEEP_SIZE_RATIO > context.tuning().largePlanSize();
   }
 
