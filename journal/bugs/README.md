@@ -239,6 +239,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C17 | [A query of some sites looped after a bulk load](queries/c17-fork-after-bulk-load.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAfterABulkLoadThatItsParentLacks` |
 | C18 | [A slow site with a long history blocked a cold query](queries/c18-slow-site-with-long-history.md) | Fixed | `OutdatedCountsTest.buildWaitsForASlowSiteWithALongHistory` |
 | C19 | [A query of some sites looped at the size limit](queries/c19-fork-at-the-size-limit.md) | Fixed | `OutdatedCountsTest.siteSetIsAnsweredAlthoughTheCountsOfItsParentExceedTheLimit` |
+| C210 | [A deep query waited for a slow site that had missed a step](queries/c210-late-site-after-a-step.md) | Fixed | `LateSitesTest.lateSiteWithALoadMayLagAfterAStepThatItHasMissed` |
 | C20 | [A slow link between the nodes of a site stopped its writes](queries/c20-slow-link.md) | Fixed | `SlowLinkTest` |
 | C21 | [A leader with blocked writes, or at a quota, stayed](coordinators/c21-blocked-leader-writes.md) | Fixed | `LeaderDiskTest.idleLeaderWhoseWritesBlockOrFailLeavesAndReturns` |
 | C22 | [A leader at its disk quota refused all queries](coordinators/c22-leader-quota.md) | Fixed | None: documents only |

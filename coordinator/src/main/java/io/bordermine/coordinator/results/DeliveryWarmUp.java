@@ -75,7 +75,7 @@ public final class DeliveryWarmUp {
         requireNonNull(sorted.addListing(ItemsetListing.ofExact(snapshot, MIN_COUNT))).run();
         var prefix =
             new SortedSnapshot.Prefix(
-                sorted, snapshot.countItemsets(MIN_COUNT, Long.MAX_VALUE), MIN_COUNT, IntList.of());
+                sorted, snapshot.countItemsets(MIN_COUNT), MIN_COUNT, IntList.of());
         var rows =
             new ResultRows(
                 sorted.getItemNames(), prefix, List.of(), exact, Widening.NONE, new Disclosure(2));

@@ -167,7 +167,7 @@ final class TreeResultTest {
     var snapshot = new CountSnapshot(PLAN, createMonotoneCounts());
     String path = createResult(ItemsetListing.ofExact(snapshot, minCount), "");
     ItemsetTable expected = readNdjson(path);
-    assertEquals(snapshot.countItemsets(minCount, Long.MAX_VALUE), expected.getRowCount());
+    assertEquals(snapshot.countItemsets(minCount), expected.getRowCount());
     assertSameTable(expected, readTree(path));
     assertSameTable(expected, readTree(saveResult(path)));
   }

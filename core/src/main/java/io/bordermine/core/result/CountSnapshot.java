@@ -139,7 +139,9 @@ public final class CountSnapshot {
     long highest = -1;
     // A large plan nearly always has the count just below the limit.
     for (int start = 1; start < firstBoundedIndex && highest < limit - 1; start += FLAG_COUNT) {
-      for (int index = start, end = Math.min(firstBoundedIndex, start + FLAG_COUNT); index < end; index++) {
+      for (int index = start, end = Math.min(firstBoundedIndex, start + FLAG_COUNT);
+          index < end;
+          index++) {
         highest = Math.max(highest, estimates[index] | ((limit - 1 - estimates[index]) >> 63));
       }
     }
@@ -150,16 +152,6 @@ public final class CountSnapshot {
   public int countItemsets(long minEstimate) {
     return countsByMinEstimate.computeIfAbsent(
         minEstimate, _ -> selectItemsets(minEstimate, Long.MAX_VALUE).getCount());
-  }
-
-  /** Returns the number of itemsets with an estimate in the inclusive range. */
-  public int countItemsets(long minEstimate, long maxEstimate) {
-    // With one type throughout, the compiler vectorizes this loop.
-    long outsideCount = 0;
-    for (int index = 1, size = plan.size(); index < size; index++) {
-      outsideCount += isOutside(estimates[index], minEstimate, maxEstimate);
-    }
-    return plan.size() - 1 - (int) outsideCount;
   }
 
   /** Returns the plan indexes with an estimate in the inclusive range, in result order. */

@@ -61,6 +61,8 @@ class LaggingAnswerFaultsTest {
         cluster.simulation.runFor(Duration.ofMillis(random.nextInt(900)));
       }
       faults.healAll();
+      // An election that changeLeader has started may still be delayed.
+      cluster.simulation.runFor(Duration.ofSeconds(10));
       cluster.waitUntilRecovered();
     }
     client.queryCounts("0.05");

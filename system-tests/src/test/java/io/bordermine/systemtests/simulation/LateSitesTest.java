@@ -90,6 +90,40 @@ class LateSitesTest extends SimulatedClusterTest {
     assertTrue(waitMillis >= 1800 && waitMillis < 4500, "converged after " + waitMillis + " ms");
   }
 
+  /** The late site's load, and not the step that it lacks, makes the listing incomplete. */
+  @Test
+  void lateSiteWithALoadMayLagAfterAStepThatItHasMissed() {
+    startCluster(40);
+    insertAtEverySite("20x tea jam / 10x rye");
+    client.queryCounts("20%");
+    cluster.sites.get(1).nodes().forEach(node -> node.machine.losePower());
+    runSeconds(11);
+    dropRequests(1, Request::hasAdvance);
+    client.insertBatch(2, "600x oil");
+    Threshold threshold = Threshold.parseSupport("20%");
+    client.runUntilConverged(threshold, QueryEngine.Scope.ALL, SimulatedCluster.TIMEOUT);
+    client.insertBatch(0, "400x rye");
+    var count =
+        new QueryEngine.CountRequest(
+            List.of(List.of("rye")),
+            QueryEngine.AllowLag.UNREACHABLE,
+            SimulatedCluster.TIMEOUT,
+            QueryEngine.Scope.ALL,
+            null);
+    cluster.simulation.waitFor(
+        client.sendLookup(cluster.getLeader().getEngine(), count), SimulatedCluster.TIMEOUT);
+
+    Answer answer =
+        client
+            .runUntilConverged(threshold, QueryEngine.Scope.ALL, Duration.ofSeconds(2))
+            .answers
+            .getLast();
+
+    assertTrue(answer.converged());
+    assertTrue(answer.unlistedUpperBound() > answer.minCount());
+    assertEquals(List.of("site-000", "site-001"), answer.laggingSites());
+  }
+
   /** In the warm class, its long replies would precede those of all other tiers. */
   @Test
   void queryPromotesTheRefreshesOfAnIdleDeepTierOnlyToTheColdClass() {

@@ -132,8 +132,9 @@ record AnswerBasis(
     return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount());
   }
 
-  boolean mayOmitFrequentItemsets() {
-    return snapshot.getUntrackedBound() + widening.inserted() >= minCount();
+  boolean mayOmitFrequentItemsets(long ignoredInserts) {
+    return snapshot.getUntrackedBound() + Math.max(0, widening.inserted() - ignoredInserts)
+        >= minCount();
   }
 
   boolean needsGrowth() {
@@ -173,7 +174,9 @@ record AnswerBasis(
     return Optional.of(listing);
   }
 
-  /** Returns whether {@code listing} and the frequent itemsets of {@code space} exceed the limit. */
+  /**
+   * Returns whether {@code listing} and the frequent itemsets of {@code space} exceed the limit.
+   */
   boolean exceedsResultLimit(
       ItemsetListing listing, SearchSpace space, int maxSize, boolean isTopKStep) {
     return snapshot.getLayout().plan().size() > maxSize

@@ -1,6 +1,5 @@
 package io.bordermine.coordinator.engine.queries;
 
-import java.util.function.Predicate;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.counts.Approximation;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +209,7 @@ final class ApproximationSender {
    * fixed cut too old for the exact answer.
    */
   private boolean listsNoLess(double support, AnswerBasis basis) {
-    return support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets();
+    return support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets(0);
   }
 
   /** Predicted estimates need a copy of the intervals, and so does refining an earlier answer. */

@@ -7,4 +7,8 @@ import java.util.List;
  *
  * @param permitsExact whether the query's {@code allowLag} lets an exact answer hold them
  */
-record Lag(List<String> sites, List<String> unreachableSites, boolean permitsExact) {}
+record Lag(List<String> sites, List<String> unreachableSites, boolean permitsExact) {
+  List<String> listReachableSites() {
+    return sites.stream().filter(name -> !unreachableSites.contains(name)).toList();
+  }
+}

@@ -14,6 +14,7 @@ import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
@@ -312,7 +313,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
               // The lag and isStepIncomplete say nothing about a version that has settled since.
               && basis.snapshot().getLayout().settled().equals(settled)
               && !basis.needsGrowth()
-              && !(isStepIncomplete && basis.mayOmitFrequentItemsets())
+              && !(isStepIncomplete && needsLateSteps(basis, lag))
               && !lag.unreachableSites().isEmpty()
               && !lag.unreachableSites().equals(convergedWithout)) {
             sendConvergedAnswer(tier, basis, lag);
@@ -336,6 +337,22 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   final Optional<QueuedSnapshot> queueSnapshot(Tier tier) {
     var _ = tier.getCounts().takeSnapshot();
     return findSnapshot(tier, Optional.empty());
+  }
+
+  /**
+   * Returns whether the listing may be incomplete even without the uncounted inserts of late sites.
+   * Those alone delay no answer, whether or not the sites have missed a step.
+   */
+  private boolean needsLateSteps(AnswerBasis basis, Lag lag) {
+    Cut counted = basis.snapshot().getLayout().cut();
+    long lateInserts =
+        lag.listReachableSites().stream()
+            .filter(name -> counted.getPosition(name).sequence() > 0)
+            .mapToLong(name ->
+                CutChanges.between(counted.getPosition(name), basis.cut().getPosition(name))
+                    .inserted())
+            .sum();
+    return basis.mayOmitFrequentItemsets(lateInserts);
   }
 
   private static boolean hasReachableSiteWithoutSettledVersion(TierCounts counts) {
@@ -412,8 +429,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     if (query.expectsFewRows() || !isInteractive()) {
       return CutChanges.NONE;
     }
-    return lag.sites().stream()
-        .filter(name -> !lag.unreachableSites().contains(name))
+    return lag.listReachableSites().stream()
         .flatMap(name -> sources.directory().findSite(name).stream())
         .map(site ->
             CutChanges.between(basis.cut().getPosition(site.getName()), site.getVerifiedPosition()))
