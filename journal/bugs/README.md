@@ -371,6 +371,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O86 | [`replaceDates` without parts threw `NoSuchElementException`](loading/o86-replace-dates-without-parts.md) | Fixed | `BordermineClientTest.rejectsReplaceDatesWithoutParts` |
 | O81 | [Four faults of the operator's commands](membership/o81-operator-commands.md) | Fixed | `ClusterInitTest.credentialCommandLocksTheDeployment` |
 | O85 | [A small `topK` was refused for memory that it did not need](queries/o85-top-k-refused-for-memory.md) | Fixed | `TopKSearchTest` |
+| O132, O133 | [A frequent bundle defeated small requests](queries/o132-dense-bundles.md) | Fixed | `DenseBundleTest` |
 | O87 | [Three faults around refusals of overlaps](loading/o87-overlap-lookup-limits.md) | Documented | `SeveralSitesTest.siteThatReturnsIsCheckedAndReportedByItself` |
 | O128 | [A part of a file was inserted before its refusal](loading/l65-o128-explicit-keys.md) | Fixed | `SeveralSitesTest.rowOutsideTheWindowInsertsNothing`, `conflictAtOneSiteStopsAllWrites`, `SecurityTest.tokenOfOneSiteLoadsNoPartOfAFileWithTwo` |
 | O93 | [A repeated undated Python insert conflicted after an upgrade](loading/o93-python-repeat-after-upgrade.md) | Gone | `LoadingModelTest`, on the logs of earlier releases |

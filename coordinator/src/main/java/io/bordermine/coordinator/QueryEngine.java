@@ -6,6 +6,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.CountGroup;
+import io.bordermine.core.analysis.SearchRestriction;
 import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
@@ -151,6 +152,11 @@ public interface QueryEngine {
 
     public Restriction(List<String> include, int maxLength) {
       this(include, maxLength, List.of());
+    }
+
+    /** Takes all but the excluded items, which belong to the scope. */
+    public static Restriction of(SearchRestriction restriction) {
+      return new Restriction(restriction.include(), restriction.maxLength(), restriction.groups());
     }
 
     /** Returns whether a subset of an itemset in the search can lie outside it. */

@@ -21,13 +21,19 @@ public final class ScopeFilter {
   private static final WeakCache<ItemMapping, PackedMapping> PACKED_MAPPINGS =
       new WeakCache<>(mapping -> PackedMapping.of(mapping.getValuesByItem()));
 
-  /** The items of a mapping, each with the index of its value among the distinct {@code values}. */
+  /**
+   * The items of a mapping, each with the index of its value among the distinct {@code values}, or
+   * -1.
+   */
   private record PackedMapping(PackedNames items, int[] valueIndexes, String[] values) {
     static PackedMapping of(Map<String, String> valuesByItem) {
       Map<String, Integer> indexes = new LinkedHashMap<>();
       int[] valueIndexes =
           valuesByItem.values().stream()
-              .mapToInt(value -> indexes.computeIfAbsent(value, _ -> indexes.size()))
+              .mapToInt(value ->
+                  value.equals(ItemMapping.DROPPED)
+                      ? -1
+                      : indexes.computeIfAbsent(value, _ -> indexes.size()))
               .toArray();
       return new PackedMapping(
           PackedNames.of(valuesByItem.keySet().toArray(new String[0])),
@@ -118,7 +124,8 @@ public final class ScopeFilter {
             ? IntStream.rangeClosed(0, dictionary.size()).toArray()
             : Entries.createMapping(dictionary.size() + 1);
     for (int index = 0; index < itemCodes.length; index++) {
-      mapping[itemCodes[index]] = valueCodes[packed.valueIndexes()[index]];
+      int valueIndex = packed.valueIndexes()[index];
+      mapping[itemCodes[index]] = valueIndex < 0 ? -1 : valueCodes[valueIndex];
     }
     mapping[SEPARATOR] = SEPARATOR;
     return mapping;

@@ -275,9 +275,9 @@ final class ValuesTest {
     runCommand("query|--saved=measured|--sort=value|--save=copy").assertSuccess();
     assertValues(readRows("query|--saved=copy"));
     runCommand("query|--saved=plain|--values")
-        .assertFailure(1, "saved without values for these rows");
+        .assertFailure(2, "saved without values for these rows");
     runCommand("rules|--saved=plain|--adjusted-lift")
-        .assertFailure(1, "saved without adjustedLift");
+        .assertFailure(2, "saved without adjustedLift");
     String resultId = analyst.getSavedResults().getEntry("measured").path("resultId").asString();
     assertRefused(
         ErrorCode.PERMISSION_DENIED,

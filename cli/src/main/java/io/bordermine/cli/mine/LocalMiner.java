@@ -12,8 +12,11 @@ import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSelection;
 import io.bordermine.core.analysis.ItemsetValues;
 import io.bordermine.core.analysis.MeasureSource;
+import io.bordermine.core.analysis.RestrictedSearch;
+import io.bordermine.core.analysis.SearchRestriction;
 import io.bordermine.core.analysis.SizeProfiles;
 import io.bordermine.core.analysis.Substitutes;
+import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ClosedItemsetMiner;
@@ -30,9 +33,12 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Holds baskets in memory and selects their frequent itemsets. */
 final class LocalMiner implements MeasureSource {
+  private static final double INITIAL_TOP_K_SUPPORT = 0.5;
   private static final int MIN_WARM_UP_PARALLELISM = 4;
   private static final int WARM_UP_RUN_COUNT = 6;
   private static final int WARM_UP_BASKET_COUNT = 5_000;
@@ -113,26 +119,85 @@ final class LocalMiner implements MeasureSource {
   }
 
   /**
-   * Returns the frequent itemsets that match {@code filter}.
+   * Returns the frequent itemsets that match {@code filter}, or the {@code topK} of them.
    *
+   * @param threshold null to find one for {@code topK}
    * @param subsetsRequired whether the selection's source must have all subsets, as rules need
    */
   ItemsetSelection selectItemsets(
-      Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
-    return readScope(segments -> mineSegments(segments, threshold, filter, subsetsRequired));
+      @Nullable Threshold threshold, ItemsetFilter filter, int topK, boolean subsetsRequired) {
+    var searcher = new FileSearcher(filter, topK, subsetsRequired);
+    ItemsetSelection matches =
+        new RestrictedSearch(filter, catalog, topK).runSearch(threshold, searcher);
+    matches = topK == 0 ? matches : matches.keepTop(topK);
+    if (!subsetsRequired || !searcher.restriction.omitsSubsets()) {
+      return matches;
+    }
+    try {
+      return matches.countSubsets(this::countItemsets);
+    } catch (BordermineException e) {
+      if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
+        throw e;
+      }
+      // The rules of an unrestricted result need no further counts.
+      matches =
+          searcher.searchItemsets(
+              new Threshold.MinCount(matches.getSource().getMinCount()),
+              searcher.restriction.withoutRequirements());
+      return topK == 0 ? matches : matches.keepTop(topK);
+    }
+  }
+
+  private final class FileSearcher implements RestrictedSearch.Searcher<ItemsetSelection> {
+    private final ItemsetFilter filter;
+    private final int topK;
+    private final boolean subsetsRequired;
+
+    /** That of the last search. */
+    SearchRestriction restriction;
+
+    FileSearcher(ItemsetFilter filter, int topK, boolean subsetsRequired) {
+      this.filter = filter;
+      this.topK = topK;
+      this.subsetsRequired = subsetsRequired;
+      restriction = SearchRestriction.ofFilter(filter);
+    }
+
+    @Override
+    public ItemsetSelection searchItemsets(@Nullable Threshold threshold, SearchRestriction next) {
+      restriction = next;
+      PlanScope scope =
+          next.removeItems(scopeFilter.getScope())
+              .withRequiredItems(next.include())
+              .withRequiredGroups(next.groups());
+      return readSegments(
+          next.omitsSubsets() || !next.excludedItems().isEmpty()
+              ? new ScopeFilter(scope, dictionary)
+              : scopeFilter,
+          segments -> {
+            Function<Threshold, ItemsetSelection> miner =
+                value -> mineSegments(segments, value, filter, next.maxLength(), subsetsRequired);
+            return threshold == null
+                ? TopKSearch.findCandidates(topK, INITIAL_TOP_K_SUPPORT, miner)
+                : miner.apply(threshold);
+          });
+    }
+
+    @Override
+    public boolean testMatches(ItemsetSelection matches, Predicate<ItemsetSelection> test) {
+      return test.test(matches);
+    }
+  }
+
+  private ItemsetTable.Bounds countItemsets(List<List<String>> itemsets) {
+    long[] counts =
+        readScope(segments -> ItemsetLookup.count(segments, dictionary, itemsets, context));
+    return new ItemsetTable.Bounds(counts, counts);
   }
 
   /** Counts the single {@code items} with {@code target}, and returns them beside those pairs. */
   ItemsetSelection countPairs(ItemsetSelection items, String target) {
-    ItemsetTable table =
-        Substitutes.countPairs(
-            items.toTable(),
-            target,
-            pairs -> {
-              long[] counts =
-                  readScope(segments -> ItemsetLookup.count(segments, dictionary, pairs, context));
-              return new ItemsetTable.Bounds(counts, counts);
-            });
+    ItemsetTable table = Substitutes.countPairs(items.toTable(), target, this::countItemsets);
     return new FrequentItemsets(
             table, items.getSource().getBasketCount(), items.getSource().getMinCount())
         .selectAll()
@@ -140,18 +205,25 @@ final class LocalMiner implements MeasureSource {
   }
 
   private <T> T readScope(Function<List<Segment>, T> reader) {
+    return readSegments(scopeFilter, reader);
+  }
+
+  private <T> T readSegments(ScopeFilter filter, Function<List<Segment>, T> reader) {
     inputComplete = true;
-    return scopeFilter.readFiltered(
+    return filter.readFiltered(
         encodings.stream().map(CompletableFuture::join).toList(), context, reader);
   }
 
   private ItemsetSelection mineSegments(
-      List<Segment> segments, Threshold threshold, ItemsetFilter filter, boolean subsetsRequired) {
+      List<Segment> segments,
+      Threshold threshold,
+      ItemsetFilter filter,
+      int maxLength,
+      boolean subsetsRequired) {
     long basketCount = Segment.countBaskets(segments);
     long minCount = threshold.getMinCount(basketCount);
     ItemsetKind kind = filter.kind();
-    // Whether an itemset is closed or maximal depends on longer ones.
-    int maxLength = kind == ItemsetKind.ALL ? filter.maxLength() : Integer.MAX_VALUE;
+
     ItemsetTable table;
     ItemsetFilter remainingFilter = filter;
     try {

@@ -29,7 +29,6 @@ import io.bordermine.core.analysis.RuleQuery;
 import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.core.analysis.SubstituteQuery;
 import io.bordermine.core.analysis.Substitutes;
-import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.core.analysis.Trend;
 import io.bordermine.core.plan.Grouping;
 import io.bordermine.counting.GroupCounter;
@@ -47,7 +46,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +61,6 @@ import tools.jackson.databind.json.JsonMapper;
 public final class MineCommand implements Runnable {
   private static final int MAX_THREAD_COUNT = 1024;
   private static final int MAX_ITEMSET_LIMIT = 100_000_000;
-  private static final double INITIAL_TOP_K_SUPPORT = 0.5;
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Baskets; - is standard input.")
   private List<Path> files = new ArrayList<>();
@@ -158,6 +155,10 @@ public final class MineCommand implements Runnable {
       return;
     }
     ItemCatalog nameCatalog = filterOptions.hasNames() ? catalog : null;
+    // The top itemsets are chosen before their rules.
+    if (rules && topK == null) {
+      filterOptions.requireItems(ruleOptions.listRequiredItems());
+    }
     ItemsetFilter filter = filterOptions.toFilter().checkNames(catalog);
     if (target != null) {
       catalog.checkItems("--substitutes", List.of(target));
@@ -211,7 +212,8 @@ public final class MineCommand implements Runnable {
       }
     }
     long readTime = System.nanoTime();
-    ItemsetSelection selection = selectItemsets(miner, threshold, filter);
+    ItemsetSelection selection =
+        miner.selectItemsets(threshold, filter, topK == null ? 0 : topK, rules);
     FrequentItemsets source = selection.getSource();
     ResultColumns result =
         target != null
@@ -334,18 +336,5 @@ public final class MineCommand implements Runnable {
   private static String formatSeconds(long nanoseconds) {
     long hundredths = Math.round(nanoseconds / 1e7);
     return hundredths / 100 + "." + hundredths / 10 % 10 + hundredths % 10 + " s";
-  }
-
-  private ItemsetSelection selectItemsets(
-      LocalMiner miner, @Nullable Threshold threshold, ItemsetFilter filter) {
-    Function<Threshold, ItemsetSelection> select =
-        value -> miner.selectItemsets(value, filter, rules);
-    if (topK == null) {
-      return select.apply(threshold);
-    }
-    return (threshold == null
-            ? TopKSearch.findCandidates(topK, INITIAL_TOP_K_SUPPORT, select)
-            : select.apply(threshold))
-        .keepTop(topK);
   }
 }

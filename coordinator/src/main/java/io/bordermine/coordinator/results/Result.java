@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The retained part of an answer.
  *
  * @param rows all listed itemsets, of which the request asked for {@code view}
- * @param searchedLength longer itemsets are not in {@code rows}
+ * @param searchedLength longer itemsets are not in {@code rows}; 0 if those with some items are not
+ *     either
  * @param subsetSource null unless {@code rows} has only the itemsets with certain items
  * @param base null unless this is a comparison; then the same itemsets in the base scope
  * @param viewMatches the rows that {@code view} selects, if they are stored too
@@ -98,8 +99,12 @@ public record Result(
         filter.kind() == ItemsetKind.ALL
             || searchedLength == Integer.MAX_VALUE
             || Math.min(filter.maxLength(), view.filter().maxLength()) < searchedLength,
-        "kind needs the itemsets above the query's maxLength %d; pass kind in the query too"
-            .formatted(searchedLength));
+        "kind needs the itemsets %s; pass kind in the query too"
+            .formatted(
+                searchedLength == view.filter().maxLength()
+                        || view.filter().kind() != ItemsetKind.ALL
+                    ? "above the query's maxLength " + searchedLength
+                    : "that the query has skipped"));
   }
 
   /**

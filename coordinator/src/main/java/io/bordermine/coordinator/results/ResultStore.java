@@ -244,6 +244,18 @@ public final class ResultStore implements AutoCloseable {
       QueryEngine.Scope scope,
       ResultView view,
       Owner owner) {
+    return addAnswer(id, description, answer, scope, view, answer.restriction().maxLength(), owner);
+  }
+
+  /** Also takes the {@link Result#searchedLength}. */
+  public Lease addAnswer(
+      @Nullable String id,
+      String description,
+      Answer answer,
+      QueryEngine.Scope scope,
+      ResultView view,
+      int searchedLength,
+      Owner owner) {
     Executor executor = owner.executor();
     ItemsetListing listing = answer.listing();
     CountSnapshot snapshot = listing.snapshot();
@@ -283,7 +295,7 @@ public final class ResultStore implements AutoCloseable {
               answer.getBasketCountBounds(scope),
               answer.minCount(),
               answer.unlistedUpperBound(),
-              answer.restriction().maxLength(),
+              searchedLength,
               answer.restriction().omitsSubsets()
                   ? Result.SiteSubsets.of(answer.toAnsweredCut(), scope)
                   : null,

@@ -222,6 +222,24 @@ public record ItemsetFilter(
         .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
+  /** Returns how many items a matching itemset may need in order to match. */
+  int countRequirements() {
+    return include.size()
+        + includeCategories.size()
+        + splitWords(search, normalizesSearch, foldsCase).size();
+  }
+
+  Set<String> listExcludedItems(ItemCatalog catalog) {
+    Set<String> items = new HashSet<>(exclude);
+    if (!excludeCategories.isEmpty()) {
+      catalog.getItems().stream()
+          .map(ItemCatalog.Item::code)
+          .filter(matchCategories(excludeCategories, catalog))
+          .forEach(items::add);
+    }
+    return items;
+  }
+
   /** Returns groups from each of which a matching itemset has an item. */
   public List<ItemGroup> listItemGroups(ItemCatalog catalog) {
     return Stream.concat(

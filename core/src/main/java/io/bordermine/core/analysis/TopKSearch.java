@@ -72,7 +72,8 @@ public final class TopKSearch {
           minCount - tooLargeMinCount <= Math.max(1, minCount / BISECTION_PRECISION);
       // Only an expiry can bring the result at a refused minCount within the size limit.
       if (hasBisectionEnded && matches.expiredBasketCount() <= expiredBeforeRefusal) {
-        throw new BordermineException(
+        throw new RefusalException(
+            tooLargeMinCount,
             refusalCode,
             ("topK is %d, but only %d itemsets match at minCount %d, and the frequent itemsets at"
                     + " minCount %d exceed %s")
@@ -107,6 +108,25 @@ public final class TopKSearch {
       }
     }
     return matches.minCount();
+  }
+
+  /**
+   * Returns the highest threshold at which the search that failed with {@code refusal} was too
+   * large.
+   */
+  static Threshold getRefusedThreshold(BordermineException refusal) {
+    return refusal instanceof RefusalException known
+        ? new Threshold.MinCount(known.minCount)
+        : new Threshold.MinSupport(BigDecimal.ONE);
+  }
+
+  private static final class RefusalException extends BordermineException {
+    final long minCount;
+
+    RefusalException(long minCount, ErrorCode code, String message) {
+      super(code, message);
+      this.minCount = minCount;
+    }
   }
 
   private static Attempt mineAtOrAbove(double initialSupport, Function<Threshold, Attempt> miner) {

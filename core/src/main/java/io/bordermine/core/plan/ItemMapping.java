@@ -17,6 +17,9 @@ import java.util.TreeMap;
  * because a catalog is large.
  */
 public final class ItemMapping {
+  /** The value of an item that a mapping drops although it {@link #keepsOthers}. */
+  public static final String DROPPED = "";
+
   private final SortedMap<String, String> valuesByItem;
   private final boolean keepsOthers;
   private final long digest;

@@ -13,11 +13,13 @@ import io.bordermine.core.ItemsetTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -168,6 +170,45 @@ class RuleGeneratorTest {
     assertEquals(
         1 / (4.5e9 * 4.5e9),
         generatePairRules(RuleMeasure.LEVERAGE, "0").computeLowerBound(RuleMeasure.LEVERAGE, 0));
+  }
+
+  @Test
+  void maxLiftSkipsTheSplitsOfABundle() {
+    // These itemsets have 3^14 splits, each with the lift 10, and 2^17 steps make a progress call.
+    int[] masks = IntStream.range(1, 1 << 14).toArray();
+    int[] offsets = IntStream.range(0, 1 << 14).map(Integer::bitCount).toArray();
+    Arrays.parallelPrefix(offsets, Integer::sum);
+    var table =
+        new ItemsetTable(
+            IntStream.range(10, 24).mapToObj(Integer::toString).toArray(String[]::new),
+            offsets,
+            Arrays.stream(masks)
+                .flatMap(mask -> BitSet.valueOf(new long[] {mask}).stream())
+                .toArray(),
+            Arrays.stream(masks).mapToLong(_ -> 10).toArray(),
+            null);
+    var query =
+        new RuleQuery(
+            Map.of(),
+            BigDecimal.ONE,
+            null,
+            List.of(),
+            List.of(),
+            UNLIMITED,
+            UNLIMITED,
+            RuleMeasure.LIFT,
+            SortOrder.DESC,
+            0,
+            UNLIMITED,
+            List.of());
+    var progressCount = new AtomicInteger();
+    RuleTable rules =
+        RuleGenerator.generateRules(
+            new FrequentItemsets(table, 100, 10).selectAll(),
+            query,
+            _ -> progressCount.incrementAndGet());
+    assertEquals(0, rules.getRowCount());
+    assertTrue(progressCount.get() < 5, progressCount::toString);
   }
 
   /** Lists some of the itemsets, each with a random interval around its count. */

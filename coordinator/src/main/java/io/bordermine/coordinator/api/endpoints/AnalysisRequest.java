@@ -4,6 +4,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ItemsetFilter;
+import io.bordermine.core.analysis.SearchRestriction;
 import java.time.Duration;
 
 /** A request with one answer, which counts further itemsets at the cut of a query. */
@@ -26,6 +27,6 @@ interface AnalysisRequest {
         true,
         allowLag() == QueryEngine.AllowLag.UNREACHABLE,
         queriedScope.engineScope(),
-        QueryRequest.toRestriction(filter()));
+        QueryEngine.Restriction.of(SearchRestriction.ofFilter(filter())));
   }
 }

@@ -15,11 +15,14 @@ import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemsetSelection;
+import io.bordermine.core.analysis.RestrictedSearch;
+import io.bordermine.core.analysis.SearchRestriction;
 import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.core.analysis.TopKSearch;
 import io.bordermine.export.ResultColumns;
@@ -35,10 +38,10 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +134,7 @@ public final class QueryEndpoint {
       boolean last) {}
 
   /** One query. */
-  private final class Execution {
+  private final class Execution implements RestrictedSearch.Searcher<StoredAnswer> {
     private final long startNanos = System.nanoTime();
     private final StageTimer stages = new StageTimer();
     private final Context context;
@@ -139,11 +142,15 @@ public final class QueryEndpoint {
     private final ClientConnection connection;
     private final JsonLineStream stream;
     private final QueryRequest request;
-    private final QueryEngine.Restriction restriction;
+
     private final Disclosure disclosure;
     private DisclosurePolicy.@Nullable Permit permit;
     private @Nullable Cancellable lastQuery;
     private boolean answered;
+    private SearchRestriction restriction;
+
+    /** Whether its bounds could be wider than those that a refused search has sent, or wrong. */
+    private boolean omitsInterimAnswers;
 
     /** The result of the last line, which the client may need if the query fails much later. */
     private ResultStore.@Nullable Lease sentResult;
@@ -152,7 +159,7 @@ public final class QueryEndpoint {
       this.auditLine = auditLine;
       this.context = context;
       this.request = request;
-      restriction = request.createRestriction();
+      restriction = SearchRestriction.ofFilter(request.view().filter());
       connection = ClientConnection.of(context);
       stream = JsonLineStream.openForAnswer(context, request.heartbeats(), stages);
       disclosure = services.disclosure().getDisclosure(context);
@@ -176,14 +183,31 @@ public final class QueryEndpoint {
                   request.scope().engineScope(),
                   request.timeout(),
                   stream::keepAlive);
-      if (threshold == null) {
-        searchTopK();
-      } else {
-        writeAnswer(awaitLastAnswer(threshold, _ -> false));
-      }
+      ResultView view = request.view();
+      writeAnswer(
+          new RestrictedSearch(view.filter(), view.catalog(), view.topK())
+              .runSearch(threshold, this));
     }
 
-    private void searchTopK() {
+    @Override
+    public StoredAnswer searchItemsets(@Nullable Threshold threshold, SearchRestriction next) {
+      // The bounds of a shorter search do not hold for the longer itemsets.
+      boolean isShortened =
+          next.maxLength() < SearchRestriction.ofFilter(request.view().filter()).maxLength();
+      omitsInterimAnswers = answered || isShortened;
+      restriction = next;
+      lastQuery = null;
+      return threshold == null
+          ? searchTopK()
+          : awaitLastAnswer(threshold, answer -> isShortened && answer.converged());
+    }
+
+    @Override
+    public boolean testMatches(StoredAnswer answer, Predicate<ItemsetSelection> test) {
+      return analyzeMatches(answer, test::test);
+    }
+
+    private StoredAnswer searchTopK() {
       int topK = request.view().topK();
       long lowestMinCount = disclosure.minDisclosedCount();
       // While a site is unreachable, the search goes on from each converged answer.
@@ -208,13 +232,17 @@ public final class QueryEndpoint {
             return new TopKSearch.Attempt(
                 answer.minCount(), countMatches(answer), answer.expiredBasketCount());
           });
-      writeAnswer(Objects.requireNonNull(lastAnswer.get()));
+      return requireNonNull(lastAnswer.get());
     }
 
     private int countMatches(StoredAnswer answer) {
+      return analyzeMatches(answer, ItemsetSelection::getRowCount);
+    }
+
+    private <T> T analyzeMatches(StoredAnswer answer, Function<ItemsetSelection, T> analysis) {
       try (var lease = services.leaseNewResult(answer.resultId());
           var session = services.workspace().openSession(connection)) {
-        return session.analyzeResult(lease.getResult(), 0, ItemsetSelection::getRowCount);
+        return session.analyzeResult(lease.getResult(), 0, analysis);
       }
     }
 
@@ -222,7 +250,8 @@ public final class QueryEndpoint {
     private double estimateTopSupport(int topK) {
 
       int maxRows = Math.clamp(TOP_K_SPARE_RATIO * topK, MIN_TOP_K_ROWS, Integer.MAX_VALUE);
-      Optional<Double> support = estimateSupport(restriction, topK, maxRows);
+      Optional<Double> support =
+          estimateSupport(QueryEngine.Restriction.of(restriction), topK, maxRows);
       if (support.isPresent()) {
         return support.get();
       }
@@ -279,6 +308,8 @@ public final class QueryEndpoint {
               threshold,
               restriction,
               request.threshold().isPresent()
+                      && !omitsInterimAnswers
+                      && restriction.equals(SearchRestriction.ofFilter(request.view().filter()))
                   ? request.timeout()
                   : Duration.ofMillis(remainingMillis),
               disclosure);
@@ -297,7 +328,8 @@ public final class QueryEndpoint {
             return answer;
           }
           // An older cut may have too few baskets for a support that the last cut permits.
-          if (disclosure.permitsThreshold(answer.minCount(), answer.basketCount())) {
+          if (!omitsInterimAnswers
+              && disclosure.permitsThreshold(answer.minCount(), answer.basketCount())) {
             writeAnswer(answer);
           }
         }
@@ -337,11 +369,12 @@ public final class QueryEndpoint {
                     resultId,
                     description,
                     answer,
-                    query.scope(),
+                    request.scope().engineScope(),
                     request.view(),
+                    restriction.excludedItems().isEmpty() ? answer.restriction().maxLength() : 0,
                     session.getOwner())) {
           requireNonNull(permit).retainCut(lease, answer);
-          lease.setBaskets(query.scope(), answer.toAnsweredCut());
+          lease.setBaskets(request.scope().engineScope(), answer.toAnsweredCut());
           if (answer.unmasked()) {
             lease.markUnmasked();
           }

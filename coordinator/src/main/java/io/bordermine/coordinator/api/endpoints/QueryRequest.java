@@ -9,9 +9,9 @@ import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
-import io.bordermine.core.analysis.ItemsetFilter;
 import io.bordermine.core.analysis.ItemsetKind;
 import io.bordermine.core.analysis.ItemsetSort;
+import io.bordermine.core.analysis.SearchRestriction;
 import java.time.Duration;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -67,7 +67,7 @@ record QueryRequest(
 
   QueryEngine.Query toEngineQuery(
       Threshold engineThreshold,
-      QueryEngine.Restriction restriction,
+      SearchRestriction restriction,
       Duration remainingTime,
       Disclosure disclosure) {
     return new QueryEngine.Query(
@@ -76,30 +76,15 @@ record QueryRequest(
         remainingTime,
         exactOnly,
         stopWhenConverged,
-        scope.engineScope(),
-        restriction,
+        restrictScope(restriction),
+        QueryEngine.Restriction.of(restriction),
         threshold.isEmpty(),
         !disclosure.equals(Disclosure.UNRESTRICTED));
   }
 
-  /**
-   * A search for {@code topK} also restricts by words and categories, because it would otherwise
-   * lower the threshold of all itemsets until enough of them match.
-   */
-  QueryEngine.Restriction createRestriction() {
-    QueryEngine.Restriction restriction = toRestriction(view.filter());
-    return threshold.isPresent()
-        ? restriction
-        : new QueryEngine.Restriction(
-            restriction.include(),
-            restriction.maxLength(),
-            view.filter().listItemGroups(view.catalog()));
-  }
-
-  /** Whether an itemset is closed or maximal depends on its supersets with one more item. */
-  static QueryEngine.Restriction toRestriction(ItemsetFilter filter) {
-    long maxLength = filter.maxLength() + (filter.kind() == ItemsetKind.ALL ? 0L : 1L);
-    return new QueryEngine.Restriction(
-        filter.include(), (int) Math.min(Integer.MAX_VALUE, maxLength));
+  QueryEngine.Scope restrictScope(SearchRestriction restriction) {
+    QueryEngine.Scope whole = scope.engineScope();
+    return new QueryEngine.Scope(
+        whole.sites(), restriction.removeItems(whole.baskets()), whole.skipsRetiredSites());
   }
 }

@@ -93,7 +93,7 @@ record SavedMeasures(
 
   private static BordermineException createMissingError(String parameter) {
     return new BordermineException(
-        ErrorCode.RESULT_EXPIRED,
+        ErrorCode.INVALID_ARGUMENT,
         "the result was saved without %s for these rows; repeat the query, and save it with %1$s in its view"
             .formatted(parameter));
   }
