@@ -7,6 +7,7 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
+import io.bordermine.workload.replay.Measure;
 import io.bordermine.workload.replay.ReplayReport;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -127,6 +128,21 @@ class ReplayTest {
                     measure -> measure.target().equals(target.getValue()) && measure.value() > 0),
             report.measures().toString());
       }
+    }
+  }
+
+  @Test
+  void taggedWorkloadChecksTheAnalyses() throws Exception {
+    try (var cluster =
+        ClusterFixture.startCluster(
+            directory, "--sites=3", "--site-processes=2", "--no-count-ahead")) {
+      runReplay(cluster, SHORT_RUN + " --settle=0 --workload=tags", getJsonOption())
+          .assertSuccess();
+      List<Measure> measures = readReport().measures();
+      assertEquals(
+          2,
+          measures.stream().filter(measure -> measure.target().equals("R18")).count(),
+          measures::toString);
     }
   }
 

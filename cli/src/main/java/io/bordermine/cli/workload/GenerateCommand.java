@@ -1,17 +1,22 @@
 package io.bordermine.cli.workload;
 
 import static io.bordermine.core.Validation.checkRange;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.cli.options.OutputOptions;
+import io.bordermine.core.Validation;
 import io.bordermine.workload.generator.Baskets;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.generator.GeneratedTags;
+import io.bordermine.workload.replay.GeneratedBatches;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,11 +67,32 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--tags",
       description =
-          "Write NDJSON with the tags hour and segment, to SITE.ndjson with --output-dir.")
+          "Write NDJSON with values and the tags hour and segment, to SITE.ndjson with --output-dir.")
   private boolean tags;
+
+  @Option(
+      names = "--first-date",
+      paramLabel = "DATE",
+      description = "With --tags, add a date to each basket; the history starts on this one.")
+  private @Nullable LocalDate firstDate;
+
+  @Option(
+      names = "--catalog",
+      description = "Write the items' categories as CSV instead of baskets.")
+  private boolean catalog;
 
   @Override
   public Integer call() throws IOException {
+    Validation.checkArgument(tags || firstDate == null, "--first-date needs --tags");
+    if (catalog) {
+      Validation.checkArgument(
+          outputDirectory == null, "--catalog writes to stdout; omit --output-dir");
+      StringBuilder text = new StringBuilder("code,category\n");
+      new TreeMap<>(GeneratedBatches.createCategories())
+          .forEach((code, category) -> text.append(code).append(',').append(category).append('\n'));
+      OutputOptions.writeStandardOutput(output -> output.write(text.toString().getBytes(UTF_8)));
+      return 0;
+    }
     Chain chain = new Chain(model, seed, siteCount, basketCount);
     if (siteIndex != null) {
       checkRange("--site-index", siteIndex, 0, siteCount - 1);
@@ -101,7 +127,9 @@ public final class GenerateCommand implements Callable<Integer> {
             : List.of(BatchKey.createRegular(site, interval, 1));
     for (BatchKey key : keys) {
       Baskets baskets = chain.generateBatch(key);
-      output.write(tags ? GeneratedTags.encodeNdjson(key, baskets) : baskets.toFimiText());
+      LocalDate date =
+          firstDate == null ? null : firstDate.plusDays(key.firstInterval() / Chain.DAY_INTERVALS);
+      output.write(tags ? GeneratedTags.encodeNdjson(key, baskets, date) : baskets.toFimiText());
     }
   }
 }

@@ -9,6 +9,8 @@ import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ItemsetTable;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.SizeProfiles;
 import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
@@ -26,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -89,8 +90,9 @@ final class HistoryForms {
       long sentNanos,
       long receivedNanos) {
     Collection<QueryEngine.SiteCounts> sites = reply.countsBySite().values();
+    boolean hasCounts = request.measure() == QueryEngine.Measure.COUNTS;
     List<Lookup.Count> counts =
-        IntStream.range(0, request.itemsets().size())
+        IntStream.range(0, hasCounts ? request.itemsets().size() : 0)
             .mapToObj(index ->
                 new Lookup.Count(
                     request.itemsets().get(index),
@@ -104,11 +106,27 @@ final class HistoryForms {
         receivedNanos,
         new Lookup.Reply(
             convertCut(reply.cut()),
-            sites.stream().mapToLong(QueryEngine.SiteCounts::basketCount).sum(),
+            hasCounts
+                ? sites.stream().mapToLong(QueryEngine.SiteCounts::basketCount).sum()
+                : Lookup.NO_BASKET_COUNT,
             getCatalogVersion(request.scope()),
             reply.laggingSites(),
             reply.unreachableSites(),
-            counts));
+            counts),
+        request.measure() == QueryEngine.Measure.AMOUNTS
+            ? convertValues(request.itemsets(), reply)
+            : null,
+        request.measure() == QueryEngine.Measure.SIZES
+            ? new SizeProfiles(reply.measures(), reply.laggingSites())
+            : null);
+  }
+
+  private static ItemsetValues convertValues(
+      List<List<String>> itemsets, QueryEngine.ItemsetCounts reply) {
+    long[] terms =
+        reply.measures().getOrDefault("", new long[1 + ItemsetValues.TERM_COUNT * itemsets.size()]);
+    return new ItemsetValues(
+        ItemsetValues.ofTerms(itemsets, terms).sumsByItemset(), terms[0], reply.laggingSites());
   }
 
   /** Returns each group of a complete reply as the count request of a narrower scope. */
@@ -131,7 +149,7 @@ final class HistoryForms {
         .filter(group -> reply.laggingSites().isEmpty() && !group.key().isEmpty())
         .map(group ->
             new Lookup(
-                narrowScope(convertScope(request.scope()), grouping, group.key()),
+                convertScope(request.scope()).selectGroup(grouping, group.key()),
                 formatAllowLag(request.allowLag()),
                 sentNanos,
                 receivedNanos,
@@ -151,22 +169,6 @@ final class HistoryForms {
         .toList();
   }
 
-  private static Scope narrowScope(Scope scope, Grouping grouping, String key) {
-    boolean isDay = grouping.unit() == Grouping.Unit.DAY;
-    Map<String, Set<String>> tags =
-        new TreeMap<>(Objects.requireNonNullElse(scope.tags(), Map.of()));
-    if (grouping.unit() == Grouping.Unit.TAG) {
-      tags.put(grouping.tagName(), Set.of(key));
-    }
-    return new Scope(
-        scope.sites(),
-        isDay ? LocalDate.parse(key) : scope.fromDate(),
-        isDay ? LocalDate.parse(key) : scope.toDate(),
-        grouping.unit() == Grouping.Unit.WEEKDAY ? List.of(key) : scope.weekdays(),
-        tags,
-        scope.level());
-  }
-
   /**
    * The oracle drops an item without a value, so each item that a mapping keeps is its own value.
    */
@@ -174,6 +176,7 @@ final class HistoryForms {
     Map<String, String> values = new HashMap<>(mapping.getValuesByItem());
     IntStream.range(0, mapping.keepsOthers() ? ITEM_NUMBER_BOUND : 0)
         .forEach(item -> values.putIfAbsent("item-" + item, "item-" + item));
+    values.values().removeIf(ItemMapping.DROPPED::equals);
     return values;
   }
 

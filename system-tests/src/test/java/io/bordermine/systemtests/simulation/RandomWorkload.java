@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.Amounts;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.Grouping;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Draws writes, queries, counts and watches, and the scopes and catalogs that they refer to. */
@@ -57,7 +59,10 @@ final class RandomWorkload {
     catalog = drawCatalog(random);
   }
 
-  /** Gives most of the following baskets tags, and most scopes weekdays, tags or an item group. */
+  /**
+   * Gives most of the following baskets tags and amounts, and most scopes weekdays, tags or an item
+   * group.
+   */
   void enableTags() {
     scoped = true;
     tagged = true;
@@ -108,7 +113,19 @@ final class RandomWorkload {
     if (tagged && random.nextInt(6) > 0) {
       client.setTags(site, batchId, baskets.stream().map(this::drawTags).toList());
     }
+    if (tagged && random.nextInt(4) > 0) {
+      client.history.batches.setAmounts(
+          site.id(), batchId, baskets.stream().flatMapToLong(this::drawAmounts).toArray());
+    }
     return batchId;
+  }
+
+  private LongStream drawAmounts(List<String> basket) {
+    long unit = chooseElement(List.of(1L, 10_000L, 10_000L, 1_000_000_000L));
+    boolean hasAmounts = random.nextInt(10) > 0;
+    return random
+        .longs(basket.size(), -100, 1_000)
+        .map(amount -> hasAmounts ? amount * unit : Amounts.NONE);
   }
 
   /** The segment depends on the length, so that its scopes have different frequent itemsets. */
@@ -142,8 +159,10 @@ final class RandomWorkload {
                 Map.of(
                     "item-" + random.nextInt(3),
                     "item-199",
-                    "item-" + random.nextInt(3, 9),
-                    "item-199"),
+                    "item-" + random.nextInt(3, 6),
+                    "item-199",
+                    "item-" + random.nextInt(6, 12),
+                    ItemMapping.DROPPED),
                 true)
             : scope.mapping());
   }
@@ -210,10 +229,20 @@ final class RandomWorkload {
     streams.forEach(this::requestRules);
   }
 
-  /** The rules of a restricted result need counts at the cut of that result. */
+  /**
+   * The rules of a restricted result need counts at the cut of that result, as do its extra
+   * measures.
+   */
   private void requestRules(AnswerStream stream) {
     if (!stream.answers.isEmpty()) {
       lookups.add(stream.countAtLastCut(drawItemsets(stream.request.scope())));
+    }
+    if (tagged && !stream.answers.isEmpty()) {
+      QueryEngine.Scope scope = stream.request.scope();
+      lookups.add(stream.measureAtLastCut(drawItemsets(scope), QueryEngine.Measure.AMOUNTS));
+      lookups.add(
+          stream.measureAtLastCut(
+              drawItems(scope, 3).stream().map(List::of).toList(), QueryEngine.Measure.SIZES));
     }
   }
 

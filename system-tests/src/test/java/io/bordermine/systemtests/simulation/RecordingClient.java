@@ -10,6 +10,7 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.core.Amounts;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -89,8 +90,17 @@ final class RecordingClient {
   CompletableFuture<Void> sendWrite(Site site, String batchId, boolean insert) {
     List<List<String>> baskets = requireNonNull(basketsByBatchId.get(batchId));
     BasketBatchBuilder builder = new BasketBatchBuilder();
+    long[] amounts = history.batches.getAmounts(site.id(), batchId);
+    int offset = 0;
     for (List<String> basket : baskets) {
-      basket.forEach(builder::addItem);
+      for (String item : basket) {
+        if (amounts == null || amounts[offset] == Amounts.NONE) {
+          builder.addItem(item);
+        } else {
+          builder.addItem(item, amounts[offset]);
+        }
+        offset++;
+      }
       builder.endBasket();
     }
     var tags = new BasketTagsBuilder();
@@ -283,6 +293,11 @@ final class RecordingClient {
 
     /** A retained result exists only in the process that has answered. */
     CompletableFuture<?> countAtLastCut(List<List<String>> itemsets) {
+      return measureAtLastCut(itemsets, QueryEngine.Measure.COUNTS);
+    }
+
+    CompletableFuture<?> measureAtLastCut(
+        List<List<String>> itemsets, QueryEngine.Measure measure) {
       String resultId = lastResultId;
       var countRequest =
           new QueryEngine.CountRequest(
@@ -290,7 +305,10 @@ final class RecordingClient {
               AllowLag.UNREACHABLE,
               Duration.ofSeconds(20),
               request.scope(),
-              answers.getLast().toAnsweredCut());
+              answers.getLast().toAnsweredCut(),
+              measure != QueryEngine.Measure.COUNTS,
+              null,
+              measure);
       // With the send time 0, the history check does not expect a fresh cut.
       return engine
           .countItemsets(countRequest)

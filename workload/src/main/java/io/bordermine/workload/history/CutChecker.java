@@ -140,7 +140,9 @@ final class CutChecker {
         scope.limitsBaskets()
             && !line.isExact()
             && (line.status().equals("approximate") || !line.laggingSites().isEmpty());
-    if (line.basketCount() != basketCount && !isEstimate) {
+    if (line.basketCount() != basketCount
+        && line.basketCount() != Lookup.NO_BASKET_COUNT
+        && !isEstimate) {
       report.addViolation(Rule.EXACTNESS, line, "expected basketCount=" + basketCount);
     }
     // The reply of a count has no basketCountBounds.

@@ -8,6 +8,7 @@ import io.bordermine.workload.oracle.Oracle;
 import io.bordermine.workload.oracle.ScopedBatches;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Checks a history against the final log of every site, read from sequence 1. */
 public final class HistoryChecker {
@@ -24,14 +25,27 @@ public final class HistoryChecker {
           .forEach((search, answers) ->
               new ResultChecker(logs, search.selectBatches(batches, history), report)
                   .checkAnswers(answers));
-      history.getLookups().stream()
-          .collect(groupingBy(Search::of))
-          .forEach((search, lookups) -> {
-            ScopedBatches source = search.selectBatches(batches, history);
-            new LookupChecker(source, report).checkLookups(lookups, new Oracle(logs, source));
-          });
+      checkLookups(history, _ -> true, logs, batches, report);
     }
     return report;
+  }
+
+  /** Compares the count requests that pass {@code filter} with the oracle. */
+  public static void checkLookups(
+      History history,
+      Predicate<Lookup> filter,
+      Map<String, List<LogEntry>> logs,
+      BatchSource batches,
+      CheckReport report) {
+    history.getLookups().stream()
+        .filter(filter)
+        .collect(groupingBy(Search::of))
+        .forEach((search, lookups) -> {
+          ScopedBatches source = search.selectBatches(batches, history);
+          var oracle = new Oracle(logs, source);
+          new LookupChecker(source, report).checkLookups(lookups, oracle);
+          lookups.forEach(new MeasureChecker(source, oracle, report)::checkMeasures);
+        });
   }
 
   /** Checks everything but the itemsets. */

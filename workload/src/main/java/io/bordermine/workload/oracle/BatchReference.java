@@ -1,4 +1,4 @@
 package io.bordermine.workload.oracle;
 
 /** Identifies a batch within a cluster. */
-record BatchReference(String site, String batchId) {}
+public record BatchReference(String site, String batchId) {}

@@ -46,6 +46,10 @@ public record Oracle(Map<String, List<LogEntry>> logs, BatchSource source) {
         maxLength);
   }
 
+  public List<BatchReference> listBatches(Map<String, Long> cut) {
+    return listChanges(Map.of(), cut).stream().map(Change::batch).toList();
+  }
+
   /** Returns the number of baskets that are inserted or expired between two cuts. */
   public long countChangedBaskets(Map<String, Long> fromCut, Map<String, Long> toCut) {
     return logs.keySet().stream()

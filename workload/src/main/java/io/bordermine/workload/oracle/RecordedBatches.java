@@ -9,12 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps batches of arbitrary item names in memory. */
 public final class RecordedBatches implements BatchSource {
   private final Map<BatchReference, Baskets> batches = new HashMap<>();
   private final Map<BatchReference, LocalDate> dates = new HashMap<>();
   private final Map<BatchReference, List<Map<String, String>>> tags = new HashMap<>();
+  private final Map<BatchReference, long[]> amounts = new HashMap<>();
   private final Map<String, Integer> codes = new HashMap<>();
   private final List<String> names = new ArrayList<>(List.of("(unknown)"));
 
@@ -52,6 +54,16 @@ public final class RecordedBatches implements BatchSource {
     return tags.getOrDefault(
         new BatchReference(site, batchId),
         Collections.nCopies(getBatch(site, batchId).size(), Map.of()));
+  }
+
+  /** Records an amount for each item of a batch whose baskets have distinct items. */
+  public synchronized void setAmounts(String site, String batchId, long[] itemAmounts) {
+    amounts.put(new BatchReference(site, batchId), itemAmounts);
+  }
+
+  @Override
+  public synchronized long @Nullable [] getAmounts(String site, String batchId) {
+    return amounts.get(new BatchReference(site, batchId));
   }
 
   private int assignCode(String name) {

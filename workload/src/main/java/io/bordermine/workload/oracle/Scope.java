@@ -1,10 +1,13 @@
 package io.bordermine.workload.oracle;
 
+import io.bordermine.core.plan.Grouping;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,22 @@ public record Scope(
       @Nullable LocalDate toDate,
       @Nullable String level) {
     this(sites, fromDate, toDate, null, null, level);
+  }
+
+  /** Returns the scope of the group {@code key} of a trend by day, weekday or tag. */
+  public Scope selectGroup(Grouping grouping, String key) {
+    boolean isDay = grouping.unit() == Grouping.Unit.DAY;
+    Map<String, Set<String>> groupTags = new TreeMap<>(Objects.requireNonNullElse(tags, Map.of()));
+    if (grouping.unit() == Grouping.Unit.TAG) {
+      groupTags.put(grouping.tagName(), Set.of(key));
+    }
+    return new Scope(
+        sites,
+        isDay ? LocalDate.parse(key) : fromDate,
+        isDay ? LocalDate.parse(key) : toDate,
+        grouping.unit() == Grouping.Unit.WEEKDAY ? List.of(key) : weekdays,
+        groupTags,
+        level);
   }
 
   /** Returns whether it selects only some baskets of its sites. */

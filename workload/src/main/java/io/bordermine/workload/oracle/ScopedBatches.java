@@ -1,14 +1,18 @@
 package io.bordermine.workload.oracle;
 
+import io.bordermine.core.Amounts;
 import io.bordermine.workload.generator.Baskets;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The baskets that one search counts. Baskets without the required items are removed, which changes
@@ -69,6 +73,39 @@ public final class ScopedBatches implements BatchSource {
     return scope.level() == null && requiredCodes.length == 0 ? batch : convertBatch(batch);
   }
 
+  /** {@code amount} includes the items that the level drops, and is null without amounts. */
+  public record MeasuredBasket(Int2LongMap amountsByCode, @Nullable Long amount) {}
+
+  /** Returns the baskets of a batch that are in scope. */
+  public List<MeasuredBasket> measureBatch(String site, String batchId) {
+    if (!scope.includesBatch(source, site, batchId)) {
+      return List.of();
+    }
+    Baskets batch = source.getBatch(site, batchId);
+    long[] amounts = source.getAmounts(site, batchId);
+    List<Map<String, String>> tags = scope.tags() == null ? null : source.getTags(site, batchId);
+    return IntStream.range(0, batch.size())
+        .filter(basket -> tags == null || scope.includesTags(tags.get(basket)))
+        .mapToObj(basket -> measureBasket(batch, basket, amounts))
+        .toList();
+  }
+
+  private MeasuredBasket measureBasket(Baskets batch, int basket, long @Nullable [] amounts) {
+    int start = batch.offsets()[basket];
+    var amountsByCode = new Int2LongOpenHashMap();
+    long sum = 0;
+    for (int offset = start; offset < batch.offsets()[basket + 1]; offset++) {
+      int code = batch.items()[offset];
+      long amount = amounts == null ? 0 : amounts[offset];
+      amountsByCode.addTo(
+          scope.level() == null ? code : valueCodesByItem.getOrDefault(code, UNKNOWN_ITEM), amount);
+      sum += amount;
+    }
+    amountsByCode.remove(UNKNOWN_ITEM);
+    return new MeasuredBasket(
+        amountsByCode, amounts == null || amounts[start] == Amounts.NONE ? null : sum);
+  }
+
   private Baskets convertBatch(Baskets batch) {
     int[] items = new int[batch.getOccurrenceCount()];
     IntArrayList offsets = IntArrayList.of(0);
@@ -118,6 +155,11 @@ public final class ScopedBatches implements BatchSource {
   @Override
   public List<Map<String, String>> getTags(String site, String batchId) {
     throw new UnsupportedOperationException("the scope has already applied the tags");
+  }
+
+  @Override
+  public long @Nullable [] getAmounts(String site, String batchId) {
+    throw new UnsupportedOperationException("measureBatch applies the scope to the amounts");
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Regenerates batches from their ids, which name the chain so that other data is recognized. */
 public final class GeneratedBatches implements BatchSource {
@@ -49,7 +50,7 @@ public final class GeneratedBatches implements BatchSource {
   }
 
   /** Returns the category of each item. */
-  static Map<String, String> createCategories() {
+  public static Map<String, String> createCategories() {
     return IntStream.rangeClosed(1, Chain.MAX_ITEM_CODE)
         .boxed()
         .collect(Collectors.toMap(String::valueOf, code -> "category-" + code % CATEGORY_COUNT));
@@ -100,10 +101,17 @@ public final class GeneratedBatches implements BatchSource {
         : Collections.nCopies(baskets.size(), Map.of());
   }
 
+  @Override
+  public long @Nullable [] getAmounts(String site, String batchId) {
+    return tagged
+        ? GeneratedTags.createAmounts(parseBatchId(site, batchId), getBatch(site, batchId))
+        : null;
+  }
+
   RequestBody createBody(BatchKey key) {
     Baskets baskets = chain.generateBatch(key);
     return tagged
-        ? RequestBody.ofNdjson(GeneratedTags.encodeNdjson(key, baskets))
+        ? RequestBody.ofNdjson(GeneratedTags.encodeNdjson(key, baskets, null))
         : RequestBody.ofText(baskets.toFimiText());
   }
 

@@ -139,6 +139,15 @@ public final class RemoteSites implements SiteGroup, AutoCloseable {
   public CheckReport checkHistory(History history, Map<String, List<LogEntry>> logs) {
     GeneratedBatches batches = new GeneratedBatches(scenario);
     CheckReport report = HistoryChecker.checkWritesAndCuts(history, logs, batches);
+    if (report.areLogsValid()) {
+      // The baskets of one site are few enough to count here.
+      HistoryChecker.checkLookups(
+          history,
+          lookup -> AnalysisRequests.SITES.equals(lookup.scope().sites()),
+          logs,
+          batches,
+          report);
+    }
     List<SampleChecker> checkers =
         SampleChecker.selectSamples(
             history, report.areLogsValid() ? checkedQueryCount : 0, batches, Chain.MAX_ITEM_CODE);

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import tools.jackson.databind.JsonNode;
 
 /** The watches and count requests that run beside the analysts' queries. */
@@ -98,25 +99,23 @@ public final class SideRequests implements AutoCloseable {
               lagField.getOrDefault("allowLag", "slow").toString(),
               sentNanos,
               receivedNanos,
-              parseReply(reply)));
+              parseReply(reply, reply.path("itemsets"))));
     } catch (BordermineException e) {
       lookupSeconds.add(Double.POSITIVE_INFINITY);
       errors.add(e.getCode() + " in a count request: " + e.getMessage());
     }
   }
 
-  private static Lookup.Reply parseReply(JsonNode reply) {
+  static Lookup.Reply parseReply(JsonNode reply, Iterable<JsonNode> rows) {
     Map<String, Long> cut = new HashMap<>();
     reply.path("cut").forEachEntry((site, sequence) -> cut.put(site, sequence.asLong()));
     return new Lookup.Reply(
         cut,
         reply.path("basketCount").asLong(),
-        0,
+        reply.path("catalogVersion").asLong(0),
         listStrings(reply.path("laggingSites")),
         listStrings(reply.path("unreachableSites")),
-        reply
-            .path("itemsets")
-            .valueStream()
+        StreamSupport.stream(rows.spliterator(), false)
             .map(row ->
                 new Lookup.Count(
                     listStrings(row.path("items")),
@@ -125,7 +124,7 @@ public final class SideRequests implements AutoCloseable {
             .toList());
   }
 
-  private static List<String> listStrings(JsonNode array) {
+  static List<String> listStrings(JsonNode array) {
     return array.valueStream().map(JsonNode::asString).toList();
   }
 

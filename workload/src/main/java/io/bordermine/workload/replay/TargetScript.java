@@ -3,6 +3,7 @@ package io.bordermine.workload.replay;
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.workload.history.History;
 import java.math.BigDecimal;
@@ -81,6 +82,14 @@ final class TargetScript {
       measures.addAll(sideRequests.stopRequests());
       if (scenario.hasOutage()) {
         endOutage(status);
+      }
+      if (scenario.workload() == Scenario.Workload.TAGS) {
+        phases.beginPhase("analyses");
+        try {
+          measures.addAll(new AnalysisRequests(scenario, client, history).runRequests());
+        } catch (BordermineException e) {
+          errors.add(e.getCode() + " in an analysis: " + e.getMessage());
+        }
       }
     }
     return measures;

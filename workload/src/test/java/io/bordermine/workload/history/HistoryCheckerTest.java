@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.bordermine.client.LogEntry;
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.WriteReply;
+import io.bordermine.core.Amounts;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.analysis.ItemsetValues;
+import io.bordermine.core.analysis.SizeProfiles;
 import io.bordermine.workload.oracle.RecordedBatches;
 import io.bordermine.workload.oracle.Restriction;
 import io.bordermine.workload.oracle.Scope;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +24,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -166,6 +172,33 @@ class HistoryCheckerTest {
     assertEquals(
         Set.of(expected), report.getViolationCounts().keySet(), report.getViolations().toString());
     return report;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12, 15, 2, 4, true",
+    "11, 15, 2, 4, false",
+    "12, 12, 2, 4, false",
+    "12, 15, 0, 4, false",
+    "12, 15, 2, 3, false"
+  })
+  void comparesValuesAndSizes(
+      long value, long basketValue, long unvaluedCount, long pairCount, boolean isCorrect) {
+    batches.setAmounts("east", "first", new long[] {3, 1, 4, 1, 5, 1});
+    var sums =
+        new ItemsetValues.Sums(
+            BigDecimal.valueOf(value, Amounts.SCALE),
+            BigDecimal.valueOf(basketValue, Amounts.SCALE));
+    history.addLookup(
+        new Lookup(
+            Scope.DEFAULT,
+            "none",
+            30,
+            31,
+            new Lookup.Reply(NEW_CUT, 5, 0, List.of(), List.of(), List.of()),
+            new ItemsetValues(Map.of(List.of("a"), sums), unvaluedCount, List.of()),
+            new SizeProfiles(Map.of("a", new long[] {0, 0, pairCount}), List.of())));
+    assertViolatedRules(isCorrect ? new Rule[0] : new Rule[] {Rule.EXACTNESS});
   }
 
   @Test
