@@ -30,7 +30,9 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
     /** A commit has one second of baskets at five times the average rate. */
     TILLS,
     /** The sites that are off fall a day behind, and return in the fifth second. */
-    BACKLOG
+    BACKLOG,
+    /** Each query has a new client, and thus new connections with a full TLS handshake. */
+    RECONNECT
   }
 
   private static final Set<Trait> DAY = EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE);
@@ -88,11 +90,12 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
         case "analysts=" -> analystCount = Integer.parseInt(value);
         case "+outage" -> traits.add(Trait.OUTAGE);
         case "-outage" -> traits.remove(Trait.OUTAGE);
+        case "+reconnect" -> traits.add(Trait.RECONNECT);
         case "+day" -> traits.add(Trait.DAY_MIX);
         case "-day" -> traits.remove(Trait.DAY_MIX);
         default ->
             throw Validation.createError(
-                "the modifier is %s, expected seconds=N, commits=N, analysts=N, +outage, -outage, +day or -day"
+                "the modifier is %s, expected seconds=N, commits=N, analysts=N, +outage, -outage, +day, -day or +reconnect"
                     .formatted(modifier));
       }
     }

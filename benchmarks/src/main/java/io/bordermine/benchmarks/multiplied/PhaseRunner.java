@@ -108,6 +108,7 @@ final class PhaseRunner implements AutoCloseable {
       phaseStartNanos = startNanos;
       CountDownLatch stop = new CountDownLatch(1);
       CompletableFuture<Void> writes = Tasks.startTask(() -> runWrites(phase, stop));
+      analysts.setReconnecting(phase.hasTrait(Phase.Trait.RECONNECT));
       analysts.markAnswered(scenarios.lowestSupport());
       analysts.excludeFromScopes(addedSite.getName());
       analysts.startQueries();

@@ -3,6 +3,7 @@ package io.bordermine.workload.replay;
 import io.bordermine.client.ClientSettings;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ public final class AnalystPool implements AutoCloseable {
   private final Scenario scenario;
   private final List<Analyst> analysts;
   private final List<SplittableRandom> randoms;
+  private final Supplier<Analyst> analystFactory;
   private final int retentionInterval;
   private final Queue<QuerySample> samples = new ConcurrentLinkedQueue<>();
   private final AtomicInteger warmQueryCount = new AtomicInteger();
@@ -31,6 +33,7 @@ public final class AnalystPool implements AutoCloseable {
   private CompletableFuture<?> running = CompletableFuture.allOf();
   private List<Request> scopedRequests;
   private volatile double thinkTimeFactor = 1;
+  private volatile boolean isReconnecting;
 
   public AnalystPool(
       Scenario scenario,
@@ -46,10 +49,8 @@ public final class AnalystPool implements AutoCloseable {
         Stream.generate(new SplittableRandom(scenario.seed())::split)
             .limit(scenario.analystCount() + 1L)
             .toList();
-    analysts =
-        randoms.stream()
-            .map(_ -> new Analyst(scenario, features, settings, spool, phaseName))
-            .toList();
+    analystFactory = () -> new Analyst(scenario, features, settings, spool, phaseName);
+    analysts = Stream.generate(analystFactory).limit(randoms.size()).toList();
   }
 
   public void lowerThreshold(BigDecimal support) {
@@ -79,6 +80,11 @@ public final class AnalystPool implements AutoCloseable {
 
   public void setThinkTimeFactor(double factor) {
     thinkTimeFactor = factor;
+  }
+
+  /** Gives each query a client of its own, as the command line does. */
+  public void setReconnecting(boolean reconnecting) {
+    isReconnecting = reconnecting;
   }
 
   public void startQueries() {
@@ -148,11 +154,13 @@ public final class AnalystPool implements AutoCloseable {
     boolean cold = request.isPlain() && request.support().compareTo(lowestAnswered.get()) < 0;
     boolean sampled = cold || warmQueryCount.getAndIncrement() % retentionInterval == 0;
     Analyst.Retention retention = sampled ? Analyst.Retention.RESULTS : Analyst.Retention.HEADERS;
-    QuerySample sample =
-        analysts
-            .get(analystIndex)
-            .runQuery(
-                request, cold, outage, analystIndex == 0 ? Analyst.Retention.PROBE : retention);
+    QuerySample sample;
+    try (Analyst temporary = isReconnecting ? analystFactory.get() : null) {
+      sample =
+          Objects.requireNonNullElse(temporary, analysts.get(analystIndex))
+              .runQuery(
+                  request, cold, outage, analystIndex == 0 ? Analyst.Retention.PROBE : retention);
+    }
     if (request.isPlain() && sample.error() == null) {
       markAnswered(request.support());
     }
