@@ -22,7 +22,9 @@ public final class ResourceLimit {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
   private static final long STALL_CHECK_INTERVAL_MILLIS = 50;
-  private static final int MAX_WAITER_COUNT = 256;
+
+  /** With those that run, a thousand analysts can send a query at the same moment. */
+  private static final int MAX_WAITER_COUNT = 768;
 
   /**
    * A quarter more than the capacity is reserved for clients that hold at most a sixteenth each.
@@ -40,6 +42,7 @@ public final class ResourceLimit {
   private final Set<Waiter> waiters = new LinkedHashSet<>();
 
   private long used;
+  private long nextStallCheckNanos = System.nanoTime();
 
   private record Waiter(Reservation reservation, long amount, CountDownLatch granted) {}
 
@@ -66,8 +69,16 @@ public final class ResourceLimit {
     return new Reservation(connection);
   }
 
-  /** Returns the longest-stalled holders whose shares the waiters need, each only once. */
+  /**
+   * Returns the longest-stalled holders whose shares the waiters need, each only once. One waiter
+   * in each interval checks for all.
+   */
   private synchronized List<ClientConnection> selectStalledClients() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextStallCheckNanos < 0) {
+      return List.of();
+    }
+    nextStallCheckNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(STALL_CHECK_INTERVAL_MILLIS);
     long shortage =
         used
             - capacity

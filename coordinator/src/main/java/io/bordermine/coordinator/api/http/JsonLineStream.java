@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class JsonLineStream implements AutoCloseable {
   private final @Nullable StageTimer stages;
 
   private Map<String, Object> heartbeat = createLine("heartbeat");
-  private boolean ended;
+  private volatile boolean ended;
   private volatile long lastLineNanos = System.nanoTime();
 
   /** A null {@code heartbeatInterval} disables heartbeats. */
@@ -64,16 +65,25 @@ public final class JsonLineStream implements AutoCloseable {
       Context context, boolean heartbeats, StageTimer stages) {
     var stream = new JsonLineStream(context, heartbeats ? ANSWER_HEARTBEAT_INTERVAL : null, stages);
     if (heartbeats) {
-      Thread.startVirtualThread(stream::sendHeartbeats);
+      // Most requests end before their first heartbeat, and then need no thread.
+      CompletableFuture.delayedExecutor(
+              stream.heartbeatMillis, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(stream::startHeartbeats);
     }
     return stream;
   }
 
+  private void startHeartbeats() {
+    if (!ended) {
+      Thread.startVirtualThread(this::sendHeartbeats);
+    }
+  }
+
   private void sendHeartbeats() {
     try {
-      do {
+      while (writeDueHeartbeat()) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(getPollMillis() + 1));
-      } while (writeDueHeartbeat());
+      }
     } catch (ClientConnection.DisconnectedException e) {
       // The request's thread fails at its next write.
     }
