@@ -66,7 +66,7 @@ final class LogPeer {
     try {
       decoded =
           connection.getPeer().hasRole("coordinator")
-              ? Optional.of(parser.parseFrom(message))
+              ? Optional.of(ReplyLog.parseWithoutCopy(parser, message))
               : Optional.empty();
     } catch (InvalidProtocolBufferException e) {
       decoded = Optional.empty();

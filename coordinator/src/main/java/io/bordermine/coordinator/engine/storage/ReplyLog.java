@@ -1,8 +1,10 @@
 package io.bordermine.coordinator.engine.storage;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.coordinator.routing.ReplySum;
@@ -113,7 +115,7 @@ public final class ReplyLog {
     files = new SegmentFiles(runtime.disk());
     readBytes = registry.counter("bordermine.reply.log.read.bytes");
     writeFailures = registry.counter("bordermine.reply.log.write.failures");
-    registry.gauge("bordermine.reply.log.bytes", files, own -> own.getSegments().countBytes());
+    registry.gauge("bordermine.reply.log.bytes", files, SegmentFiles::getByteCount);
     writer = new SerialQueue(runtime.diskExecutor());
     readers =
         Stream.generate(() -> new SerialQueue(runtime.diskExecutor())).limit(READER_COUNT).toList();
@@ -173,7 +175,7 @@ public final class ReplyLog {
       previousPeriodBytes = periodBytes / periodCount;
       periodBytes = 0;
     }
-    long shareBytes = files.getSegments().countBytes() / SEGMENTS_PER_LOG;
+    long shareBytes = files.getByteCount() / SEGMENTS_PER_LOG;
     return Math.min(
         maxSegmentBytes,
         Math.max(
@@ -314,12 +316,20 @@ public final class ReplyLog {
     return bytes.thenApplyAsync(
         payload -> {
           try {
-            return parser.parseFrom(payload);
+            return parseWithoutCopy(parser, payload);
           } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
           }
         },
         executor);
+  }
+
+  /** The message refers to {@code bytes}, which must not change. */
+  static <T> T parseWithoutCopy(Parser<T> parser, byte[] bytes)
+      throws InvalidProtocolBufferException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(true);
+    return parser.parseFrom(input);
   }
 
   private CompletableFuture<byte[]> readWrittenPayload(Chunk chunk) {

@@ -36,6 +36,7 @@ final class SegmentFiles {
   private final Map<PartId, Disk.File> files = new ConcurrentHashMap<>();
   private final Map<Disk.File, Long> unsyncedBytes = new LinkedHashMap<>();
   private volatile Segments segments = new Segments(List.of());
+  private volatile long byteCount;
   private volatile long spareBytes = Long.MAX_VALUE;
   private volatile long deletionEnd;
 
@@ -69,7 +70,7 @@ final class SegmentFiles {
       return false;
     }
     long size = openFile(empty, part).size();
-    segments = segments.withSegment(Segments.withSize(segments.getCopy(empty), part, size));
+    putSegment(Segments.withSize(segments.getCopy(empty), part, size));
     // An empty part shows that its payloads were torn, and not deleted.
     if (size == 0 && part == MAIN) {
       deleteFile(empty, part);
@@ -107,6 +108,23 @@ final class SegmentFiles {
 
   Segments getSegments() {
     return segments;
+  }
+
+  /** Returns the size of all files. Each append needs it, and a log has thousands of them. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  private void putSegment(LogSegment segment) {
+    long previousBytes =
+        segments
+            .findNext(segment.getStart())
+            .filter(previous -> previous.getStart() == segment.getStart())
+            .map(Segments::countBytes)
+            .orElse(0L);
+    segments = segments.withSegment(segment);
+    long addedBytes = segment.getEnd() > segment.getStart() ? Segments.countBytes(segment) : 0;
+    byteCount = byteCount + addedBytes - previousBytes;
   }
 
   /** Returns the offset from which no record has been deleted. */
@@ -149,7 +167,7 @@ final class SegmentFiles {
 
   /** Cuts each file of a segment to its size in {@code target}, and deletes the empty ones. */
   void truncateSegment(LogSegment target) throws IOException {
-    segments = segments.withSegment(target);
+    putSegment(target);
     for (int part = MAIN; part <= LogParts.TIERS; part++) {
       long size = getSize(target, part);
       if (size == 0 || getSize(target, MAIN) == 0) {
@@ -238,7 +256,7 @@ final class SegmentFiles {
       truncateSegment(old);
       throw e;
     }
-    segments = segments.withSegment(Segments.withRanges(old, ranges));
+    putSegment(Segments.withRanges(old, ranges));
   }
 
   private void writeRange(LogSegment segment, LogRange range) throws IOException {

@@ -32,10 +32,6 @@ record Segments(List<LogSegment> list) {
     return list.isEmpty() ? 0 : list.getLast().getEpoch();
   }
 
-  long countBytes() {
-    return list.stream().mapToLong(Segments::countBytes).sum();
-  }
-
   static long countBytes(LogSegment segment) {
     long byteCount = 0;
     for (int part = 0; part <= segment.getPartSizesCount(); part++) {

@@ -237,7 +237,7 @@ public final class VectorStore {
 
   /** Returns the bytes of all files, once the queued records are written. */
   public long getLogBytes() {
-    return log.files.getSegments().countBytes() + log.getUnwrittenBytes();
+    return log.files.getByteCount() + log.getUnwrittenBytes();
   }
 
   /** Returns whether merging a group frees its replies before the cycle ends. */
