@@ -11,6 +11,7 @@ import io.bordermine.core.Threshold;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Request;
+import io.bordermine.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,6 +181,33 @@ class LateSitesTest extends SimulatedClusterTest {
 
   private static Request parseRequest(byte[] payload) {
     return assertDoesNotThrow(() -> DownstreamMessage.parseFrom(payload)).getRequest();
+  }
+
+  /** A large plan's refresh is otherwise repeated only after 3 s. */
+  @Test
+  void refreshLeavesACopyThatHasMissedAProbeAndAHeartbeat() {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(2)
+            .withEngine(
+                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withTuning(SimulatedTuning.createEngineTuning(100, 1 << 20))));
+    insertAtEverySite("200x " + createBundle(8) + " / 100x rye");
+    client.queryCounts("20%");
+    runSeconds(15);
+    SimulatedNode primary = cluster.sites.getFirst().primary().machine;
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE)
+                && List.of(message.source(), message.target()).contains(primary.getHost()));
+    runSeconds(2);
+    client.insertBatch(0, "10x rye");
+    long startNanos = cluster.simulation.getNanoTime();
+
+    assertEquals(210, client.queryCounts("20%").get("rye"));
+    Duration wait = Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos);
+    assertTrue(wait.compareTo(Duration.ofSeconds(1)) < 0, "wait " + wait);
   }
 
   /** Drops the selected requests to the first {@code siteCount} sites. */

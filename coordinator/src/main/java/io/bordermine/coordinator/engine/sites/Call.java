@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
   private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration SUSPECT_SILENCE = Uplink.HEARTBEAT_INTERVAL.multipliedBy(3);
+
+  /** After this silence a copy has missed a heartbeat. */
+  private static final Duration OVERDUE_SILENCE = Uplink.HEARTBEAT_INTERVAL.plusMillis(400);
+
   private static final int MAX_BACKOFF_EXPONENT = 3;
   private static final int MAX_ATTEMPTS_PER_COPY = 6;
   private static final int MIN_SHARED_TASK_BYTES = 4096;
@@ -300,18 +303,28 @@ public final class Call {
     return copies.stream().findFirst();
   }
 
+  /** Short work also leaves an overdue copy once the other one answers the probes. */
+  private boolean isResponsive(SiteCopy copy, long now) {
+    long silenceNanos = now - copy.lastContactNanos();
+    if (silenceNanos <= OVERDUE_SILENCE.toNanos()) {
+      return true;
+    }
+    String node = copy.getNode();
+    return silenceNanos <= SUSPECT_SILENCE.toNanos()
+        && (!routing.hedgesEarly()
+            || node.equals(dispatcher.responsiveNodes.getOrDefault(copy.status().getSite(), node)));
+  }
+
   /** Returns {@code copies} without the silent ones, unless all are silent. */
-  private static List<SiteCopy> removeSuspectCopies(List<SiteCopy> copies, long now) {
-    Predicate<SiteCopy> isResponsive =
-        copy -> now - copy.lastContactNanos() <= SUSPECT_SILENCE.toNanos();
+  private List<SiteCopy> removeSuspectCopies(List<SiteCopy> copies, long now) {
     // Each tick runs this for every pending site, so the usual case allocates nothing.
     int responsiveCount = 0;
     for (int index = 0; index < copies.size(); index++) {
-      responsiveCount += isResponsive.test(copies.get(index)) ? 1 : 0;
+      responsiveCount += isResponsive(copies.get(index), now) ? 1 : 0;
     }
     return responsiveCount == 0 || responsiveCount == copies.size()
         ? copies
-        : copies.stream().filter(isResponsive).toList();
+        : copies.stream().filter(copy -> isResponsive(copy, now)).toList();
   }
 
   private boolean shouldAskOtherCopy(PendingSite pending, SiteCopy asked) {
