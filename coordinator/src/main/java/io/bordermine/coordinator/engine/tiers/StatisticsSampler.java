@@ -15,15 +15,19 @@ final class StatisticsSampler {
   /** A large tier's statistics take tens of milliseconds. The interval is this multiple of that. */
   private static final int PAUSE_RATIO = 30;
 
+  /** A sample stops the additions, for 0.3 s while a new leader's code is not compiled. */
+  private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(2);
+
   private final EngineContext context;
   private final TierCounts counts;
   private long sampledRevision = -1;
   private long nextSampleNanos;
 
-  StatisticsSampler(EngineContext context, TierCounts counts) {
+  StatisticsSampler(EngineContext context, TierCounts counts, boolean isRestored) {
     this.context = context;
     this.counts = counts;
-    nextSampleNanos = context.nanoTime();
+    boolean isLarge = counts.getPlan().getVersion().size() > context.tuning().largePlanSize();
+    nextSampleNanos = context.nanoTime() + (isRestored && isLarge ? TAKEOVER_DELAY.toNanos() : 0);
   }
 
   boolean isDue() {

@@ -116,7 +116,7 @@ public final class Tier implements PersistentTier {
 
     usage = new TierUsage(context);
     memory = new MemoryWait(context);
-    sampler = new StatisticsSampler(context, counts);
+    sampler = new StatisticsSampler(context, counts, state == TierState.SERVING);
     backoffEndNanos = context.nanoTime();
   }
 
