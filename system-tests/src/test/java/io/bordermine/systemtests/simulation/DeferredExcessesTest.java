@@ -41,6 +41,37 @@ class DeferredExcessesTest {
     client.checkHistory();
   }
 
+  /** The short segments make the cleaner save checkpoints while the changes are deferred. */
+  @Test
+  void checkpointIncludesTheDeferredChanges() {
+    EngineSettings engine =
+        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+            .withTuning(SimulatedTuning.createEngineTuning(4, 512));
+    int siteCount = 12;
+    var cluster =
+        new SimulatedCluster(
+            1, new Shape(siteCount, 0, 1, null, SimulatedTuning.createFixed(engine, 1 << 24)));
+    var client = new RecordingClient(cluster);
+    for (int site = 0; site < siteCount; site++) {
+      client.insertBatch(site, "2000x tea / 2000x jam");
+    }
+    client.queryCounts("0.1");
+    for (int pairCount = 16; pairCount <= 480; pairCount += 16) {
+      for (int site = 0; site < siteCount; site++) {
+        client.insertBatch(site, "16x jam tea");
+      }
+      Long expected = 10 * pairCount >= 4000 + pairCount ? (long) siteCount * pairCount : null;
+      assertEquals(expected, client.queryCounts("0.1").get("jam tea"));
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+      cluster.getLeader().machine.crash();
+      cluster.startIfStopped(cluster.coordinators.getFirst().machine);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      client.queryCounts("0.1");
+    }
+    assertTrue(cluster.sumCounter(DEFERRED_REPLIES) >= 2 * siteCount);
+    client.checkHistory();
+  }
+
   @Test
   void everyPromiseHoldsWhileExcessesAreDeferred() {
     List<Long> counts = SeededRuns.runSeeds(20, DeferredExcessesTest::runExpiries);

@@ -46,6 +46,24 @@ class ProgressTest extends SimulatedClusterTest {
         warm.progress.contains(new Progress(Stage.REFRESHING, 2, 3)), warm.progress::toString);
   }
 
+  /** An answer from no tier would make the next one at its cut copy the whole plan. */
+  @Test
+  void queryWaitsForTheTiersOfANewLeaderWithoutAnEmptyAnswerOrCounting() {
+    startCluster(3);
+    insertAtEverySite(BASKETS);
+    client.queryCounts("10%");
+    runSeconds(2);
+    SimulatedCluster.Coordinator leader = cluster.getLeader();
+    leader.machine.crash();
+    cluster.startIfStopped(leader.machine);
+    leader.machine.setMaxWorkerDelay(Duration.ofMillis(300));
+    cluster.simulation.runFor(Duration.ofMillis(200));
+
+    AnswerStream query = client.runQuery("10%", AllowLag.NONE);
+    assertFalse(listStages(query).contains(Stage.COUNTING), query.progress::toString);
+    assertTrue(query.answers.stream().allMatch(answer -> answer.itemsets().getRowCount() > 0));
+  }
+
   @Test
   void timeoutNamesAnUnreachableSiteOnlyIfNothingElseIsMissing() {
     startCluster(3);
