@@ -41,6 +41,9 @@ public interface ClusterStateStore {
    */
   void reportCopies(List<CopyStatus> copies);
 
+  /** Reports as often whether this coordinator still loads its tiers. It then avoids the lead. */
+  void reportLoadingTiers(boolean loading);
+
   /** Offers the last commits of the sites that do not serve to the peers, and returns theirs. */
   List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports);
 

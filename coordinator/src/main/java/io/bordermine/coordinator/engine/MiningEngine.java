@@ -129,6 +129,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
 
   private void reportCopies() {
     children.exchangeCommitReports();
+    store.reportLoadingTiers(standby.isLoading());
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(
         children

@@ -195,6 +195,11 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   @Override
+  public void reportLoadingTiers(boolean loading) {
+    log.setLoadingTiers(loading);
+  }
+
+  @Override
   public void reportSiteCopies(String site, List<CopyStatus> copies) {
     loop.execute(() -> {
       copyReports.replaceSiteReports(site, copies);

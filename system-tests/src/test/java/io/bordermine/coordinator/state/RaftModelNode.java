@@ -405,6 +405,11 @@ final class RaftModelNode implements StateLog {
   }
 
   @Override
+  public void setLoadingTiers(boolean loading) {
+    policy.setLoadingTiers(loading);
+  }
+
+  @Override
   public void setReachableSiteCount(int siteCount) {
     policy.setReachableSiteCount(siteCount);
   }

@@ -68,7 +68,7 @@ class DeferredExcessesTest {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       client.queryCounts("0.1");
     }
-    assertTrue(cluster.sumCounter(DEFERRED_REPLIES) >= 2 * siteCount);
+    assertTrue(cluster.sumCounter(DEFERRED_REPLIES) >= 2L * siteCount);
     client.checkHistory();
   }
 

@@ -60,6 +60,14 @@ public final class StandbyTiers implements LogReplicator.Listener {
     return replay.tiers.values().stream().flatMap(StandbyTier::streamUnreadRecords).toList();
   }
 
+  /** Returns whether this follower would keep queries waiting if it were elected now. */
+  public boolean isLoading() {
+    return !leading
+        && (replay.readOffset == 0
+            || replay.tiers.values().stream()
+                .anyMatch(tier -> tier.getStored().getServing() && !tier.firstReplay.isDone()));
+  }
+
   /** Returns the tiers at the end of the log, on the event loop; never if the term ends first. */
   public CompletableFuture<List<StandbyTier>> startLeading(long term) {
     leading = true;

@@ -44,6 +44,9 @@ public interface StateLog {
   /** Records how many sites this coordinator reaches. A leader yields to one that reaches more. */
   default void setReachableSiteCount(int siteCount) {}
 
+  /** Records whether this coordinator lacks its tiers. If so, an equal follower is elected. */
+  default void setLoadingTiers(boolean loading) {}
+
   /** Offers {@code reports} to the other coordinators, and returns theirs. */
   default List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
     return List.of();

@@ -38,6 +38,7 @@ public final class LeadershipPolicy {
   private final Map<String, PeerState> peers = new TreeMap<>();
   private int reachableSiteCount;
   private int syncMillis;
+  private boolean loadingTiers;
   private OptionalLong falseAlarmNanos = OptionalLong.empty();
 
   private static final class PeerState {
@@ -62,6 +63,10 @@ public final class LeadershipPolicy {
     reachableSiteCount = siteCount;
   }
 
+  public synchronized void setLoadingTiers(boolean loading) {
+    loadingTiers = loading;
+  }
+
   /** Sets how long a sync of this coordinator's disk currently takes. */
   public synchronized void setSyncDuration(Duration duration) {
     syncMillis = Math.clamp(duration.toMillis(), 0, Integer.MAX_VALUE);
@@ -72,6 +77,7 @@ public final class LeadershipPolicy {
     return status
         .setReachableSiteCount(reachableSiteCount)
         .setSyncMillis(syncMillis)
+        .setLoadingTiers(loadingTiers)
         .setLeaderSilent(isSilent(status.getLeader(), nowNanos));
   }
 
@@ -159,7 +165,10 @@ public final class LeadershipPolicy {
     boolean leaderIsDead =
         status.getGivenPromise() != 0 || (status.getLeaderSilent() && isSilent(leaderId, nowNanos));
     int order = LogPositions.LAST_ENTRY_ORDER.compare(position, status.getPosition());
-    return leaderIsDead && (order > 0 || (order == 0 && id.compareTo(peerId) < 0));
+    // Raft needs the longer log. A coordinator without its tiers would answer only after seconds.
+    boolean winsTie =
+        loadingTiers == status.getLoadingTiers() ? id.compareTo(peerId) < 0 : !loadingTiers;
+    return leaderIsDead && (order > 0 || (order == 0 && winsTie));
   }
 
   /** Returns whether {@code peerId} has been silent for long enough to lose a leadership. */

@@ -226,6 +226,10 @@ public final class RaftNode implements Closeable {
     policy.setReachableSiteCount(siteCount);
   }
 
+  void setLoadingTiers(boolean loading) {
+    policy.setLoadingTiers(loading);
+  }
+
   Optional<Leadership> findLeadership() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();

@@ -303,6 +303,11 @@ public final class RaftStateLog implements StateLog {
   }
 
   @Override
+  public void setLoadingTiers(boolean loading) {
+    node.ifPresent(current -> current.setLoadingTiers(loading));
+  }
+
+  @Override
   public boolean hasLostMajority() {
     return node.filter(RaftNode::hasLostMajority).isPresent();
   }

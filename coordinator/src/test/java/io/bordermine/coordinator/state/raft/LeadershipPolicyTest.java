@@ -86,6 +86,23 @@ class LeadershipPolicyTest {
         .orElseThrow();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a, true, false, 0, false",
+    "a, true, true, 0, true",
+    "a, true, false, 1, true",
+    "d, false, true, 0, true",
+    "d, false, false, 0, false"
+  })
+  void followerWithItsTiersIsPreferredAmongEqualLogs(
+      String id, boolean loading, boolean peerLoading, int lastIndex, boolean expected) {
+    var candidate = new LeadershipPolicy(id);
+    candidate.setLoadingTiers(loading);
+    var status = PeerStatus.newBuilder().setGivenPromise(1).setLoadingTiers(peerLoading).build();
+    RaftPosition position = LogPositions.createPosition(0, 0, lastIndex);
+    assertEquals(expected, candidate.shouldStartElection("c", position, "b", status, 0));
+  }
+
   @Test
   void localPauseIsNotTakenForTheLeadersSilence() {
     policy.recordStatus("c", PeerStatus.getDefaultInstance(), 0);
