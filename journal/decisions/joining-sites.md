@@ -43,10 +43,18 @@ Seeds 5000 to 5149 of the two simulations with a random administrator applied 71
 
 At full scale the leader still adds the deep vector when the site joins, which holds that tier's snapshots for as long as one vector takes to decode.
 
-## Not done
+## Growth before the entry
 
-**The tiers are not grown for the site before it joins.** In one full day (3b0bda34), the first deep query after `add-site` spent 5.9 s in `counting`. The site's excesses can raise a bound above a tier's threshold,
-and all sites then count a step. In a shorter day with one coordinator, the tier for 0.005% added 8,186 itemsets in the 5 s after the entry. The deepest tier took 54 s to grow shortly afterwards, and two of its queries timed out. That day had
-other events at the same time, so the cause is likely but not isolated. The remedy would be to decide and count that step from the staged vectors.
+In one full day (3b0bda34), the first deep query after `add-site` spent 5.9 s in `counting`. A log of the decisions confirmed the suspected cause: the site's own bundles lifted the deep tier's bound from 0.90 to 1.17 times
+its support. None of them was frequent, but each cap included all other sites' quotas.
+
+After the first round, the leader now reads the site's excesses above 3% of a tier's `minCount`. The tier polls those whose bounds would reach 97% of its support with the site, in the background, and a second round takes the site to that version.
+The entry waits for this for at most 30 s. Adding the staged vector to a copy of the sums would be exact too, but costs 0.5 s and a copy of every page of the excess table.
+
+In `BulkGrowthTest.tierGrowsBeforeASiteWithLargeExcessesJoins` the step precedes the entry, and none follows it.
+
+The same log showed a second, needless step. The site's own items looked like a launch, and the 0.005% tier polled 3,901 itemsets early and the deep one 15,583. Two samples with different numbers of sites now have no rate.
+
+## Not done
 
 A new site joins empty, and its first bulk load is then a large refresh like any other file load. To keep that from queries: add it, retire it, load it, and add it again.

@@ -40,6 +40,26 @@ class BulkGrowthTest extends SimulatedClusterTest {
     runSeconds(20);
   }
 
+  /** The item and the pair are far from frequent, but their caps would reach the threshold. */
+  @Test
+  void tierGrowsBeforeASiteWithLargeExcessesJoins() {
+    startCluster(9);
+    insertAtEverySite("5000x tea / 5000x jam");
+    client.insertBatch(8, "500x kelp / 500x jam tea");
+    var site = cluster.sites.get(8);
+    var membership = cluster.getLeader().getMembership();
+    client.history.startAbsence(site);
+    cluster.simulation.waitFor(membership.retireSite(site.id()), SimulatedCluster.TIMEOUT);
+    client.queryCounts("1%");
+    runSeconds(15);
+    cluster.simulation.waitFor(membership.addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
+    client.history.endAbsence(site);
+    assertEquals(4, cluster.sumCounter("bordermine.polled.itemsets"));
+    assertEquals(2, client.queryCounts("1%").size());
+    runSeconds(15);
+    assertEquals(4, cluster.sumCounter("bordermine.polled.itemsets"));
+  }
+
   /** A trend would take its first baskets for a rate, and all sites would count a needless step. */
   @Test
   void itemOfAnAddedSiteIsNotPolledEarly() {

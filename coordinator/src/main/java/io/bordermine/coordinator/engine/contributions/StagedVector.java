@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.contributions;
 
+import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.JoiningExcesses;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
@@ -11,6 +13,7 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +84,21 @@ public final class StagedVector {
             });
     call.addSite(site, from, to.getPosition());
     call.start();
+  }
+
+  /** Decodes the excesses of the first reply on a worker, for a tier with {@code support}. */
+  public CompletableFuture<JoiningExcesses> readExcesses(double support, long memberBasketCount) {
+    if (replies.isEmpty()) {
+      return CompletableFuture.completedFuture(JoiningExcesses.NONE);
+    }
+    StagedReply first = replies.getFirst();
+    return CompletableFuture.supplyAsync(
+        () ->
+            JoiningExcesses.decode(
+                first.reply(),
+                first.position().getPosition().getBasketCount(),
+                Floor.toCount(support, memberBasketCount)),
+        counts.getExecutor());
   }
 
   public void cancelRequest() {

@@ -5,6 +5,8 @@ import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -133,6 +135,27 @@ final class EarlyPolls {
   /** Returns the cap from which a step polls the untracked item {@code name}. */
   long selectMinCap(String name, long ordinaryBound) {
     return Math.min(minItemCaps.getOrDefault(name, Long.MAX_VALUE), ordinaryBound);
+  }
+
+  /** Makes a step due for {@code polls}, unless they are none or too many. */
+  void addPolls(JoiningExcesses.Polls polls) {
+    if (polls.isEmpty() || polls.joinKeys().length + polls.itemNames().size() > MAX_ITEMSET_COUNT) {
+      return;
+    }
+    due = true;
+    polls.itemNames().forEach(name -> minItemCaps.put(name, 0L));
+    LongSet knownKeys = new LongOpenHashSet(joinKeys);
+    for (long key : polls.joinKeys()) {
+      if (knownKeys.add(key)) {
+        joinKeys.add(key);
+        joinBounds.add(quotaSum + 1);
+      }
+    }
+  }
+
+  /** Adds to {@code itemCaps} the items that only a joining site names. */
+  void addUnnamedItems(Map<String, Long> itemCaps) {
+    minItemCaps.keySet().forEach(name -> itemCaps.putIfAbsent(name, quotaSum));
   }
 
   SparseVector addJoins(SparseVector polled) {

@@ -154,6 +154,11 @@ public final class StepPlanner {
 
   /** A step also polls what will reach the tier's support soon, at the rates of {@code trend}. */
   public Decision planStep(ItemTrend trend) {
+    return planStep(trend, JoiningExcesses.NONE);
+  }
+
+  /** If no other step is due, it also polls what a {@code joining} site would bring close. */
+  public Decision planStep(ItemTrend trend, JoiningExcesses joining) {
     if (layout.settled().isEmpty()) {
       return new Step(createQuotaDelta(settings.alpha() * Floor.below(goal.support())));
     }
@@ -164,6 +169,7 @@ public final class StepPlanner {
         new EarlyPolls(sums, snapshot, Floor.toCount(goal.support(), basketCount), trend);
     if (snapshot.getPollableBound() < computeTriggerBound()) {
 
+      early.addPolls(joining.selectPolls(sums, layout, goal.support()));
       return early.areDue() && goal.maxExpansions() > 0
           ? createStep(SparseVector.EMPTY, requiredBound, requiredBound, early)
           : new Complete(minCount, basketCount);
@@ -389,6 +395,7 @@ public final class StepPlanner {
   private Decision createStep(
       SparseVector joins, long minBound, long requiredBound, EarlyPolls early) {
     Map<String, Long> itemCaps = search.sumItemCaps();
+    early.addUnnamedItems(itemCaps);
 
     List<String> items =
         itemCaps.entrySet().stream()

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.contributions.SiteAdvancer;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ItemTrend;
+import io.bordermine.coordinator.engine.counts.JoiningExcesses;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
@@ -213,12 +214,16 @@ public final class Growth {
   }
 
   /** Plans a step toward {@code goal} and takes it. */
-  public void startStep(StepPlanner.Goal goal, ItemTrend earlierTrend, StepStrategy strategy) {
+  public void startStep(
+      StepPlanner.Goal goal,
+      ItemTrend earlierTrend,
+      JoiningExcesses joining,
+      StepStrategy strategy) {
     phase = new Planning();
     reservedSize = 0;
     timer = new StepTimer(context::nanoTime);
     continueWith(
-        decideStep(goal, earlierTrend, /* flushes= */ false),
+        decideStep(goal, earlierTrend, joining, /* flushes= */ false),
         outcome -> {
           timer.endStage("deciding");
           listener.onDecision(outcome.decision(), outcome.statistics());
@@ -237,7 +242,7 @@ public final class Growth {
 
   /** Adding the deferred excesses can take seconds, so it is done only if they decide. */
   private CompletableFuture<Outcome> decideStep(
-      StepPlanner.Goal goal, ItemTrend earlierTrend, boolean flushes) {
+      StepPlanner.Goal goal, ItemTrend earlierTrend, JoiningExcesses joining, boolean flushes) {
     return counts
         .<Optional<Outcome>>inspect(
             flushes,
@@ -250,14 +255,14 @@ public final class Growth {
               return Optional.of(
                   new Outcome(
                       snapshot,
-                      planner.planStep(trend),
+                      planner.planStep(trend, joining),
                       TierStatistics.compute(
                           sums, snapshot, goal.support(), goal.widening(), trend)));
             })
         .thenCompose(outcome ->
             outcome
                 .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> decideStep(goal, earlierTrend, /* flushes= */ true)));
+                .orElseGet(() -> decideStep(goal, earlierTrend, joining, /* flushes= */ true)));
   }
 
   private void pollCandidates(

@@ -1,7 +1,11 @@
 package io.bordermine.coordinator.engine.tiers;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.contributions.StagedVector;
+import io.bordermine.coordinator.engine.counts.JoiningExcesses;
+import io.bordermine.coordinator.engine.policy.TierRole;
 import io.bordermine.coordinator.engine.sites.Prober;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
@@ -12,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -29,6 +34,9 @@ public final class JoiningSites {
 
   /** After a round of at most this duration, the next refresh is an ordinary one. */
   private static final Duration SHORT_ROUND = Duration.ofSeconds(1);
+
+  /** For the members to count what the site would otherwise make queries wait for. */
+  private static final Duration GROWTH_TIMEOUT = Duration.ofSeconds(30);
 
   /** Ends the rounds of a site that commits faster than it counts. */
   private static final int MAX_ROUND_COUNT = 4;
@@ -99,6 +107,7 @@ public final class JoiningSites {
     Preparation preparation = preparations.remove(siteName);
     if (preparation != null) {
       preparation.vectors.values().forEach(StagedVector::cancelRequest);
+      preparation.vectors.keySet().forEach(tier -> tier.setJoiningExcesses(JoiningExcesses.NONE));
       if (directory.removeJoiningSite(preparation.site)) {
         dispatcher.removeSite(preparation.site);
         prober.removeSite(preparation.site);
@@ -122,6 +131,8 @@ public final class JoiningSites {
     private final long startNanos = context.nanoTime();
     private long roundStartNanos;
     private int roundCount;
+    private OptionalLong growthStartNanos = OptionalLong.empty();
+    private int pendingReadCount;
 
     Preparation(SiteAssignment assignment) {
       this.assignment = assignment;
@@ -147,12 +158,41 @@ public final class JoiningSites {
       if (!tiers.isRestored() || isAwaitingReply()) {
         return true;
       }
+      if (roundCount == 1 && isAwaitingGrowth()) {
+        return true;
+      }
       if (roundCount == MAX_ROUND_COUNT
-          || (roundCount > 0 && !context.hasElapsed(roundStartNanos, SHORT_ROUND))) {
+          || (roundCount > 1 && !context.hasElapsed(roundStartNanos, SHORT_ROUND))) {
         return false;
       }
       startRound();
       return isAwaitingReply();
+    }
+
+    /** Starts the tiers' growth for the excesses of the first round, and waits for its end. */
+    private boolean isAwaitingGrowth() {
+      if (growthStartNanos.isEmpty()) {
+        growthStartNanos = OptionalLong.of(context.nanoTime());
+        vectors.keySet().stream()
+            .filter(tier -> tier.getRole() != TierRole.SCOPED)
+            .forEach(this::startGrowth);
+      }
+      return !context.hasElapsed(growthStartNanos.getAsLong(), GROWTH_TIMEOUT)
+          && (pendingReadCount > 0 || vectors.keySet().stream().anyMatch(Tier::hasJoiningExcesses));
+    }
+
+    private void startGrowth(Tier tier) {
+      pendingReadCount++;
+      context.continueWith(
+          requireNonNull(vectors.get(tier))
+              .readExcesses(tier.getSupport(), tier.getCountedBaskets()),
+          excesses -> {
+            pendingReadCount--;
+            if (!ready.isDone()) {
+              tier.setJoiningExcesses(excesses);
+            }
+          },
+          _ -> pendingReadCount--);
     }
 
     private boolean isAwaitingReply() {

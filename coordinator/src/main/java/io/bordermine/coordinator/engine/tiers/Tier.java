@@ -11,6 +11,7 @@ import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.ItemTrend;
+import io.bordermine.coordinator.engine.counts.JoiningExcesses;
 import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -84,6 +85,11 @@ public final class Tier implements PersistentTier {
   private boolean marginPending;
   private @Nullable Threshold awaitedThreshold;
   private long backoffEndNanos;
+
+  /** Until a decision finds no step for them. */
+  private JoiningExcesses joiningExcesses = JoiningExcesses.NONE;
+
+  private JoiningExcesses decidedExcesses = JoiningExcesses.NONE;
 
   /** Why a tier grows. */
   enum Purpose {
@@ -301,6 +307,20 @@ public final class Tier implements PersistentTier {
     growth.setPriority(Priority.BACKGROUND);
   }
 
+  /** Makes the next background steps poll for a site that is about to join. */
+  void setJoiningExcesses(JoiningExcesses excesses) {
+    joiningExcesses = excesses;
+  }
+
+  boolean hasJoiningExcesses() {
+    return !joiningExcesses.equals(JoiningExcesses.NONE);
+  }
+
+  /** Returns whether only a joining site asks for the next step. */
+  boolean awaitsJoiningStep() {
+    return hasJoiningExcesses() && awaitedThreshold == null;
+  }
+
   /** Takes the next step toward {@code threshold}, unless one is in progress. */
   void grow(Threshold threshold, Purpose purpose, GrowthInputs inputs) {
     boolean background = purpose != Purpose.QUERY;
@@ -319,10 +339,11 @@ public final class Tier implements PersistentTier {
     Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
     if (!growth.isIdle()
         || (background && !memory.mayRetry())
-        || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt))) {
+        || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt) && !awaitsJoiningStep())) {
       return;
     }
     lastAttempt = attempt;
+    decidedExcesses = purpose == Purpose.QUERY ? JoiningExcesses.NONE : joiningExcesses;
     boolean withMargin = purpose == Purpose.MARGIN || (!isServing() && isMarginCheap());
     long[] windowSizes =
         counts.getContributions().keySet().stream()
@@ -343,6 +364,7 @@ public final class Tier implements PersistentTier {
             isServing() ? Map.of() : inputs.getItemRanks(this),
             isServing() ? Integer.MAX_VALUE : firstPlanSize),
         getTrend(),
+        decidedExcesses,
         inputs.selectStrategy(this));
   }
 
@@ -454,6 +476,9 @@ public final class Tier implements PersistentTier {
       recordStatistics(current);
       if (!(decision instanceof StepPlanner.Step)) {
         steps = new StepSequence();
+        if (decidedExcesses.equals(joiningExcesses)) {
+          joiningExcesses = JoiningExcesses.NONE;
+        }
       }
       switch (decision) {
         case StepPlanner.Step step -> {

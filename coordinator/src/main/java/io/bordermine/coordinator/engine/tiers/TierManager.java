@@ -362,6 +362,9 @@ public final class TierManager {
               context.settings());
       tiers.values().forEach(Tier::startDecision);
       actions.forEach(this::execute);
+      tiers.values().stream()
+          .filter(Tier::awaitsJoiningStep)
+          .forEach(tier -> execute(new TierAction.GrowInBackground(tier.getId(), false)));
       // A step may discard other tiers.
       getTiers().stream()
           .filter(tier -> tiers.containsKey(tier.getId()))
