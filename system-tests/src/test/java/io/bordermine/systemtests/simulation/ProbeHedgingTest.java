@@ -46,6 +46,20 @@ class ProbeHedgingTest extends SimulatedClusterTest {
     }
   }
 
+  /** As many unanswered probes could also be in a queue, where repeats would do harm. */
+  @Test
+  void otherCopiesAreProbedSoonAfterManyMachinesLosePower() {
+    startCluster(200);
+    insertAtEverySite("3x tea");
+    client.queryCounts("50%");
+    cluster.sites.subList(0, 90).forEach(site -> site.primary().machine.losePower());
+    long startNanos = cluster.simulation.getNanoTime();
+
+    assertEquals(600, client.queryCounts("50%").get("tea"));
+    Duration wait = Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos);
+    assertTrue(wait.compareTo(Duration.ofMillis(600)) < 0, "wait " + wait);
+  }
+
   private void setUplink(int siteIndex, int roundTripMillis, double packetLossRate) {
     for (var node : cluster.sites.get(siteIndex).nodes()) {
       cluster

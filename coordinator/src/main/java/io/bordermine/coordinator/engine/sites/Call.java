@@ -45,6 +45,9 @@ public final class Call {
 
   private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A queue that has delivered half of the replies does not stop for this long. */
+  private static final Duration TAIL_TIMEOUT = Duration.ofMillis(250);
+
   /** A tick's sweep takes about a hundredth of this for each pending site. */
   private static final long SWEEP_INTERVAL_NANOS_PER_SITE = 25_000;
 
@@ -62,6 +65,7 @@ public final class Call {
   private Request request;
   private OutgoingRequest outgoing;
   private long lastProgressNanos;
+  private int answeredSiteCount;
   private long lastSweepNanos;
 
   /**
@@ -341,8 +345,8 @@ public final class Call {
 
   /** Returns the number of sites whose replies are presumed to be in a queue. */
   int countQueuedSites(long nowNanos) {
-    return pendingSites.size() > MIN_BACKLOG
-            && nowNanos - lastProgressNanos < BACKLOG_TIMEOUT.toNanos()
+    Duration timeout = answeredSiteCount < pendingSites.size() ? BACKLOG_TIMEOUT : TAIL_TIMEOUT;
+    return pendingSites.size() > MIN_BACKLOG && nowNanos - lastProgressNanos < timeout.toNanos()
         ? pendingSites.size()
         : 0;
   }
@@ -385,6 +389,7 @@ public final class Call {
       }
     });
     lastProgressNanos = context.nanoTime();
+    answeredSiteCount += sites.size();
     if (!request.hasProbe()) {
       accepted.keySet().forEach(this::recordReplyEvent);
     }
