@@ -235,6 +235,11 @@ public final class JvmOptions {
     }
     if (process.role() == Role.COORDINATOR) {
       options.addAll(COORDINATOR_OPTIONS);
+      if (cluster.listProcesses(Role.COORDINATOR).size() > 1) {
+        // A new leader compiles for 20 s. More than one optimizing thread would take a third of its
+        // cores from the waiting queries; see journal/decisions/warm-successor.md.
+        options.add("-XX:CICompilerCount=2");
+      }
     }
     if (process.role() == Role.SITE) {
       // The default would limit the off-heap baskets to the size of the heap.

@@ -151,7 +151,9 @@ public final class LeaderWarmUp {
       }
       insertBatch(round % (ScratchCluster.SITE_COUNT - 1), 10);
       // The threshold falls slowly, so that the tier also grows.
-      runQuery("\"minSupport\": " + 1.0 / (100 + round / 5), round % 4 == 0 ? "ndjson" : "tree");
+      runQuery(
+          "\"minSupport\": " + 1.0 / (100 + round / 5),
+          round % 8 == 0 ? "ndjson" : "tree&packed=true&keep=" + (round % 2 == 0));
       if (round % 20 == 0) {
         runQuery("\"topK\": 20, \"include\": [\"i" + round / 5 + "\"]", "ndjson");
         sendRequest(
