@@ -29,6 +29,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The counting kernel](decisions/counting-kernel.md)
 - [Credentials](decisions/credentials.md)
 - [Results as trees](decisions/tree-results.md)
+- [Packed trees and their differences](decisions/packed-trees.md)
 - [Rows that are stored when they are read](decisions/deferred-rows.md)
 - [Drift summaries](decisions/drift-summaries.md)
 - [The generator](decisions/generator.md)

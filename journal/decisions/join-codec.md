@@ -43,3 +43,23 @@ reply once, before it stores it. That adds the usual encoding and decoding, and 
 - A full multiplied day at 3b0bda34 still had 63% of the deep queries lag, which looked like the codec's failure. The leader's profile of that commit had no sample in `JoinCodec`: since the
   multiplier composed its own refreshes, it had dropped the plans that it needs for them. Runs from b4d447e0 until cf320f84 therefore lack the codec's gain, and its cost.
 - The encoder first found its values in a hash table, and took 356 instead of 71 ms for the largest vector.
+
+## What else could shorten a slow link's refresh
+
+In the [real day](../measurements/waits.md), a deep refresh at 2 Mbit/s took a median of 0.66 s: 0.10 at the site, 0.47 on the link or behind other tiers' replies, and 0.09 at the leader.
+These are the bytes of generated batches in a multiplied cluster's plans, for a site of 22M baskets unless stated.
+
+| Batch | 42,000 itemsets: usual; join | 1.6M | 9.2M |
+|---|---|---|---|
+| One commit, 1,699 baskets | 10; 8 KB | 91; 49 KB | 207; 89 KB |
+| The same in a launch | 10; 8 | 90; 48 | 209; 86 |
+| Four commits | 17; 14 | 245; 141 | 626; 322 |
+| A day's file at an average site, 90,153 baskets | 28; 26 | 595; 443 | 2,433; 1,575 |
+
+So the commit takes 148 KB, or 0.59 s, which is the limit that was computed for it. None of the following is built.
+
+| Idea | Gain | Why not |
+|---|---|---|
+| Use the common prefix too: a join changes by at least the sum of its operands' changes minus the prefix's | 4 to 6%, in four choices of contexts; decoding took up to half longer | Measured. I had expected a third, but the two previous joins already reveal most of it. |
+| Code the deep tier given the 1.6M tier | At most 49 of 148 KB, or 0.2 s; an estimate | Both tiers would need the same range, a map between their plans at every site and the leader, and an order of their replies. |
+| The join codec for a file in the deep tier | 3.4 of 9.7 s of lag at a slow site | It takes the leader 0.48 s for each. The site lags either way, and a [lagging answer](early-snapshot.md) now ends in time. |

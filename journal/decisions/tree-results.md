@@ -83,6 +83,8 @@ the end of the page's last tie. Its export is still formatted by the server. Fra
 
 ## Encoding before sites may lag
 
+[Packed trees](packed-trees.md) have replaced this.
+
 In a full day, 110 deep queries ended at 2.0 to 2.8 s: the 1.8 s until a site may lag, and 0.2 to 0.4 s of download. The [early snapshot](early-snapshot.md) now also starts
 the tree of an exact listing, at most twice for a query, and only for a client that has downloaded a tree lately and has no queued task. Converged answers are not prepared.
 

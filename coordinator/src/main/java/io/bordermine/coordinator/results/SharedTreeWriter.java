@@ -46,6 +46,15 @@ public final class SharedTreeWriter {
     boolean isComplete() {
       return parts.stream().allMatch(part -> part.state() == Future.State.SUCCESS);
     }
+
+    /** Returns an entry with only the base, which is complete when this tree is. */
+    EncodedTree dropParts() {
+      CompletableFuture<byte[]> end =
+          CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+              .thenApply(_ -> new byte[0]);
+      return new EncodedTree(
+          itemCount, OVERHEAD_BYTES + (base == null ? 0 : base.getByteCount()), List.of(end), base);
+    }
   }
 
   private final long cacheBytes;
@@ -79,7 +88,7 @@ public final class SharedTreeWriter {
       ResultStore.Owner owner,
       OutputStream output)
       throws IOException {
-    TreeBase base = findBase(owner.clientId(), options.baseResultId());
+    TreeBase base = takeBase(owner.clientId(), options.baseResultId());
     Supplier<EncodedTree> encoder =
         () -> startEncoding(builder.get(), result.rows(), options, base, owner.executor());
     int byteCount = estimateBytes(result.rows(), options);
@@ -90,8 +99,9 @@ public final class SharedTreeWriter {
       tree = shareTree(List.of(identifyRows(result), options.packed()), byteCount, encoder);
     }
     if (options.keep()) {
-      evictOldestTrees(byteCount);
-      trees.synchronous().put(new BaseId(owner.clientId(), options.resultId()), tree);
+      EncodedTree kept = tree.dropParts();
+      evictOldestTrees(kept.byteCount());
+      trees.synchronous().put(new BaseId(owner.clientId(), options.resultId()), kept);
     }
     boolean exact = result.rows().exact();
     output.write(
@@ -113,9 +123,12 @@ public final class SharedTreeWriter {
         : List.of(rows, rows.exact() ? 0 : result.unlistedUpperBound());
   }
 
-  private @Nullable TreeBase findBase(String clientId, @Nullable String resultId) {
+  /** A base serves one download, so that it does not displace those of other queries. */
+  private @Nullable TreeBase takeBase(String clientId, @Nullable String resultId) {
     EncodedTree tree =
-        resultId == null ? null : trees.synchronous().getIfPresent(new BaseId(clientId, resultId));
+        resultId == null
+            ? null
+            : trees.synchronous().asMap().remove(new BaseId(clientId, resultId));
     return tree != null && tree.isComplete() ? tree.base() : null;
   }
 

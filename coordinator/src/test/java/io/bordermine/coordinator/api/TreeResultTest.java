@@ -246,6 +246,9 @@ final class TreeResultTest {
     if (baseMinCount == minCount) {
       assertTrue(differences.length < readPacked(path, "").length / 3, "" + differences.length);
       assertThrows(IOException.class, () -> parseTree(differences, null));
+      // A repeat gets the whole tree, which the client reads with its base all the same.
+      assertSameTable(
+          readNdjson(path), parseTree(readPacked(path, formatBase(basePath)), base).toTable());
     }
   }
 

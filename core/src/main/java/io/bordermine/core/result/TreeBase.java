@@ -18,6 +18,10 @@ public final class TreeBase {
     counts = new int[rows.getRowCount()];
   }
 
+  public int getByteCount() {
+    return Integer.BYTES * counts.length + (Long.BYTES + Integer.BYTES) * rows.getWordCount();
+  }
+
   /** Returns whether a plan index means the same itemset in {@code plan}. */
   boolean precedes(Plan plan) {
     return plan.isBuiltFrom(planVersion);

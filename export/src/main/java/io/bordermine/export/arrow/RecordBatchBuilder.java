@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.BodyCompressionMethod;
 import org.apache.arrow.flatbuf.Buffer;
@@ -25,6 +28,10 @@ public final class RecordBatchBuilder {
 
   /** The smallest table. In counts, a distant match costs more bits than it saves. */
   private static final int COUNT_HASH_LOG = 6;
+
+  /** A new context takes about 15 µs, which is longer than most buffers of a packed tree. */
+  private static final Queue<ZstdCompressCtx> IDLE_COMPRESSORS =
+      new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
 
   private record Extent(int offset, int length) {}
 
@@ -171,11 +178,7 @@ public final class RecordBatchBuilder {
       buffers.add(new Extent(bodyLength, 0));
       return;
     }
-    List<byte[]> frames;
-    try (var compressor = new ZstdCompressCtx()) {
-      compressor.setLevel(COMPRESSION_LEVEL).setHashLog(hashLog);
-      frames = Arrays.stream(sources).map(compressor::compress).toList();
-    }
+    List<byte[]> frames = compressFrames(hashLog, sources);
     byte[] part =
         encodeBytes(
             Long.BYTES + frames.stream().mapToInt(frame -> frame.length).sum(),
@@ -186,6 +189,20 @@ public final class RecordBatchBuilder {
     buffers.add(new Extent(bodyLength, part.length));
     body.add(part);
     bodyLength += ArrowMessages.alignLength(part.length);
+  }
+
+  private static List<byte[]> compressFrames(int hashLog, byte[][] sources) {
+    ZstdCompressCtx compressor =
+        Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
+    try {
+      compressor.reset();
+      compressor.setLevel(COMPRESSION_LEVEL).setHashLog(hashLog);
+      return Arrays.stream(sources).map(compressor::compress).toList();
+    } finally {
+      if (!IDLE_COMPRESSORS.offer(compressor)) {
+        compressor.close();
+      }
+    }
   }
 
   /** FlatBuffers are built from back to front. */

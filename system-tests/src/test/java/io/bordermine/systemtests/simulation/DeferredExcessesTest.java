@@ -8,7 +8,6 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Answers from sums that lack some changes of the excesses. */
@@ -83,12 +82,7 @@ class DeferredExcessesTest {
   /** Returns the number of deferred replies. */
   private static long runExpiries(long seed) {
     var random = new SplittableRandom(~seed);
-    Shape shape =
-        Stream.generate(() -> Shape.drawRandom(random, 3, 100_000))
-            .filter(drawn -> drawn.tuning().engine().tuning().largePlanSize() < 8)
-            .findFirst()
-            .orElseThrow();
-    var cluster = new SimulatedCluster(seed, shape);
+    var cluster = new SimulatedCluster(seed, Shape.drawWithLargePlans(random, 3));
     var client = new RecordingClient(cluster);
     var faults = new FaultInjector(cluster);
     var workload = new RandomWorkload(cluster, client, seed % 2 == 1);

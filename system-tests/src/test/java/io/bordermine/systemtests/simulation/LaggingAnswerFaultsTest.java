@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Previews and reused snapshots of a deep tier, with late and absent sites and failovers. */
@@ -27,12 +26,7 @@ class LaggingAnswerFaultsTest {
 
   private static long runLateSites(long seed) {
     var random = new SplittableRandom(~seed);
-    Shape shape =
-        Stream.generate(() -> Shape.drawRandom(random, 5, 100_000))
-            .filter(drawn -> drawn.tuning().engine().tuning().largePlanSize() < 8)
-            .findFirst()
-            .orElseThrow();
-    var cluster = new SimulatedCluster(seed, shape);
+    var cluster = new SimulatedCluster(seed, Shape.drawWithLargePlans(random, 5));
     var client = new RecordingClient(cluster);
     var faults = new FaultInjector(cluster);
     var workload = new RandomWorkload(cluster, client, seed % 2 == 1);

@@ -93,6 +93,14 @@ final class SimulatedCluster {
           SimulatedTuning.createFixed(engine, borderBytes));
     }
 
+    /** Draws a shape in which a plan of 8 itemsets is large, and one of 100 is deep. */
+    static Shape drawWithLargePlans(RandomGenerator random, int siteCount) {
+      return Stream.generate(() -> drawRandom(random, siteCount, 100_000))
+          .filter(drawn -> drawn.tuning().engine().tuning().largePlanSize() < 8)
+          .findFirst()
+          .orElseThrow();
+    }
+
     static Shape createFlat(int siteCount) {
       return new Shape(
           siteCount,
