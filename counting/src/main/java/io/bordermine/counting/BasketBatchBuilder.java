@@ -59,19 +59,18 @@ public final class BasketBatchBuilder {
   }
 
   /**
-   * Adds an item to the current basket.
+   * Adds an item to the current basket, and returns its code for {@link #addCode}.
    *
    * @throws BordermineException if the name has an unpaired surrogate
    */
-  public void addItem(String name) {
+  public int addItem(String name) {
     byte[] bytes = encodeName(name);
-    addItem(bytes, 0, bytes.length);
+    return addItem(bytes, 0, bytes.length);
   }
 
   /** Also adds {@code amount} to the item's. Either all items of a basket have one, or none. */
   public void addItem(String name, long amount) {
-    byte[] bytes = encodeName(name);
-    int code = encodeItem(bytes, 0, bytes.length);
+    int code = encodeItem(name);
     int previousCount = itemCount;
     addCode(code);
     amounts = amounts == null ? new AmountsBuilder() : amounts;
@@ -79,16 +78,23 @@ public final class BasketBatchBuilder {
   }
 
   /**
-   * Adds an item, given in UTF-8, to the current basket.
+   * Adds an item, given in UTF-8, to the current basket, and returns its code.
    *
    * @throws BordermineException if the bytes are not valid UTF-8
    */
-  public void addItem(byte[] bytes, int offset, int length) {
+  public int addItem(byte[] bytes, int offset, int length) {
     int code = encodeItem(bytes, offset, length);
     if (numberCache != null) {
       numberCache.putCode(bytes, offset, length, code);
     }
     addCode(code);
+    return code;
+  }
+
+  /** Returns the code of {@code name} without adding it to a basket. Codes count up from 0. */
+  public int encodeItem(String name) {
+    byte[] bytes = encodeName(name);
+    return encodeItem(bytes, 0, bytes.length);
   }
 
   /** Completes the current basket, unless it is empty. */
@@ -232,7 +238,8 @@ public final class BasketBatchBuilder {
     return nameCount++;
   }
 
-  private void addCode(int code) {
+  /** Adds an item again. Its {@code code} is valid until {@link #build}. */
+  public void addCode(int code) {
     if (itemCount == items.length) {
       items = IntArrays.grow(items, itemCount + 1);
     }
@@ -268,8 +275,14 @@ public final class BasketBatchBuilder {
 
   private static byte[] encodeName(String name) {
     byte[] bytes = name.getBytes(UTF_8);
-    if (!new String(bytes, UTF_8).equals(name)) {
-      throw createEncodingError();
+    for (byte value : bytes) {
+      // An unpaired surrogate is encoded as '?'.
+      if (value == '?') {
+        if (!new String(bytes, UTF_8).equals(name)) {
+          throw createEncodingError();
+        }
+        break;
+      }
     }
     return bytes;
   }

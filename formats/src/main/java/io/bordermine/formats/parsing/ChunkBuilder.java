@@ -12,6 +12,7 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.EmptyReceipt;
 import io.bordermine.formats.InputSettings.ItemFormatting;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.ByteArrayOutputStream;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -30,6 +31,11 @@ public final class ChunkBuilder {
   private BasketBatchBuilder builder = new BasketBatchBuilder();
   private final ByteArrayOutputStream idBytes = new ByteArrayOutputStream();
   private final IntArrayList idOffsets = IntArrayList.of(0);
+
+  /** The builder's code plus 1 of each name that was added by its index, which spares a lookup. */
+  private int[] codesByIndex = {};
+
+  private final IntArrayList codedIndexes = new IntArrayList();
   private BitSet basketsWithReturns = new BitSet();
   private BasketTagsBuilder chunkTags = new BasketTagsBuilder();
   private List<String> basketTags = List.of();
@@ -96,12 +102,19 @@ public final class ChunkBuilder {
     }
   }
 
-  /** Adds an item with its amount, which may be {@link Amounts#NONE}. */
-  public void addItem(String name, long amount) {
-    if (amount == Amounts.NONE) {
-      addItem(name);
+  /**
+   * Adds element {@code index} of {@code names} with its amount, which may be {@link Amounts#NONE}.
+   * The names must be items, and must not change before the next {@link #flush}.
+   */
+  public void addItem(List<String> names, int index, long amount) {
+    if (amount != Amounts.NONE) {
+      builder.addItem(names.get(index), amount);
+    } else if (index < codesByIndex.length && codesByIndex[index] > 0) {
+      builder.addCode(codesByIndex[index] - 1);
     } else {
-      builder.addItem(name, amount);
+      codesByIndex = IntArrays.grow(codesByIndex, index + 1);
+      codesByIndex[index] = builder.addItem(names.get(index)) + 1;
+      codedIndexes.add(index);
     }
   }
 
@@ -170,6 +183,8 @@ public final class ChunkBuilder {
       idBytes.reset();
       idOffsets.size(1);
       builder = new BasketBatchBuilder();
+      codedIndexes.forEach((int index) -> codesByIndex[index] = 0);
+      codedIndexes.clear();
     }
   }
 

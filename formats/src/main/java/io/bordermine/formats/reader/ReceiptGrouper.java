@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.Amounts;
 import io.bordermine.core.plan.TagRules;
+import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.SalesSign;
@@ -18,7 +19,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -54,7 +54,10 @@ final class ReceiptGrouper implements Closeable {
   private final LoadRules rules;
   private final boolean datesUsed;
   private final long maxBufferBytes;
-  private final Object2IntOpenHashMap<String> itemCodes = new Object2IntOpenHashMap<>();
+
+  /** Only its dictionary is used, whose packed keys cause half the cache misses of strings. */
+  private final BasketBatchBuilder itemCodes = new BasketBatchBuilder();
+
   private final List<String> itemNames = new ArrayList<>();
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final PriorityQueue<SortedRun> runs =
@@ -112,10 +115,6 @@ final class ReceiptGrouper implements Closeable {
 
   List<String> getItemNames() {
     return itemNames;
-  }
-
-  boolean hasItem(String name) {
-    return itemCodes.containsKey(name);
   }
 
   /** Returns the number of emitted baskets if each had one line, otherwise 0. */
@@ -183,9 +182,8 @@ final class ReceiptGrouper implements Closeable {
   }
 
   void addItem(String name) {
-    int code = itemCodes.getOrDefault(name, itemNames.size());
+    int code = itemCodes.encodeItem(name);
     if (code == itemNames.size()) {
-      itemCodes.put(name, code);
       itemNames.add(name);
     }
     addedItemCount++;
@@ -231,7 +229,7 @@ final class ReceiptGrouper implements Closeable {
     long[] sumsWithComma = new long[itemNames.size()];
     boolean[] listed = new boolean[itemNames.size()];
     IntArrayList codes = new IntArrayList();
-    List<String> items = new ArrayList<>();
+    IntArrayList items = new IntArrayList();
     LongList amounts = new LongArrayList();
     BasketAmounts sums =
         amountReader == null
@@ -265,15 +263,15 @@ final class ReceiptGrouper implements Closeable {
         boolean hasReturn = false;
         for (int index = 0; index < codes.size(); index++) {
           int code = codes.getInt(index);
-          String item = itemNames.get(code);
           int sign =
               hasQuantities
-                  ? quantityParser.getSign(sumsWithPoint[code], sumsWithComma[code], item)
+                  ? quantityParser.getSign(
+                      sumsWithPoint[code], sumsWithComma[code], itemNames.get(code))
                   : 1;
           hasReturn |= sign < 0;
           long amount = sums == null ? Amounts.NONE : sums.takeAmount(code, basket.key.id);
           if (sign > 0) {
-            items.add(item);
+            items.add(code);
             amounts.add(amount);
           }
           sumsWithPoint[code] = 0;
@@ -317,7 +315,7 @@ final class ReceiptGrouper implements Closeable {
 
   private void emitBasket(
       Basket basket,
-      List<String> items,
+      IntArrayList items,
       LongList amounts,
       boolean hasReturn,
       ChunkBuilder output,
@@ -332,7 +330,7 @@ final class ReceiptGrouper implements Closeable {
             key.site,
             dated ? getDateParser().getSortKey(key.dateCode) : 0,
             key.id,
-            items,
+            items.intStream().mapToObj(itemNames::get).toList(),
             amounts,
             tags)) {
       return;
@@ -344,7 +342,7 @@ final class ReceiptGrouper implements Closeable {
     output.selectPartition(key.site.isEmpty() ? null : key.site, date);
     output.setTags(tags);
     for (int index = 0; index < items.size(); index++) {
-      output.addItem(items.get(index), amounts.getLong(index));
+      output.addItem(itemNames, items.getInt(index), amounts.getLong(index));
     }
     if (hasIds && items.isEmpty()) {
       output.addEmptyReceipt(key.id, hasReturn);

@@ -15,6 +15,7 @@ import io.bordermine.formats.validation.AttachedQuantityCheck;
 import io.bordermine.formats.validation.ItemCheck;
 import io.bordermine.formats.validation.UnassignedColumnCheck;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -132,7 +133,9 @@ final class TableFactory {
     grouper.checkSalesSign();
     if (hasPlainCells) {
       ItemCheck.checkNotJoined(
-          grouper.getItemNames(), grouper::hasItem, grouper.getSingleRowCount());
+          grouper.getItemNames(),
+          new HashSet<>(grouper.getItemNames())::contains,
+          grouper.getSingleRowCount());
       if (grouper.getSingleRowCount() > MAX_PLAUSIBLE_SINGLE_ROW_COUNT) {
         warningConsumer.accept(
             "every basket has one row; if the basket column numbers the rows, pass --basket-column");
