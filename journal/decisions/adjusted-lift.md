@@ -29,7 +29,7 @@ The first would have needed no further scan. It fails because items differ in ho
 | Retail, 0.2% | 1.004 | 0.999 |
 | Bakery, 0.5% | 0.964 | 0.972 |
 
-On the real category pairs the median is 1.014. The extension of the correction to three or more items is a heuristic, and was not calibrated.
+On the real category pairs the median is 1.014. Product pairs at 0.1% keep a median of 1.28. The extension of the correction to three or more items is a heuristic, and was not calibrated.
 
 ## Counting
 

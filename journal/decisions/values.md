@@ -39,3 +39,14 @@ A count of 1,000 hides each of its baskets, and a sum does not.
 | Round to a grid | The analyst chooses scopes whose sum lies at a step of the grid, and finds the amount by bisection |
 | Add noise | Needs a privacy budget, and is no longer exact |
 | Refuse values to masked tokens (chosen) | Sound. The role `trusted` of [S184](../bugs/security/s184-item-group-with-a-rare-item.md) has them. |
+
+## Measurements
+
+**Without amounts.** Parsing and encoding 5,000 NDJSON receipts took a median of 686, 474 and 693 ns of thread CPU time for each before this change, alternated with 596, 444 and 582 ns after it, on a busy machine.
+The payloads were identical. With amounts it took 3,148 ns (one run), and each receipt had 32.7 bytes instead of 20.5.
+
+**Real data.** Complete Journey has quantities but no amounts here, so each product got a fixed price. Its 155,518 baskets at three sites were compared with pandas, as products and as categories:
+after half the year, after all of it, after expiring two months, and with a site killed. All 12,373 itemsets had equal sums, the last 3,027 over the other two sites.
+The adjusted lifts of 6,318 pair rules agreed to 15 digits with all sites present.
+
+A backup and restore of a site with 7.5M baskets left the values of its top 200 itemsets unchanged.

@@ -127,9 +127,9 @@ public final class GenerateCommand implements Callable<Integer> {
             : List.of(BatchKey.createRegular(site, interval, 1));
     for (BatchKey key : keys) {
       Baskets baskets = chain.generateBatch(key);
-      LocalDate date =
-          firstDate == null ? null : firstDate.plusDays(key.firstInterval() / Chain.DAY_INTERVALS);
-      output.write(tags ? GeneratedTags.encodeNdjson(key, baskets, date) : baskets.toFimiText());
+
+      output.write(
+          tags ? GeneratedTags.encodeNdjson(key, baskets, firstDate) : baskets.toFimiText());
     }
   }
 }

@@ -50,7 +50,7 @@ public final class GeneratedTags {
     var random = new SplittableRandom(((long) key.siteIndex() << 32) + key.firstInterval());
     List<Map<String, String>> tags = new ArrayList<>();
     for (int basket = 0; basket < baskets.size(); basket++) {
-      long interval = key.firstInterval() + (long) basket * key.intervalCount() / baskets.size();
+      long interval = computeInterval(key, baskets, basket);
       String hour =
           Long.toString(interval % Chain.DAY_INTERVALS * HOURS_PER_DAY / Chain.DAY_INTERVALS);
       int length = baskets.offsets()[basket + 1] - baskets.offsets()[basket];
@@ -64,8 +64,15 @@ public final class GeneratedTags {
     return tags;
   }
 
-  /** Returns one JSON object a line, with the items, values, tags and any date of each basket. */
-  public static byte[] encodeNdjson(BatchKey key, Baskets baskets, @Nullable LocalDate date) {
+  private static long computeInterval(BatchKey key, Baskets baskets, int basket) {
+    return key.firstInterval() + (long) basket * key.intervalCount() / baskets.size();
+  }
+
+  /**
+   * Returns one JSON object a line for each basket, with a date if the history has a {@code
+   * firstDate}.
+   */
+  public static byte[] encodeNdjson(BatchKey key, Baskets baskets, @Nullable LocalDate firstDate) {
     long[] amounts = createAmounts(key, baskets);
     List<Map<String, String>> tags = createTags(key, baskets);
     StringBuilder text = new StringBuilder();
@@ -88,7 +95,13 @@ public final class GeneratedTags {
         text.append(separator).append(tag.getKey()).append("\":\"").append(tag.getValue());
         separator = "\",\"";
       }
-      text.append(date == null ? "\"}}\n" : "\"},\"date\":\"" + date + "\"}\n");
+      text.append("\"}");
+      if (firstDate != null) {
+        text.append(",\"date\":\"")
+            .append(firstDate.plusDays(computeInterval(key, baskets, basket) / Chain.DAY_INTERVALS))
+            .append('"');
+      }
+      text.append("}\n");
     }
     return text.toString().getBytes(UTF_8);
   }
