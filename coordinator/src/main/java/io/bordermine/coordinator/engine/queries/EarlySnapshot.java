@@ -19,12 +19,16 @@ final class EarlySnapshot {
   /** The start if no late site is expected in time. Bulk loads delay snapshots by a second too. */
   private static final Duration PREDICTED_START_DELAY = Duration.ofMillis(700);
 
+  /** Before {@link #START_DELAY}, hundreds of sites may be late, and each check visits them. */
+  private static final Duration PREDICTION_INTERVAL = Duration.ofMillis(50);
+
   private final QueryExecution query;
   private final ApproximationSender approximations;
   private final LagFinder lagFinder;
   private final boolean allowsLag;
   private @Nullable Attempt attempt;
   private boolean isPassScheduled;
+  private long nextCheckNanos;
 
   private record Attempt(Tier tier, Lag lag, QueuedSnapshot snapshot) {}
 
@@ -34,15 +38,20 @@ final class EarlySnapshot {
     this.approximations = approximations;
     lagFinder = new LagFinder(query, allowLag);
     allowsLag = allowLag != QueryEngine.AllowLag.NONE;
+    nextCheckNanos = query.startNanos + PREDICTED_START_DELAY.toNanos();
   }
 
   void takeIfDue(Tier tier) {
     if (allowsLag
-        && query.context.hasElapsed(query.startNanos, PREDICTED_START_DELAY)
+        && query.context.nanoTime() - nextCheckNanos >= 0
         && !query.isPastSlowSiteDelay()
         && query.isInteractive()
         && query.isIdle()
         && query.getDemand().isEmpty()) {
+      nextCheckNanos =
+          Math.min(
+              query.context.nanoTime() + PREDICTION_INTERVAL.toNanos(),
+              query.startNanos + START_DELAY.toNanos());
       lagFinder
           .predictLag(tier)
           .filter(lag -> lag.sites().size() > lag.unreachableSites().size())
