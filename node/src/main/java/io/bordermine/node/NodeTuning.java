@@ -3,7 +3,7 @@ package io.bordermine.node;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.node.configuration.ClusterSettings;
-import io.bordermine.site.border.BorderTuning;
+import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.log.LogSettings;
 import java.util.Objects;
 

@@ -7,7 +7,7 @@ import io.bordermine.protocol.Uplink;
 import io.bordermine.runtime.Address;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.border.BorderService;
-import io.bordermine.site.border.SharedResources;
+import io.bordermine.site.border.resources.SharedResources;
 import io.bordermine.site.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -197,7 +197,7 @@ public final class Uplink {
     private final int parentIndex;
     private final int failureCount;
     private final long startNanos = runtime.loop().nanoTime();
-    private final Map<Long, Request> sharedTasks = new RecentMap<>(SHARED_TASK_CAPACITY);
+    private final Map<Long, Request> sharedTasks = new LruMap<>(SHARED_TASK_CAPACITY);
     private final Connection connection;
     private LinkState state;
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.formats.FimiParser;
-import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.State;
@@ -23,7 +23,7 @@ final class GeneratedLog implements CommittedLog {
   private final Chain chain;
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, BatchKey> keys = new HashMap<>();
-  private final Map<BatchKey, BasketBatch> lastBatch = new RecentMap<>(1);
+  private final Map<BatchKey, BasketBatch> lastBatch = new LruMap<>(1);
   private final Map<Long, BasketBatch> smallBatches = new HashMap<>();
   private SitePosition head = SitePosition.ORIGIN;
 

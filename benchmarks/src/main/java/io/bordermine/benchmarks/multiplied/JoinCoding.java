@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.JoinCodec;
+import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.PlanCodec;
-import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
-import io.bordermine.site.border.BorderTuning;
+import io.bordermine.site.border.resources.BorderTuning;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ final class JoinCoding {
   private static final Duration FETCH_INTERVAL = Duration.ofSeconds(5);
 
   private final Consumer<UpstreamMessage> leaderSender;
-  private final Map<Long, Plan> plans = Collections.synchronizedMap(new RecentMap<>(PLAN_CAPACITY));
+  private final Map<Long, Plan> plans = Collections.synchronizedMap(new LruMap<>(PLAN_CAPACITY));
   private final Map<Long, Long> fetchNanosByVersion = new HashMap<>();
 
   JoinCoding(Consumer<UpstreamMessage> leaderSender) {

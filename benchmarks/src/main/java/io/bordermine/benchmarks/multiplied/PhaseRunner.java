@@ -8,7 +8,6 @@ import io.bordermine.core.Validation;
 import io.bordermine.workload.history.History;
 import io.bordermine.workload.replay.AnalystPool;
 import io.bordermine.workload.replay.Distribution;
-import io.bordermine.workload.replay.Features;
 import io.bordermine.workload.replay.GeneratedBatches;
 import io.bordermine.workload.replay.QuerySample;
 import io.bordermine.workload.replay.Scenario;
@@ -50,7 +49,7 @@ final class PhaseRunner implements AutoCloseable {
   private final SiteFaults faults;
   private final AddedSite addedSite;
   private final CoordinatorUsage coordinators;
-  private final Features features;
+  private final boolean usesTrees;
 
   /** When the clones will have repeated all real commits. */
   private long spreadEndNanos = System.nanoTime();
@@ -72,8 +71,7 @@ final class PhaseRunner implements AutoCloseable {
     addedSite = new AddedSite(scenarios.topology(), client);
     coordinators = new CoordinatorUsage(cluster, settings);
     multiplier.setPhase("warm-up", 0);
-    Features detected = Features.detectFeatures(client);
-    features = ndjson ? detected.withoutTreeResults() : detected;
+    usesTrees = !ndjson && AnalystPool.acceptsTreeFormat(client);
   }
 
   /** Returns when the lowest threshold has been answered with all sites. */
@@ -82,7 +80,7 @@ final class PhaseRunner implements AutoCloseable {
     resetUsage();
     GeneratedBatches.uploadCatalog(client);
     try (var analysts =
-            new AnalystPool(scenarios.createForWarmUp(), features, settings, () -> "warm-up", 1);
+            new AnalystPool(scenarios.createForWarmUp(), usesTrees, settings, () -> "warm-up", 1);
         var status = new StatusMonitor(client)) {
       analysts.lowerThreshold(getStandardSupport());
       status.awaitSettledTier(settleSeconds);
@@ -98,7 +96,7 @@ final class PhaseRunner implements AutoCloseable {
     try (var analysts =
             new AnalystPool(
                 scenario,
-                features,
+                usesTrees,
                 settings,
                 () -> getEventAt(phase, System.nanoTime()),
                 RETENTION_INTERVAL);
@@ -204,7 +202,7 @@ final class PhaseRunner implements AutoCloseable {
   /** Ends the outage, and times an exact answer with all sites at two thresholds. */
   private String measureReturn() {
     try (var analysts =
-        new AnalystPool(scenarios.createForWarmUp(), features, settings, () -> "return", 1)) {
+        new AnalystPool(scenarios.createForWarmUp(), usesTrees, settings, () -> "return", 1)) {
       long startNanos = System.nanoTime();
       faults.endOutage();
       StringBuilder text = new StringBuilder();

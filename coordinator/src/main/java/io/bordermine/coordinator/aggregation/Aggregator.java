@@ -4,7 +4,7 @@ import io.bordermine.coordinator.routing.ChildLink;
 import io.bordermine.coordinator.routing.ChildRegistry;
 import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.protocol.ChainMessages;
-import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -37,9 +37,9 @@ public final class Aggregator {
   private final NodeRuntime runtime;
   private final ChildRegistry children;
   private final Uplink uplink;
-  private final Map<Long, Relay> relays = new RecentMap<>(MAX_RELAY_COUNT);
-  private final Map<Long, ChainMessages> planMessages = new RecentMap<>(CACHED_PLAN_COUNT);
-  private final Map<Long, PlanFetch> planFetches = new RecentMap<>(4 * CACHED_PLAN_COUNT);
+  private final Map<Long, Relay> relays = new LruMap<>(MAX_RELAY_COUNT);
+  private final Map<Long, ChainMessages> planMessages = new LruMap<>(CACHED_PLAN_COUNT);
+  private final Map<Long, PlanFetch> planFetches = new LruMap<>(4 * CACHED_PLAN_COUNT);
   private final Heartbeat.Builder changedCopies = Heartbeat.newBuilder();
   private Uplink.@Nullable Link leader;
 

@@ -1,6 +1,6 @@
 package io.bordermine.coordinator.routing;
 
-import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -20,8 +20,8 @@ public final class ChildLink {
 
   private final Connection connection;
   private final LongSupplier clock;
-  private final Map<Integer, Long> arrivalNanosByHash = new RecentMap<>(SENT_CHAIN_CAPACITY);
-  private final Map<Long, Boolean> sentTaskIds = new RecentMap<>(Uplink.SHARED_TASK_CAPACITY);
+  private final Map<Integer, Long> arrivalNanosByHash = new LruMap<>(SENT_CHAIN_CAPACITY);
+  private final Map<Long, Boolean> sentTaskIds = new LruMap<>(Uplink.SHARED_TASK_CAPACITY);
   private boolean open = true;
 
   ChildLink(Connection connection, LongSupplier clock) {

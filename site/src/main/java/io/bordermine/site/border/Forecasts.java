@@ -6,11 +6,19 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.DenseDecrements;
+import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.Positions;
-import io.bordermine.protocol.RecentMap;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.site.border.baskets.BatchSet;
+import io.bordermine.site.border.baskets.Window;
+import io.bordermine.site.border.counters.Report;
+import io.bordermine.site.border.plans.CopyContext;
+import io.bordermine.site.border.plans.LocalCounts;
+import io.bordermine.site.border.plans.PlanSlot;
+import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.PreparedPlan;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
@@ -33,8 +41,7 @@ final class Forecasts {
   private static final int MIN_SMALL_BATCHES = 8;
 
   private final CopyContext copy;
-  private final Map<Long, Forecast> forecasts =
-      Collections.synchronizedMap(new RecentMap<>(CAPACITY));
+  private final Map<Long, Forecast> forecasts = Collections.synchronizedMap(new LruMap<>(CAPACITY));
 
   private record Forecast(BatchSet batches, long basketCount, ByteString counts) {}
 

@@ -1,6 +1,6 @@
 package io.bordermine.site.border;
 
-import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.ReplyOrder;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.Position;
@@ -9,6 +9,12 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.border.resources.BorderMetrics;
+import io.bordermine.site.border.resources.Failures;
+import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.RefusalException;
+import io.bordermine.site.border.resources.SharedResources;
+import io.bordermine.site.border.resources.WorkClass;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -33,7 +39,7 @@ final class RequestTracker {
   private final SharedResources shared;
   private final BorderMetrics metrics;
   private final Map<Key, Attempt> attempts = new LinkedHashMap<>();
-  private final Map<Key, SentReply> sentReplies = new RecentMap<>(SENT_REPLY_CAPACITY);
+  private final Map<Key, SentReply> sentReplies = new LruMap<>(SENT_REPLY_CAPACITY);
 
   private record Key(long id, Position from, Position to) {
     Key(Request request) {

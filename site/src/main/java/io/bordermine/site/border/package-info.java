@@ -1,10 +1,7 @@
 /**
- * The site's half of the mining protocol.
- *
- * <p>{@link io.bordermine.site.border.BorderService} receives requests on the site's event loop.
- * {@code PlanRegistry} keeps one {@code LocalCounts} for each plan in use and schedules the work on
- * it. {@code LocalCounts} is the maintained border: it moves between log positions by counting only
- * the batches between them, and scans the {@code Window} only for new candidates or when the bound
- * on its implicit candidates would pass the quota.
+ * The site's half of the mining protocol. {@link io.bordermine.site.border.BorderService} receives
+ * requests on the site's event loop, and {@code TaskRunner} computes each kind of reply. They use
+ * {@code plans}, which keeps {@code counters} current from {@code baskets} within the process's
+ * {@code resources}. See site/README.md.
  */
 package io.bordermine.site.border;

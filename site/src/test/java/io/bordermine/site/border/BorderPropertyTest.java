@@ -21,6 +21,7 @@ import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SampleTask;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.site.border.TestCoordinator.Step;
+import io.bordermine.site.border.resources.BorderTuning;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;

@@ -11,6 +11,8 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.site.border.resources.BorderTuning;
+import io.bordermine.site.border.resources.ProcessMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.site.border.baskets.BatchSet;
+import io.bordermine.site.border.baskets.SegmentCache;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

@@ -28,6 +28,9 @@ import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
+import io.bordermine.site.border.resources.BorderTuning;
+import io.bordermine.site.border.resources.ProcessMemory;
+import io.bordermine.site.border.resources.SharedResources;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -44,9 +47,9 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one {@link BorderService} over a simulated network. */
-final class TestCoordinator implements Connection.Handler {
+public final class TestCoordinator implements Connection.Handler {
   static final String SITE = "site-1";
-  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   final Simulation simulation;
   final SimulatedNode siteNode;

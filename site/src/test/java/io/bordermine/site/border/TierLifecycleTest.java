@@ -22,6 +22,8 @@ import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.site.border.baskets.BatchSet;
+import io.bordermine.site.border.baskets.SegmentCache;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;

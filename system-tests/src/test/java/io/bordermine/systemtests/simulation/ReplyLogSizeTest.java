@@ -8,7 +8,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.simulation.SimulatedDisk;
-import io.bordermine.site.border.BorderTuning;
+import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;

@@ -4,7 +4,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.core.Threshold;
 import io.bordermine.node.NodeTuning;
-import io.bordermine.site.border.BorderTuning;
+import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.log.LogSettings;
 import java.time.Duration;
 import java.util.random.RandomGenerator;

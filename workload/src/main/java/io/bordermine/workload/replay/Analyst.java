@@ -29,7 +29,7 @@ final class Analyst implements AutoCloseable {
   private static final long MAX_DOWNLOAD_DELAY_NANOS = Duration.ofSeconds(45).toNanos();
 
   private final Scenario scenario;
-  private final Features features;
+  private final boolean usesTrees;
   private final BordermineClient client;
   private final ResultSpool spool;
   private final Supplier<String> phaseName;
@@ -46,12 +46,12 @@ final class Analyst implements AutoCloseable {
 
   Analyst(
       Scenario scenario,
-      Features features,
+      boolean usesTrees,
       ClientSettings settings,
       ResultSpool spool,
       Supplier<String> phaseName) {
     this.scenario = scenario;
-    this.features = features;
+    this.usesTrees = usesTrees;
     this.spool = spool;
     this.phaseName = phaseName;
     this.client = new BordermineClient(settings).withFailureListener(this::handleFailure);
@@ -71,20 +71,18 @@ final class Analyst implements AutoCloseable {
    * @param outage whether the query ends without the unreachable sites
    */
   QuerySample runQuery(Request request, boolean cold, boolean outage, Retention retention) {
-    // Without converged answers, the nearest equivalent is an exact answer that holds those sites.
-    String allowLag = outage && !features.convergedAnswers() ? "unreachable" : scenario.allowLag();
+    String allowLag = scenario.allowLag();
     Map<String, Object> fields = request.toFields();
     fields.put("allowLag", allowLag);
     fields.put("timeoutMs", scenario.queryTimeoutSeconds() * 1000L);
-    if (outage && features.convergedAnswers()) {
+    if (outage) {
       fields.put("stopWhenConverged", true);
     }
-    if (features.heartbeats()) {
+    if (scenario.workload().hasTargets()) {
       fields.put("heartbeats", true);
     }
     AnswerRecorder recorder =
-        new AnswerRecorder(
-            retention != Retention.HEADERS, features.treeResults() && !request.hasFilters());
+        new AnswerRecorder(retention != Retention.HEADERS, usesTrees && !request.hasFilters());
     String phase = phaseName.get();
     repeated = false;
     long sentNanos = System.nanoTime();

@@ -1,8 +1,12 @@
 package io.bordermine.workload.replay;
 
+import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -37,20 +41,31 @@ public final class AnalystPool implements AutoCloseable {
 
   public AnalystPool(
       Scenario scenario,
-      Features features,
+      boolean usesTrees,
       ClientSettings settings,
       Supplier<String> phaseName,
       int retentionInterval) {
     this.scenario = scenario;
     this.retentionInterval = retentionInterval;
-    scopedRequests = features.scopes() ? Request.createScoped(scenario) : List.of();
+    scopedRequests = scenario.workload().hasTargets() ? Request.createScoped(scenario) : List.of();
     ResultSpool spool = new ResultSpool();
     randoms =
         Stream.generate(new SplittableRandom(scenario.seed())::split)
             .limit(scenario.analystCount() + 1L)
             .toList();
-    analystFactory = () -> new Analyst(scenario, features, settings, spool, phaseName);
+    analystFactory = () -> new Analyst(scenario, usesTrees, settings, spool, phaseName);
     analysts = Stream.generate(analystFactory).limit(randoms.size()).toList();
+  }
+
+  /**
+   * Returns false for release 0.4.0. It checks the parameters of a download before its result id.
+   */
+  public static boolean acceptsTreeFormat(BordermineClient client) {
+    try {
+      return client.downloadResult("none", Map.of("format", "tree"), _ -> true);
+    } catch (BordermineException e) {
+      return e.getCode() != ErrorCode.INVALID_ARGUMENT;
+    }
   }
 
   public void lowerThreshold(BigDecimal support) {

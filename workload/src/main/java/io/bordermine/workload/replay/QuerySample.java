@@ -59,7 +59,7 @@ public record QuerySample(
             .containsAll(answers.getLast().line().laggingSites());
   }
 
-  Query toQuery(Features features) {
+  Query toQuery(Scenario scenario) {
     return new Query(
         request.getThreshold(),
         allowLag,
@@ -67,6 +67,6 @@ public record QuerySample(
         answers,
         request.scope(),
         request.restriction(),
-        features.convergedAnswers() && !repeated);
+        scenario.workload().hasTargets() && !repeated);
   }
 }

@@ -21,7 +21,6 @@ public final class Replay implements AutoCloseable {
   private final Scenario scenario;
   private final SiteGroup sites;
   private final BordermineClient client;
-  private final Features features;
   private final ClusterCounters counters;
   private final PhaseRecorder phases;
   private final AnalystPool analysts;
@@ -41,10 +40,15 @@ public final class Replay implements AutoCloseable {
     this.sites = sites;
     this.progress = progress;
     client = new BordermineClient(settings);
-    features = scenario.workload().hasTargets() ? Features.detectFeatures(client) : Features.NONE;
     counters = new ClusterCounters(cluster.processes(), settings);
     phases = new PhaseRecorder(counters, progress);
-    analysts = new AnalystPool(scenario, features, settings, phases::getName, retentionInterval);
+    analysts =
+        new AnalystPool(
+            scenario,
+            AnalystPool.acceptsTreeFormat(client),
+            settings,
+            phases::getName,
+            retentionInterval);
     sideRequests = new SideRequests(scenario, settings, history);
   }
 
@@ -53,7 +57,7 @@ public final class Replay implements AutoCloseable {
     phases.beginLoad();
     sites.loadHistory();
     if (scenario.workload().hasTargets()) {
-      var script = new TargetScript(scenario, features, client, sites, analysts, phases);
+      var script = new TargetScript(scenario, client, sites, analysts, phases);
       List<Measure> measures = script.runPhases(history, sideRequests);
       return checkAndSummarize(measures, script.getErrors());
     }
@@ -129,7 +133,7 @@ public final class Replay implements AutoCloseable {
                 timedSamples, endedPhases.getFirst().startNanos(), phases::getNameAt));
     SiteGroup.Recording recording = sites.stopStreaming();
     recording.writes().forEach(history::addWrite);
-    samples.forEach(sample -> history.addQuery(sample.toQuery(features)));
+    samples.forEach(sample -> history.addQuery(sample.toQuery(scenario)));
     samples.stream()
         .flatMap(sample -> sample.answers().stream())
         .map(answer -> answer.line().catalogVersion())
@@ -147,7 +151,6 @@ public final class Replay implements AutoCloseable {
     }
     return ReplayReport.summarizeReplay(
         scenario,
-        features,
         measures,
         endedPhases,
         samples,

@@ -33,7 +33,6 @@ import java.util.stream.Stream;
 public record ReplayReport(
     int formatVersion,
     Scenario scenario,
-    Features features,
     List<Measure> measures,
     List<SlowQuery> slowestQueries,
     Map<String, Latency> latencies,
@@ -89,7 +88,6 @@ public record ReplayReport(
 
   static ReplayReport summarizeReplay(
       Scenario scenario,
-      Features features,
       List<Measure> measures,
       List<PhaseRecorder.Phase> phases,
       List<QuerySample> samples,
@@ -107,7 +105,6 @@ public record ReplayReport(
     return new ReplayReport(
         FORMAT_VERSION,
         scenario,
-        features,
         measures,
         listSlowestQueries(samples, phases.getFirst().startNanos()),
         summarizeLatencies(scenario, samples),

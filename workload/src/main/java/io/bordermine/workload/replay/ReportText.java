@@ -106,13 +106,6 @@ public final class ReportText {
           "%-6s %-62s %12s %-1s %7d%n",
           measure.target(), measure.name(), value, measure.unit(), measure.sampleCount());
     }
-    if (!report.features().convergedAnswers()) {
-      text.format(
-          "The cluster has no converged answers: during an outage, queries use allowLag unreachable, without watches and counts.%n");
-    }
-    if (!report.features().scopes()) {
-      text.format("The cluster has no scopes: scoped queries are omitted.%n");
-    }
     text.format("%n");
   }
 

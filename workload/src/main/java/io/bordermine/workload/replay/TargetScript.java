@@ -31,7 +31,6 @@ final class TargetScript {
   private static final Duration MAX_MIDNIGHT_WAIT = Duration.ofMinutes(30);
 
   private final Scenario scenario;
-  private final Features features;
   private final BordermineClient client;
   private final SiteGroup sites;
   private final AnalystPool analysts;
@@ -42,13 +41,11 @@ final class TargetScript {
 
   TargetScript(
       Scenario scenario,
-      Features features,
       BordermineClient client,
       SiteGroup sites,
       AnalystPool analysts,
       PhaseRecorder phases) {
     this.scenario = scenario;
-    this.features = features;
     this.client = client;
     this.sites = sites;
     this.analysts = analysts;
@@ -66,8 +63,7 @@ final class TargetScript {
       startStreaming();
       status.startMonitoring();
       analysts.startQueries();
-      if (scenario.workload() == Scenario.Workload.DAY
-          && (features.convergedAnswers() || !scenario.hasOutage())) {
+      if (scenario.workload() == Scenario.Workload.DAY) {
         sideRequests.startRequests();
       }
       runTimedPhases(addSite);
@@ -113,9 +109,7 @@ final class TargetScript {
   }
 
   private void prepareCluster(StatusMonitor status) {
-    if (features.scopes()) {
-      GeneratedBatches.uploadCatalog(client);
-    }
+    GeneratedBatches.uploadCatalog(client);
     phases.beginPhase("first query");
     analysts.lowerThreshold(getStandardSupport());
     phases.beginPhase("count-ahead");
@@ -182,7 +176,7 @@ final class TargetScript {
         beginPhaseAt(Timeline.LEADER_PHASE, LEADER_LOSS_PHASE);
       }
       case SCOPES, TAGS -> {
-        List<Request> requests = features.scopes() ? Request.createScoped(scenario) : List.of();
+        List<Request> requests = Request.createScoped(scenario);
         beginPhaseAt(0.1, FIRST_SCOPE_PHASE);
         requests.forEach(analysts::runProbe);
         beginPhaseAt(0.7, REPEATED_SCOPE_PHASE);

@@ -8,7 +8,7 @@ import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
-import io.bordermine.protocol.RecentMap;
+import io.bordermine.protocol.LruMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +90,7 @@ public final class AbsentItemBounds {
 
   private static Bounds createBounds(
       SitePosition position, ToLongFunction<String> upperBounds, List<String> namedItems) {
-    return new Bounds(position, upperBounds, namedItems, new RecentMap<>(MAX_CACHED_GROUPS));
+    return new Bounds(position, upperBounds, namedItems, new LruMap<>(MAX_CACHED_GROUPS));
   }
 
   /** With a predicate, the insertions also bound the number of baskets. */

@@ -1,0 +1,172 @@
+package io.bordermine.site.border.counters;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.SparseVector;
+import io.bordermine.counting.CountList;
+import io.bordermine.counting.ItemDictionary;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The counts of the items that a plan does not track, by dictionary code. Counts can be older than
+ * the cached window, so they hold their own references to reusable codes.
+ */
+final class ItemCounts {
+  /** Ends the references of the forks that a failure or a cancellation abandons. */
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final ItemDictionary dictionary;
+  private final PagedCounters counters;
+  private final Cleaner.Cleanable references;
+  private boolean released;
+
+  ItemCounts(ItemDictionary dictionary) {
+    this(dictionary, new PagedCounters());
+  }
+
+  private ItemCounts(ItemDictionary dictionary, PagedCounters counters) {
+    this.dictionary = dictionary;
+    this.counters = counters;
+    addReferences(dictionary, counters, 1);
+    references = CLEANER.register(this, () -> addReferences(dictionary, counters, -1));
+  }
+
+  /** Lets the dictionary reuse the codes. The counts must not be used again. */
+  void release() {
+    released = true;
+    references.clean();
+  }
+
+  private void checkRetained() {
+    if (released) {
+      throw new IllegalStateException("the item counts have been released");
+    }
+  }
+
+  private static void addReferences(
+      ItemDictionary dictionary, PagedCounters counters, int difference) {
+    IntArrayList codes = new IntArrayList();
+    counters.visitCountsAbove(
+        ItemDictionary.FIRST_WIDE_CODE, 0, (code, _) -> codes.add((int) code));
+    dictionary.addReferences(codes.toIntArray(), difference);
+  }
+
+  /** Returns the previous count. The caller must hold a reference to {@code code}. */
+  int addCount(int code, int difference) {
+    checkRetained();
+    try {
+      int previous = counters.add(code, difference);
+      if (code >= ItemDictionary.FIRST_WIDE_CODE
+          && (previous == 0) != (previous + difference == 0)) {
+        dictionary.addReferences(new int[] {code}, Integer.signum(difference));
+      }
+      return previous;
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /** Returns the count of an item that the plan now tracks, and forgets it. */
+  int removeItem(String name) {
+    int code = dictionary.findCode(name);
+    return addCount(code, -counters.get(code));
+  }
+
+  /** Adds {@code sign} times the {@code differences}, and returns the changes of the excesses. */
+  SortedMap<String, Long> updateCounts(CountList differences, int sign, long quota) {
+    SortedMap<String, Long> changes = new TreeMap<>();
+    for (int index = 0; index < differences.size(); index++) {
+      int code = (int) differences.getKey(index);
+      int difference = sign * (int) differences.getCount(index);
+      long previous = addCount(code, difference);
+      long change =
+          Plan.computeExcess(previous + difference, quota) - Plan.computeExcess(previous, quota);
+      if (change != 0) {
+        changes.put(dictionary.getName(code), change);
+      }
+    }
+    return changes;
+  }
+
+  /** Returns the excesses under {@code quota} minus those of {@code base} under its quota. */
+  SortedMap<String, Long> subtractExcesses(long quota, ItemCounts base, long baseQuota) {
+    SortedMap<String, Long> changes = new TreeMap<>();
+    visitCountsAbove(
+        quota,
+        (code, count) ->
+            addChange(
+                code,
+                Plan.computeExcess(count, quota)
+                    - Plan.computeExcess(base.counters.get((int) code), baseQuota),
+                changes));
+    base.visitCountsAbove(
+        baseQuota,
+        (code, count) ->
+            addChange(
+                code,
+                counters.get((int) code) > quota ? 0 : -Plan.computeExcess(count, baseQuota),
+                changes));
+    return changes;
+  }
+
+  private void addChange(long code, long difference, Map<String, Long> changes) {
+    if (difference != 0) {
+      Report.addItemExcess(changes, dictionary.getName((int) code), difference);
+    }
+  }
+
+  void visitCountsAbove(long threshold, CountVisitor visitor) {
+    checkRetained();
+    try {
+      counters.visitCountsAbove(0, threshold, visitor);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /** Writes the items by name, because dictionary codes change with a restart. */
+  void writeTo(DataOutput output) throws IOException {
+    try {
+      VectorBuilder builder = new VectorBuilder();
+      visitCountsAbove(0, builder::add);
+      SparseVector items = builder.build();
+      output.writeInt(items.size());
+      for (int index = 0; index < items.size(); index++) {
+        output.writeUTF(dictionary.getName((int) items.keys()[index]));
+        output.writeInt((int) items.values()[index]);
+      }
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  static ItemCounts readFrom(DataInput input, ItemDictionary dictionary) throws IOException {
+    ItemCounts counts = new ItemCounts(dictionary);
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      int[] codes = dictionary.encodeNames(new String[] {input.readUTF()});
+      counts.addCount(codes[0], input.readInt());
+      dictionary.addReferences(codes, -1);
+    }
+    return counts;
+  }
+
+  ItemCounts copy() {
+    checkRetained();
+    try {
+      return new ItemCounts(dictionary, counters.copy());
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  long getByteSize() {
+    return counters.getByteSize();
+  }
+}

@@ -1,0 +1,233 @@
+package io.bordermine.site.border.plans;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.site.border.resources.BorderTuning;
+import io.bordermine.site.border.resources.Failures;
+import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.WorkClass;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work that no request waits for: it caches the window, keeps a standby copy's counts current,
+ * tightens bounds before they reach the quota, and writes checkpoints. Confined to the event loop.
+ */
+public final class PlanMaintenance {
+  /** After a request the counts stay at its position, where the next refresh will start. */
+  private static final Duration HOLD_AFTER_REQUEST = Duration.ofHours(1);
+
+  /** Leaves the time for a request to arrive, and for a short-lived plan to be replaced. */
+  private static final Duration HOLD_AFTER_ACTIVATION = Duration.ofSeconds(1);
+
+  /** The steps of one query follow each other within this time. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+
+  private final CopyContext copy;
+  private final BorderTuning tuning;
+  private final PlanRegistry registry;
+  private final PlanOperations operations;
+  private final Map<PlanSlot, SlotMaintenance> slots = new LinkedHashMap<>();
+  private final CheckpointSchedule checkpoints;
+  private CompletableFuture<?> checkpointWrite = completedFuture(true);
+  private CompletableFuture<?> windowUpdate = completedFuture(true);
+  private long cachedSequence;
+  private long lastQuietNanos;
+
+  public PlanMaintenance(CopyContext copy, PlanRegistry registry, PlanOperations operations) {
+    this.copy = copy;
+    this.tuning = copy.getTuning();
+    this.registry = registry;
+    this.operations = operations;
+    this.checkpoints = new CheckpointSchedule(copy);
+    this.lastQuietNanos = copy.getLoop().nanoTime();
+  }
+
+  /** Starts the work that is due. Returns false if the window has yet to follow the commit. */
+  public boolean runMaintenance(SitePosition committed) {
+    updateWindow(committed.sequence());
+    forgetDroppedSlots();
+    boolean mayScan = mayStartScan();
+    for (PlanSlot slot : registry.listSlots()) {
+      // A site can be ahead of its tier's active version for as long as a slow site needs.
+      if ((slot.usage.isActive()
+              || (slot.usage.isReached()
+                  && slot.isCounted()
+                  && slot.usage.wasAnsweredWithin(tuning.gracePeriod())))
+          && !slot.usage.isInUse()
+          && !registry.isSuperseded(slot)) {
+        slots.computeIfAbsent(slot, SlotMaintenance::new).startDueJob(committed, mayScan);
+      }
+    }
+    return cachedSequence == committed.sequence();
+  }
+
+  /**
+   * A scan between a query's steps would slow them down, and serve a version that is soon replaced.
+   * Under continuous load, scans may start in every second standby interval.
+   */
+  private boolean mayStartScan() {
+    long now = copy.getLoop().nanoTime();
+    if (!copy.shared().scans.hasRunForegroundSince(now - QUIET_PERIOD.toNanos())) {
+      lastQuietNanos = now;
+      return true;
+    }
+    return (now - lastQuietNanos) / tuning.standbyInterval().toNanos() % 2 == 1;
+  }
+
+  public void forgetDroppedSlots() {
+    slots.forEach((slot, maintenance) -> {
+      if (slot.isDropped() && maintenance.runningJob != null) {
+        maintenance.runningJob.cancel();
+      }
+    });
+    slots.keySet().removeIf(PlanSlot::isDropped);
+  }
+
+  private void updateWindow(long sequence) {
+    if (windowUpdate.isDone() && sequence != cachedSequence) {
+      cachedSequence = sequence;
+      Job job = copy.createJob(WorkClass.BACKGROUND);
+      // A batch that fails to load is read again by the scan that needs it.
+      windowUpdate =
+          job.submitUpdate(0, _ -> copy.window().evictExpired())
+              .thenCompose(missing ->
+                  job.submitScan(0, context -> copy.window().loadBatches(missing, context)));
+    }
+  }
+
+  private final class SlotMaintenance {
+    private final PlanSlot slot;
+    private @Nullable Job runningJob;
+    private long nextAdvanceNanos = copy.getLoop().nanoTime() + HOLD_AFTER_ACTIVATION.toNanos();
+
+    SlotMaintenance(PlanSlot slot) {
+      this.slot = slot;
+    }
+
+    void startDueJob(SitePosition committed, boolean mayScan) {
+      LocalCounts counts = slot.findIdleCounts();
+      if (runningJob != null
+          || (counts == null && (!mayScan || slot.isCounted() || isAnySlotCounting()))) {
+        return;
+      }
+      long now = copy.getLoop().nanoTime();
+      boolean held =
+          now - nextAdvanceNanos < 0
+              || (counts != null && slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST));
+      // A suspect that is left to a refresh delays queries more than its scan does now.
+      if (counts != null
+          && counts.hasLooseBounds()
+          && (mayScan || (held && !counts.isRecountDue()))) {
+        SitePosition target = held ? counts.getPosition() : committed;
+        startJob(
+            held ? WorkClass.BACKGROUND : WorkClass.STANDBY, job -> tightenBounds(target, job));
+      } else if (!held && (counts == null || !counts.getPosition().equals(committed))) {
+        nextAdvanceNanos = now + tuning.standbyInterval().toNanos();
+        startJob(
+            WorkClass.STANDBY,
+            job ->
+                counts == null
+                    ? operations.ensureCounted(slot, committed, job)
+                    : advanceCounts(committed, job));
+      } else if (counts != null
+          && checkpointWrite.isDone()
+          && checkpoints.claimCheckpoint(counts, slot.usage.isActive())) {
+        startJob(WorkClass.BACKGROUND, this::writeCheckpoint);
+      }
+    }
+
+    /** The version in progress may be a predecessor, whose counts would save a recount. */
+    private boolean isAnySlotCounting() {
+      return registry.listSlots().stream().anyMatch(PlanSlot::isCounting);
+    }
+
+    private void startJob(WorkClass workClass, Function<Job, CompletableFuture<?>> operation) {
+      runningJob = copy.createJob(workClass);
+      var _ =
+          operation
+              .apply(runningJob)
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      runningJob = null;
+                    } else {
+                      Failures.logIfUnexpected(failure);
+                      copy.getLoop().schedule(tuning.standbyInterval(), () -> runningJob = null);
+                    }
+                  },
+                  copy.getLoop());
+    }
+
+    private CompletableFuture<?> writeCheckpoint(Job job) {
+      Optional<Set<Long>> tierIds = registry.listTierIds();
+      tierIds.ifPresent(checkpoints::retainTiers);
+      checkpointWrite =
+          runOnFork(
+              job,
+              (fork, _) -> {
+                CheckpointStore store = new CheckpointStore(copy);
+                tierIds.ifPresent(store::retainTiers);
+                store.saveCounts(fork);
+                fork.release();
+              });
+      return checkpointWrite;
+    }
+
+    private CompletableFuture<?> advanceCounts(SitePosition target, Job job) {
+      return slot.useCounts(
+              job,
+              counts ->
+                  job.submitUpdate(
+                      counts.getPlan().size(),
+                      context -> {
+                        counts.stopRecording();
+                        return counts.moveTo(target, false, context);
+                      }))
+          .thenCompose(advanced -> advanced ? completedFuture(true) : tightenBounds(target, job));
+    }
+
+    private CompletableFuture<Boolean> tightenBounds(SitePosition target, Job job) {
+      return runOnFork(job, (fork, context) -> fork.tightenBounds(target, context))
+          .thenComposeAsync(fork -> repeatRefreshes(fork, job), copy.getLoop())
+          .thenComposeAsync(counts -> slot.replaceCounts(job, counts), copy.getLoop())
+          .thenApply(_ -> true);
+    }
+
+    /** Repeats the refreshes that the fork has missed, so that the next one need not. */
+    private CompletableFuture<LocalCounts> repeatRefreshes(LocalCounts fork, Job job) {
+      return slot.useCounts(
+              job,
+              counts -> completedFuture(SitePosition.max(counts.getPosition(), fork.getPosition())))
+          .thenCompose(position ->
+              job.submitScan(
+                  fork.getPlan().size(),
+                  context -> {
+                    fork.moveTo(position, true, context);
+                    return fork;
+                  }));
+    }
+
+    /** Applies {@code action} to a fork, so that refreshes continue on the slot's counts. */
+    private CompletableFuture<LocalCounts> runOnFork(
+        Job job, BiConsumer<LocalCounts, ScanContext> action) {
+      return slot.forkCounts(job)
+          .thenCompose(fork ->
+              job.submitScan(
+                  fork.getPlan().size(),
+                  context -> {
+                    action.accept(fork, context);
+                    return fork;
+                  }));
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package io.bordermine.site.border.plans;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.protocol.wire.AdvanceTask;
+import io.bordermine.site.border.counters.Report;
+import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.ProcessMemory.ReportPermit;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Builds, moves and compares the counts of plan versions. Confined to the event loop. */
+public final class PlanOperations {
+  /** About the number of a large plan's itemsets whose counts a basket changes. */
+  private static final int ITEMSETS_PER_BASKET = 50;
+
+  private final CopyContext copy;
+  private final PlanRegistry registry;
+
+  /** The reply to an advance, and the plan and the baskets in scope at its end. */
+  public record Advance(Report report, Plan plan, long basketCount) {
+    Advance(Report report, LocalCounts counts) {
+      this(report, counts.getPlan(), counts.getBasketCount());
+    }
+  }
+
+  /** A move of counts. It returns null if it needs a scan and {@code longRunning} is false. */
+  private interface Move<T> {
+    @Nullable T applyMove(boolean longRunning, ScanContext context);
+  }
+
+  public PlanOperations(CopyContext copy, PlanRegistry registry) {
+    this.copy = copy;
+    this.registry = registry;
+  }
+
+  /** Returns the report at {@code to} minus that at {@code from}. */
+  public CompletableFuture<Advance> refreshPlan(
+      long version, SitePosition from, SitePosition to, Job job) {
+    return registry.useSlot(
+        version,
+        slot -> {
+          slot.usage.markReached();
+          return ensureCounted(slot, from, job)
+              .thenCompose(_ ->
+                  slot.useCounts(
+                      job,
+                      counts ->
+                          runMove(
+                                  counts,
+                                  job,
+                                  (longRunning, context) ->
+                                      counts.refresh(from, to, longRunning, context))
+                              .thenApply(report -> new Advance(report, counts))));
+        });
+  }
+
+  /** The caller releases {@code permit} once it has encoded the report. */
+  public CompletableFuture<Advance> advancePlan(
+      AdvanceTask task, SitePosition from, SitePosition to, Job job, ReportPermit permit) {
+    if (task.getBaseVersion() == task.getPlanVersion() && !task.getPrepareOnly()) {
+      return refreshPlan(task.getPlanVersion(), from, to, job);
+    }
+    return registry.useSlot(
+        task.getBaseVersion(),
+        base ->
+            registry.useSlot(
+                task.getPlanVersion(),
+                slot -> {
+                  slot.usage.recordBase(base.version);
+                  if (task.getPrepareOnly()) {
+                    registry.dropReplacedSteps(base, slot);
+                  } else {
+                    base.usage.markReached();
+                  }
+                  registry.dropSupersededSlots();
+                  return countVersions(base, slot, task, from, to, job)
+                      .thenCompose(_ -> compareVersions(base, slot, task, from, to, job, permit));
+                }));
+  }
+
+  private CompletableFuture<?> countVersions(
+      PlanSlot base, PlanSlot slot, AdvanceTask task, SitePosition from, SitePosition to, Job job) {
+    return registry
+        .fetchPlan(base)
+        .thenCompose(plan ->
+            task.getDeltasCount() == 0
+                ? registry.fetchPlan(slot)
+                : registry.decodePlan(slot, plan.plan(), task.getDeltasList()))
+        .thenCompose(_ -> countBase(base, task.getPrepareOnly(), from, to, job))
+        .thenCompose(_ -> ensureCounted(slot, to, job));
+  }
+
+  /** A preparation tries to count the base too, so that the advance that follows needs no scan. */
+  private CompletableFuture<Boolean> countBase(
+      PlanSlot base, boolean prepareOnly, SitePosition from, SitePosition to, Job job) {
+    if (isEmpty(base)) {
+      return completedFuture(true);
+    }
+    return prepareOnly
+        ? ensureCounted(base, to, job).exceptionally(_ -> false)
+        : ensureCounted(base, from, job);
+  }
+
+  /** The base stays at its position, so that its refreshes and a repeat cost no further move. */
+  private CompletableFuture<Advance> compareVersions(
+      PlanSlot base,
+      PlanSlot slot,
+      AdvanceTask task,
+      SitePosition from,
+      SitePosition to,
+      Job job,
+      ReportPermit permit) {
+    long comparisonSize = estimateComparisonSize(base.getPlan(), slot.getPlan(), from, to);
+    CompletableFuture<Optional<LocalCounts>> baseCounts =
+        task.getPrepareOnly() || isEmpty(base)
+            ? completedFuture(Optional.empty())
+            : base.forkCounts(job)
+                .thenCompose(fork -> moveCounts(fork, from, job))
+                .thenApply(Optional::of);
+    return baseCounts.thenComposeAsync(
+        earlier ->
+            slot.useCounts(
+                job,
+                counts ->
+                    moveCounts(counts, to, job)
+                        .thenCompose(_ ->
+                            permit.acquire(
+                                task.getPrepareOnly()
+                                    ? 0
+                                    : comparisonSize + countAddedCandidates(counts, earlier)))
+                        .thenCompose(_ ->
+                            job.submitPass(
+                                comparisonSize,
+                                () -> {
+                                  counts.checkExcessCount(
+                                      base.getPlan(),
+                                      Integer.toUnsignedLong(task.getMaxExcessCount()));
+                                  Report report =
+                                      task.getPrepareOnly()
+                                          ? Report.EMPTY
+                                          : counts.reportAdvance(earlier.orElse(null));
+                                  earlier.ifPresent(LocalCounts::release);
+                                  return new Advance(report, counts);
+                                }))),
+        copy.getLoop());
+  }
+
+  private static long countAddedCandidates(LocalCounts counts, Optional<LocalCounts> base) {
+    return Math.max(
+        0, counts.getExplicitCount() - base.map(LocalCounts::getExplicitCount).orElse(0L));
+  }
+
+  /** Two versions share the pages of counters that neither the step nor a basket has changed. */
+  private static long estimateComparisonSize(
+      Plan base, Plan plan, SitePosition from, SitePosition to) {
+    return Math.min(
+        plan.size(),
+        base.getQuotaSupport() != plan.getQuotaSupport()
+            ? Long.MAX_VALUE
+            : plan.size()
+                - base.size()
+                + ITEMSETS_PER_BASKET * LocalCounts.countChangedBaskets(from, to));
+  }
+
+  private static CompletableFuture<LocalCounts> moveCounts(
+      LocalCounts counts, SitePosition target, Job job) {
+    counts.stopRecording();
+    return runMove(
+        counts,
+        job,
+        (longRunning, context) -> counts.moveTo(target, longRunning, context) ? counts : null);
+  }
+
+  private static <T> CompletableFuture<T> runMove(LocalCounts counts, Job job, Move<T> move) {
+    int itemsetCount = counts.getPlan().size();
+    return job.submitUpdate(
+            itemsetCount, context -> Optional.ofNullable(move.applyMove(false, context)))
+        .thenCompose(result ->
+            result.isPresent()
+                ? completedFuture(result.get())
+                : job.submitScan(
+                    itemsetCount,
+                    context -> Objects.requireNonNull(move.applyMove(true, context))));
+  }
+
+  /** Completes on the loop once the slot has counts, which may be at another position. */
+  CompletableFuture<Boolean> ensureCounted(PlanSlot slot, SitePosition position, Job job) {
+    return registry
+        .fetchPlan(slot)
+        .thenCompose(plan ->
+            slot.awaitCounts(
+                job,
+                builder ->
+                    new CountBuilder(
+                            copy,
+                            plan,
+                            position,
+                            builder,
+                            new BuildReservation(
+                                copy.shared().memory,
+                                plan.plan(),
+                                builder,
+                                registry.computeDistinctBytes()))
+                        .buildCounts(registry.listCountedSlots())))
+        .thenApply(_ -> true);
+  }
+
+  private static boolean isEmpty(PlanSlot slot) {
+    return slot.version == Plan.EMPTY.getVersion();
+  }
+}

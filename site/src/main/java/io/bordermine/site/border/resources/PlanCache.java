@@ -1,0 +1,112 @@
+package io.bordermine.site.border.resources;
+
+import io.bordermine.core.plan.Plan;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The plans that any copy in the process uses, each fetched and decoded once. Thread-safe. */
+public final class PlanCache {
+  public static final Duration FIRST_FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+  private final Map<Long, Reference> references = new HashMap<>();
+  private final Function<Plan, PreparedPlan> preparer;
+  private final ProcessMemory memory;
+
+  PlanCache(ProcessMemory memory, Function<Plan, PreparedPlan> preparer) {
+    this.memory = memory;
+    this.preparer = preparer;
+  }
+
+  /** Returns the shared reference to {@code version}, which the caller must release once. */
+  public synchronized Reference acquireReference(long version) {
+    Reference reference = references.computeIfAbsent(version, Reference::new);
+    reference.holderCount++;
+    return reference;
+  }
+
+  public synchronized void releaseReference(Reference reference) {
+    if (--reference.holderCount == 0) {
+      references.remove(reference.version);
+      memory.addPlanItemsets(-reference.chargedItemsetCount);
+    }
+  }
+
+  private synchronized void chargePlan(Reference reference, int itemsetCount) {
+    if (reference.holderCount > 0) {
+      memory.addPlanItemsets(itemsetCount - reference.chargedItemsetCount);
+      reference.chargedItemsetCount = itemsetCount;
+    }
+  }
+
+  /** One plan version, which may not have arrived yet. */
+  public final class Reference {
+    private final long version;
+    private int holderCount;
+    private int chargedItemsetCount;
+    private CompletableFuture<PreparedPlan> plan = new CompletableFuture<>();
+    private boolean decoding;
+    private int fetchCount;
+    private long nextFetchNanos;
+
+    private Reference(long version) {
+      this.version = version;
+      if (version == Plan.EMPTY.getVersion()) {
+        plan.complete(preparer.apply(Plan.EMPTY));
+      }
+    }
+
+    /** Returns the current attempt to obtain the plan. */
+    public synchronized CompletableFuture<PreparedPlan> getPlan() {
+      return plan;
+    }
+
+    /** Returns whether the caller should request the plan's chain now. */
+    public synchronized boolean claimFetch(long nowNanos) {
+      if (plan.isDone() || decoding || (fetchCount > 0 && nowNanos - nextFetchNanos < 0)) {
+        return false;
+      }
+      nextFetchNanos =
+          nowNanos
+              + (FIRST_FETCH_TIMEOUT.toNanos() << Math.min(fetchCount++, MAX_TIMEOUT_DOUBLINGS));
+      return true;
+    }
+
+    /** Runs {@code decoder} unless the plan is present or another decoder is running. */
+    public synchronized CompletableFuture<PreparedPlan> decodePlan(
+        Supplier<Plan> decoder, Executor executor) {
+      CompletableFuture<PreparedPlan> attempt = plan;
+      if (!attempt.isDone() && !decoding) {
+        decoding = true;
+        executor.execute(() -> runDecoder(decoder, attempt));
+      }
+      return attempt;
+    }
+
+    private void runDecoder(Supplier<Plan> decoder, CompletableFuture<PreparedPlan> attempt) {
+      try {
+        Plan decoded = decoder.get();
+        if (decoded.getVersion() != version) {
+          throw new IllegalArgumentException(
+              "the plan has version %x, expected %x".formatted(decoded.getVersion(), version));
+        }
+        chargePlan(this, decoded.size());
+        attempt.complete(preparer.apply(decoded));
+      } catch (RuntimeException e) {
+        startAttempt();
+        attempt.completeExceptionally(e);
+      }
+    }
+
+    private synchronized void startAttempt() {
+      plan = new CompletableFuture<>();
+      decoding = false;
+      fetchCount = 0;
+    }
+  }
+}

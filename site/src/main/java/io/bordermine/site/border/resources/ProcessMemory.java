@@ -1,0 +1,206 @@
+package io.bordermine.site.border.resources;
+
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.site.border.plans.MemoryBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Limits the counts and reports of all copies in a process. A {@link MemoryBudget} cannot, because
+ * it keeps tracked itemsets and excesses whatever their size. Thread-safe.
+ */
+public final class ProcessMemory {
+  /** The rest of the heap is for scans, batches in transit and the collector. */
+  private static final double HEAP_FRACTION = 0.7;
+
+  private static final long FIXED_OVERHEAD_BYTES = 96 << 20;
+  private static final int PLAN_BYTES_PER_ITEMSET = 32;
+
+  /** The peak while a report is built and encoded. */
+  private static final int REPORT_BYTES_PER_ITEMSET = 40;
+
+  /** A small plan can still be counted while large ones fill the process. */
+  private static final double SMALL_PLAN_HEAP_FRACTION = 0.04;
+
+  /** From this size on, a plan, scan or report is large. A small one never waits for memory. */
+  static final int LARGE_ITEMSET_COUNT = 100_000;
+
+  /** The budgets of a small heap. With a third, a process of 384 MiB ran out of heap. */
+  private static final double MIN_HEAP_FRACTION = 0.25;
+
+  /** The counters of fewer copies fit in what {@link MemoryBudget#checkPlanSize} allows for. */
+  private static final int MIN_LIMITED_COPY_COUNT = 10;
+
+  /** The lists in which a scan collects its counts, including their growth. */
+  private static final int SCAN_BYTES_PER_ITEMSET = 32;
+
+  /** The share of each of the two {@link ScanScheduler}s. */
+  private static final double SCAN_HEAP_FRACTION = 0.125;
+
+  /** Even for a small step, the buffers of a scan's thread take up to a fifth of this. */
+  private static final long HEAP_BYTES_PER_SCAN_THREAD = 128 << 20;
+
+  private static final int MIN_SCAN_THREAD_LIMIT = 2;
+
+  private static final long UNLIMITED_BYTES = 1L << 60;
+
+  private final long maxHeapBytes;
+  private volatile long heapBytes = UNLIMITED_BYTES;
+  private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicLong planItemsetCount = new AtomicLong();
+
+  /** Guarded by this, like {@link #reportBytes}. */
+  private final Queue<ReportPermit> queuedPermits = new ArrayDeque<>();
+
+  private long reportBytes;
+
+  /** The lower fractions leave room for the counts that queries already use. */
+  public enum Purpose {
+    STANDBY_BUILD(0.875),
+    BUILD(0.9375),
+    MOVE(1);
+
+    private final double limitFraction;
+
+    Purpose(double limitFraction) {
+      this.limitFraction = limitFraction;
+    }
+  }
+
+  /** One part of the reserved bytes. Its owner releases it by setting it to 0. */
+  public final class Reservation {
+    private final AtomicLong byteCount = new AtomicLong();
+
+    public void setByteCount(long newByteCount) {
+      reservedBytes.addAndGet(newByteCount - byteCount.getAndSet(newByteCount));
+    }
+  }
+
+  /** The memory of one report. One is always granted, and more while they fit. */
+  public final class ReportPermit {
+    private final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    private long byteCount;
+
+    /** Completes on any thread, once a report of {@code reportSize} itemsets may be built. */
+    public CompletableFuture<?> acquire(long reportSize) {
+      if (reportSize < LARGE_ITEMSET_COUNT) {
+        return CompletableFuture.completedFuture(true);
+      }
+      synchronized (ProcessMemory.this) {
+        byteCount = REPORT_BYTES_PER_ITEMSET * reportSize;
+        queuedPermits.add(this);
+      }
+      grantPermits();
+      return grant;
+    }
+
+    /** Call it once: after the grant, or without {@link #acquire}. */
+    public void release() {
+      synchronized (ProcessMemory.this) {
+        reportBytes -= byteCount;
+      }
+      grantPermits();
+    }
+  }
+
+  public ProcessMemory(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
+  }
+
+  public void observeCopyCount(int copyCount) {
+    if (copyCount >= MIN_LIMITED_COPY_COUNT) {
+      heapBytes = maxHeapBytes;
+    }
+  }
+
+  /** Returns how many itemsets the running tasks of one scheduler may count together. */
+  long getScanItemsetLimit() {
+    return (long) (SCAN_HEAP_FRACTION * maxHeapBytes / SCAN_BYTES_PER_ITEMSET);
+  }
+
+  int getScanThreadLimit() {
+    return Math.clamp(
+        maxHeapBytes / HEAP_BYTES_PER_SCAN_THREAD, MIN_SCAN_THREAD_LIMIT, Integer.MAX_VALUE);
+  }
+
+  public Reservation createReservation() {
+    return new Reservation();
+  }
+
+  public ReportPermit createReportPermit() {
+    return new ReportPermit();
+  }
+
+  /** Returns whether another plan of {@code itemsetCount} itemsets and its report fit. */
+  public boolean hasCapacityFor(int itemsetCount) {
+    long byteCount = (long) (PLAN_BYTES_PER_ITEMSET + REPORT_BYTES_PER_ITEMSET) * itemsetCount;
+    return reservedBytes.get() + byteCount <= getUsableBytes();
+  }
+
+  /** Refuses to decode a large plan that does not fit beside the counts and the other plans. */
+  public void checkPlanSize(long itemsetCount) {
+    long byteCount =
+        reservedBytes.get() + PLAN_BYTES_PER_ITEMSET * (planItemsetCount.get() + itemsetCount);
+    if (itemsetCount >= LARGE_ITEMSET_COUNT && byteCount > HEAP_FRACTION * heapBytes) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "with %d itemsets, the plans and counts in the site's process take %d bytes of heap"
+              .formatted(itemsetCount, byteCount));
+    }
+  }
+
+  /** Records a change of the total size of the decoded plans. */
+  void addPlanItemsets(int difference) {
+    planItemsetCount.addAndGet(difference);
+  }
+
+  /** Returns the heap for counts and reports. */
+  private double getUsableBytes() {
+    return getUsableBytes(heapBytes);
+  }
+
+  private double getUsableBytes(long totalBytes) {
+    return HEAP_FRACTION * totalBytes
+        - FIXED_OVERHEAD_BYTES
+        - (double) PLAN_BYTES_PER_ITEMSET * planItemsetCount.get();
+  }
+
+  private void grantPermits() {
+    List<ReportPermit> granted = new ArrayList<>();
+    synchronized (this) {
+      while (!queuedPermits.isEmpty() && canGrant(queuedPermits.element())) {
+        granted.add(queuedPermits.remove());
+        reportBytes += granted.getLast().byteCount;
+      }
+    }
+    granted.forEach(permit -> permit.grant.complete(true));
+  }
+
+  private boolean canGrant(ReportPermit permit) {
+    return reportBytes == 0
+        || reservedBytes.get() + reportBytes + permit.byteCount <= getUsableBytes(maxHeapBytes);
+  }
+
+  /**
+   * Refuses if the counts leave no room for a plan of {@code itemsetCount} itemsets and its
+   * reports. The largest plan is thus refused first.
+   */
+  public void checkLimit(int itemsetCount, Purpose purpose) {
+    double freeBytes = getUsableBytes() - (double) REPORT_BYTES_PER_ITEMSET * itemsetCount;
+    long limit =
+        (long) (purpose.limitFraction * Math.max(freeBytes, MIN_HEAP_FRACTION * heapBytes));
+    if (itemsetCount < LARGE_ITEMSET_COUNT) {
+      limit += (long) (SMALL_PLAN_HEAP_FRACTION * heapBytes);
+    }
+    if (reservedBytes.get() > limit) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "with %d itemsets, the counts of all copies in the site's process exceed %d bytes of heap"
+              .formatted(itemsetCount, limit));
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.bordermine.site.border.resources;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.counting.ScanContext;
+import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.simulation.Simulation;
+import io.bordermine.site.border.TestCoordinator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SharedResourcesTest {
+  private final Simulation simulation = new Simulation(1);
+  private final NodeRuntime runtime = simulation.addNode("site").start();
+  private final SharedResources shared = new SharedResources();
+  private final List<String> events = new ArrayList<>();
+
+  @Test
+  void scanThreadsFollowWindowSize() {
+    shared.budgetShares.updateShare("small", 1);
+    shared.budgetShares.updateShare("large", 99);
+    NodeRuntime parallel =
+        new NodeRuntime(
+            runtime.loop(),
+            runtime.network(),
+            runtime.disk(),
+            runtime.workers(),
+            runtime.workers(),
+            runtime.backgroundWorkers(),
+            8,
+            runtime.random());
+    assertEquals(
+        List.of(1, 8),
+        Stream.of("small", "large")
+            .map(site ->
+                simulation.waitFor(
+                    shared
+                        .createJob(parallel, site, WorkClass.WARM)
+                        .submitScan(0, ScanContext::parallelism),
+                    TestCoordinator.TIMEOUT))
+            .toList());
+  }
+
+  @Test
+  void foregroundAndPromotedScansRunFirst() {
+    Job promoted = shared.createJob(runtime, "site", WorkClass.BACKGROUND);
+    Job cancelled = shared.createJob(runtime, "site", WorkClass.WARM);
+    List<CompletableFuture<Boolean>> results =
+        List.of(
+            submitEvent(shared.createJob(runtime, "site", WorkClass.BACKGROUND), "background"),
+            submitEvent(cancelled, "cancelled"),
+            submitEvent(promoted, "promoted"),
+            submitEvent(shared.createJob(runtime, "site", WorkClass.WARM), "foreground"));
+    promoted.promoteTo(WorkClass.WARM);
+    cancelled.cancel();
+    assertTrue(results.get(1).isCancelled());
+    simulation.waitFor(results.getFirst(), TestCoordinator.TIMEOUT);
+    assertEquals(List.of("promoted", "foreground", "background"), events);
+  }
+
+  @Test
+  void preemptedBackgroundScanResumes() {
+    Job background = shared.createJob(runtime, "site", WorkClass.BACKGROUND);
+    simulation.waitFor(
+        background.submitScan(
+            0, context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index))),
+        TestCoordinator.TIMEOUT);
+    assertEquals(List.of("unit 0", "foreground", "unit 1"), events);
+  }
+
+  @Test
+  void smallScanSuspendsALargeForegroundScan() {
+    runForegroundUnits(1_000_000);
+    assertEquals(List.of("unit 0", "foreground", "unit 1"), events);
+  }
+
+  @Test
+  void foregroundScansOfSimilarSizeRunInOrder() {
+    runForegroundUnits(2 * BorderTuning.DEFAULT.smallPlanItemsets());
+    assertEquals(List.of("unit 0", "unit 1", "foreground"), events);
+  }
+
+  @Test
+  void onlyAShortColdScanSuspendsALongWarmScan() {
+    Job cold = shared.createJob(runtime, "site", WorkClass.COLD);
+    var _ =
+        shared
+            .createJob(runtime, "site", WorkClass.WARM)
+            .submitScan(
+                10_000_000,
+                context -> {
+                  var _ = cold.submitScan(1_000_000, _ -> events.add("long"));
+                  var _ = submitEvent(cold, "short");
+                  context.checkCancellation();
+                  return events.add("warm");
+                });
+    simulation.waitUntil(() -> events.size() >= 3, TestCoordinator.TIMEOUT);
+    assertEquals(List.of("short", "warm", "long"), events);
+  }
+
+  private void runForegroundUnits(long itemsetCount) {
+    var _ =
+        shared
+            .createJob(runtime, "site", WorkClass.WARM)
+            .submitScan(
+                itemsetCount,
+                context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index)));
+    simulation.waitUntil(() -> events.size() >= 3, TestCoordinator.TIMEOUT);
+  }
+
+  private void runUnit(int index) {
+    events.add("unit " + index);
+    if (events.size() == 1) {
+      CompletableFuture<Boolean> foreground =
+          submitEvent(shared.createJob(runtime, "site", WorkClass.WARM), "foreground");
+      simulation.runFor(Duration.ofMillis(50));
+      assertFalse(foreground.isDone());
+    }
+  }
+
+  @Test
+  void copiesShareOneFetchAndOnePlanUntilTheLastRelease() {
+    Plan plan = Plan.EMPTY.extend(new PlanDelta(0.1, List.of("a"), new long[0], new int[0]));
+    PlanCache.Reference first = shared.plans.acquireReference(plan.getVersion());
+    PlanCache.Reference second = shared.plans.acquireReference(plan.getVersion());
+    assertTrue(first.claimFetch(0));
+    assertFalse(second.claimFetch(1));
+    PreparedPlan decoded =
+        simulation.waitFor(
+            first.decodePlan(() -> plan, runtime.workers()), TestCoordinator.TIMEOUT);
+    shared.plans.releaseReference(first);
+    assertSame(decoded, second.getPlan().getNow(null));
+    shared.plans.releaseReference(second);
+    assertFalse(shared.plans.acquireReference(plan.getVersion()).getPlan().isDone());
+  }
+
+  private CompletableFuture<Boolean> submitEvent(Job job, String event) {
+    return job.submitScan(0, _ -> events.add(event));
+  }
+}
