@@ -113,6 +113,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Figures of 0.1.0](measurements/figures-0.1.0.md)
 - [The full-scale runs](measurements/full-scale.md)
 - [The real day on multiplied sites](measurements/multiplied-day.md)
+- [The size of the code and the manual](measurements/code-size.md)
 - [The cost of `ingest` against 0.4.0](measurements/ingest-cost.md)
 - [The real day, and its baseline](measurements/real-day.md)
 - [Many sites on one machine](measurements/scaling.md)
