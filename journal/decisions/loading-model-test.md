@@ -15,7 +15,7 @@ A seed has 30 steps on two sites, with 4 dates and 4 ids, so most commands meet 
 | Interface | Plain HTTP, the Java client, the command line, Python; tills' writes through the three that have them |
 | Layout | CSV or Parquet, also INT96; order of rows and columns; padded, mapped and typed ids; times at both ends of a business day |
 | Baskets | Empty, identical, late, voids, returns and exchanges; sources, batch ids, spreads, undated input |
-| Hours | A load with times gives each basket one of six hours, at both ends of each rule's day, in its earliest row. A fifth of the replacements have an empty `hour` column instead. The counts of each hour are compared after a replacement and at the end. |
+| Hours | A load with times gives each basket one of six hours, at both ends of each rule's day, in its earliest row. A fifth of the replacements have an empty `hour` column instead. A replacement with hours is repeated with one hour changed. The counts of each hour are compared after a replacement and at the end. |
 | Killed client | A proxy forwards its first writes, withholds the last reply, and fails all further requests. An overwrite or append must be whole or absent. The command is then repeated. |
 | Killed node | Twice for each cluster, under the commands of all running seeds: once until spares have taken over, once with a restart |
 | Concurrent loads | Two at once; the model keeps every order that explains the replies and counts |
@@ -57,7 +57,7 @@ The first version of the L65 scenario passed on 0.4.0: its two dates had equal r
 | The readers | A Parquet file without rows could not be read, so an empty night did not clear its date. A table of one column took its item separator for the column separator. |
 | The site | A till's overwrite of an adopted date kept the adopted id fields (seeds 1524 and 1848), so the till's next write was refused, and a file was accepted beside other ids. `overwriteByATillEndsTheAdoptedIdFields` holds it. |
 | The model | Wrong guesses where the contract was silent: a repeated void is not unmatched; a till's write does not keep a day rule alive, and is no change if it is wholly skipped; an adoption is refused beside ids with another number of values |
-| The model, with hours | Seed 477: an overwrite also supersedes a version whose correction has expired. An upsert that changes only an hour made that history likely enough. Seed 490: after the expiry of a date's first source, its receipts come first, and a later addition without ids no longer blocks new ones. The site treats it as if that source had never been loaded, and the model had judged the addition at its arrival. In both, the model changed and the site did not. |
+| The model, with hours | Seed 477: an overwrite also supersedes a version whose correction has expired. An upsert that changes only an hour made that history likely enough. Seed 490: after the expiry of a date's first source, its receipts come first, and a later addition without ids no longer blocks new ones. The site treats it as if that source had never been loaded, and the model had judged the addition at its arrival. Seed 1639: once a till's overwrite has expired, the overwrite that it replaced no longer refuses appends to the empty date. In all three, the model changed and the site did not. |
 
 The first generator reached the refusal of an expiry with shared receipts once in 384 seeds. It now expires the sources that a seed has used, and often stays on one partition: 53 times in 2,000.
 

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,22 @@ final class CommandGenerator {
       baskets.replaceAll(basket -> basket.withHour(selectHour(basket, rule != null)));
     }
     return new Load(operation, loadedSites, baskets, fields, key, namedRange, dating, false);
+  }
+
+  /** Returns {@code load} with another hour for its first basket. */
+  Load changeFirstHour(Load load) {
+    List<Basket> baskets = new ArrayList<>(load.baskets());
+    Basket first = baskets.getFirst();
+    baskets.set(0, first.withHour(Objects.equals(first.hour(), 12) ? 3 : 12));
+    return new Load(
+        load.operation(),
+        load.sites(),
+        baskets,
+        load.idFields(),
+        load.key(),
+        load.range(),
+        load.dating(),
+        load.isSpread());
   }
 
   /** Most baskets have the same hour in every load. */

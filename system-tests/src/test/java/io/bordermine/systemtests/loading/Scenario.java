@@ -207,8 +207,7 @@ final class Scenario {
               .limit(1)
               .flatMap(basket -> Stream.ofNullable(basket.date()))
               .map(date -> new DateRange(date, date)));
-      if (load.operation().replacesBaskets()
-          && load.baskets().stream().anyMatch(basket -> basket.hour() != null)) {
+      if (load.replacesHours()) {
         eventListener.accept("replacement with hours");
         assertAllHours();
       }

@@ -63,7 +63,12 @@ final class SeededScenario {
         scenario.runWithCrash(
             createCall(generator.generateCommand()), generator.selectOne(List.of(1, 1, 2, 3)));
       } else {
-        scenario.runCall(createCall(generator.generateCommand()));
+        Call call = createCall(generator.generateCommand());
+        scenario.runCall(call);
+        if (call.command() instanceof Command.Load load && load.replacesHours()) {
+          // Such a pair differs in nothing else, and is too rare among the drawn commands.
+          scenario.runCall(new Call(generator.changeFirstHour(load), call.driver(), call.layout()));
+        }
       }
     }
     scenario.assertAllDates();

@@ -35,6 +35,11 @@ public sealed interface Command {
           .toList();
     }
 
+    public boolean replacesHours() {
+      return operation.replacesBaskets()
+          && baskets.stream().anyMatch(basket -> basket.hour() != null);
+    }
+
     /** Returns whether each site takes the input as one step, whatever its dates. */
     public boolean isAtomic() {
       return operation == Operation.OVERWRITE || operation == Operation.APPEND;

@@ -44,7 +44,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   }
 
   boolean isOverwritten() {
-    return writes.stream().anyMatch(write -> write.isOverwrite && !isEmptyOverwrite(write));
+    return streamCurrentWrites().anyMatch(write -> write.isOverwrite);
   }
 
   Stream<Write> streamIdWrites() {
