@@ -82,6 +82,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The site log's format](decisions/site-log-format.md)
 - [Memory and restart of a site node](decisions/site-memory.md)
 - [Steps, restarts and expiries at a site](decisions/site-steps.md)
+- [The waits in which sites count](decisions/slow-site-work.md)
 - [Plan versions, scopes and scheduling at a site](decisions/site-versions.md)
 - [A leader with a slow disk hands over](decisions/slow-leader-disk.md)
 - [Masking small counts](decisions/small-counts.md)
