@@ -47,6 +47,7 @@ public final class TierBenchmark implements Callable<Integer> {
   private static final double SAMPLE_SUPPORT = 0.000011;
   private static final double QUOTA_FRACTION = 0.65;
   private static final int CATEGORY_COUNT = 300;
+  private static final int GROUP_RANK = 50;
 
   private record Step(String name, int baseTier, int tier, int size, double threshold) {}
 
@@ -65,7 +66,8 @@ public final class TierBenchmark implements Callable<Integer> {
           new Step("0.005% + 300,000, quota - 11%", 2, 2, 1_801_020, 0.00004),
           new Step("0.002% + 300,000", 3, 3, 7_300_020, 0.00002));
   private static final List<String> SCOPES =
-      List.of("a week at 0.05%", "pairs of categories", "partners of a rare item");
+      List.of(
+          "a week at 0.05%", "pairs of categories", "partners of a rare item", "a group of items");
 
   @Mixin SiteWorkload workload = new SiteWorkload();
 
@@ -222,7 +224,22 @@ public final class TierBenchmark implements Callable<Integer> {
             0,
             PlanScope.ALL.withRequiredItems(List.of(sample.getItemNames().getLast()))),
         output);
+    writeTask(Plan.EMPTY, createGroupDelta(sample, tiers[1]), output);
     return output.toByteArray();
+  }
+
+  /** Returns a plan like {@code usual}, in which an item also stands for twenty rare ones. */
+  private static PlanDelta createGroupDelta(SampledItemsets sample, Plan usual) {
+    List<String> names = sample.getItemNames();
+    Map<String, String> members =
+        names.subList(names.size() - 20, names.size()).stream()
+            .collect(Collectors.toMap(name -> name, _ -> names.get(GROUP_RANK)));
+    return sample.createDelta(
+        Plan.EMPTY,
+        usual.size(),
+        usual.getQuotaSupport(),
+        7,
+        new PlanScope(LocalDate.MIN, LocalDate.MAX, new ItemMapping(members, true), List.of()));
   }
 
   private static Plan writeTask(Plan base, PlanDelta delta, OutputStream output)

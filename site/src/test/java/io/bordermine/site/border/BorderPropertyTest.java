@@ -36,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -66,6 +67,13 @@ class BorderPropertyTest {
         .growTiersAroundAForecast();
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void newTiersWithAndWithoutItemGroupsEqualReference(long seed) {
+    new Scenario(seed, _ -> TestCoordinator.createTuning(Integer.MAX_VALUE, 1))
+        .startTiersBesideADeeperOne();
+  }
+
   private static final class Scenario {
     private final SplittableRandom random;
     private final TestCoordinator coordinator;
@@ -78,7 +86,7 @@ class BorderPropertyTest {
     private final Map<Long, Consumer<Reply>> checks = new HashMap<>();
     private final Set<Long> pendingIds = new TreeSet<>();
 
-    private boolean scoped = true;
+    private Supplier<PlanScope> scopeSource = this::createScope;
 
     Scenario(long seed, Function<SplittableRandom, BorderTuning> tuningFactory) {
       random = new SplittableRandom(seed);
@@ -140,7 +148,7 @@ class BorderPropertyTest {
       log.insertBatch(
           Stream.generate(this::createBasket).limit(20L * log.getHead().getBasketCount()).toList());
       List<Plan> tiers = Arrays.asList(Plan.EMPTY, Plan.EMPTY);
-      scoped = false;
+      scopeSource = () -> PlanScope.ALL;
       for (int round = 0; round < 8; round++) {
         int tier = round % 2;
         Step step = coordinator.extendPlan(tiers.get(tier), createDelta(tiers.get(tier)));
@@ -224,8 +232,37 @@ class BorderPropertyTest {
       expectReport(request, coordinator.computeAdvance(base, from, step.plan(), to));
     }
 
+    void startTiersBesideADeeperOne() {
+      log.insertBatch(Stream.generate(this::createBasket).limit(300).toList());
+      for (int tier = 0; tier < 5; tier++) {
+        scopeSource = tier % 3 == 0 ? () -> PlanScope.ALL : this::createGroupScope;
+        Plan plan = Plan.EMPTY;
+        for (int round = 0; round < (tier == 0 ? 4 : 2); round++) {
+          Step step = coordinator.extendPlan(plan, createDelta(plan));
+          plan = step.plan();
+          SitePosition position = log.getHead();
+          expectReport(
+              coordinator.createAdvance(step.base(), position, plan, position),
+              coordinator.computeAdvance(step.base(), position, plan, position));
+          checkOutcomes();
+        }
+        SitePosition from = log.getHead();
+        insertBatch();
+        expectReport(
+            coordinator.createRefresh(plan, from, log.getHead()),
+            coordinator.computeRefresh(plan, from, log.getHead()));
+        checkOutcomes();
+      }
+    }
+
+    /** The group has the name of an item, which then counts as a member. */
+    private PlanScope createGroupScope() {
+      Map<String, String> members = Map.of(chooseElement(itemNames), chooseElement(itemNames));
+      return new PlanScope(LocalDate.MIN, LocalDate.MAX, new ItemMapping(members, true), List.of());
+    }
+
     private PlanScope createScope() {
-      if (!scoped || random.nextBoolean()) {
+      if (random.nextBoolean()) {
         return PlanScope.ALL;
       }
       Map<String, String> values = new HashMap<>();
@@ -246,7 +283,7 @@ class BorderPropertyTest {
           base.getVersion() == 0 || random.nextInt(6) == 0
               ? chooseElement(List.of(0.0, 0.02, 0.1, 0.2, 0.4))
               : base.getQuotaSupport() * chooseElement(List.of(1.0, 1.0, 0.9, 0.7));
-      PlanScope scope = base.getVersion() == 0 ? createScope() : PlanScope.ALL;
+      PlanScope scope = base.getVersion() == 0 ? scopeSource.get() : PlanScope.ALL;
       long tierId =
           base.getVersion() == 0 || random.nextInt(6) == 0 ? random.nextLong() : base.getTierId();
       int minQuota = random.nextInt(4) == 0 ? random.nextInt(17) : base.getMinQuota();

@@ -117,6 +117,7 @@ final class InMemoryLog implements CommittedLog {
 
   /** Returns the baskets in {@code scope}, with its items. */
   List<Set<String>> listBaskets(SitePosition position, PlanScope scope) {
+    boolean keepsOthers = scope.mapping() != null && !scope.mapsToLevel();
     Map<String, String> mapping =
         scope.mapping() == null ? null : scope.mapping().getValuesByItem();
     return listLiveBatches(position).stream()
@@ -128,7 +129,7 @@ final class InMemoryLog implements CommittedLog {
             mapping == null
                 ? basket
                 : basket.stream()
-                    .map(mapping::get)
+                    .map(item -> mapping.getOrDefault(item, keepsOthers ? item : null))
                     .filter(Objects::nonNull)
                     .collect(Collectors.toSet()))
         .map(basket -> basket.containsAll(scope.requiredItems()) ? basket : Set.<String>of())

@@ -1,6 +1,8 @@
 package io.bordermine.site.border.counters;
 
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.CandidateSink;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ScanContext;
@@ -10,8 +12,8 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;
 
 /**
- * Reads the counts that a step needs from a tier with a lower quota, at the same position and in
- * the same scope. That tier has usually expanded the step's itemsets long ago, and its implicit
+ * Reads the counts that a step needs from a tier with a lower quota, at the same position and with
+ * the same baskets. That tier has usually expanded the step's itemsets long ago, and its implicit
  * candidates are below the step's watermark. See journal/decisions/site-steps.md.
  */
 public final class DeeperTier {
@@ -37,11 +39,34 @@ public final class DeeperTier {
     this.counts = counts;
     Object2IntMap<String> ids = new Object2IntOpenHashMap<>(deepPlan.getItemNames().size());
     deepPlan.getItemNames().forEach(name -> ids.put(name, ids.size()));
+    ItemMapping mapping = plan.getScope().mapping();
+    if (mapping != null && deepPlan.getScope().mapping() == null) {
+      mapping
+          .getValuesByItem()
+          .forEach((item, value) -> {
+            ids.removeInt(item);
+            ids.removeInt(value);
+          });
+    }
     deepItems =
         plan.getItemNames().stream()
             .mapToInt(name -> ids.getOrDefault(name, Plan.ABSENT))
             .toArray();
     operandsByDeepItem = new int[deepPlan.getItemNames().size()];
+  }
+
+  /**
+   * Returns whether {@code deepPlan} can serve {@code plan}. Item groups change no count of the
+   * itemsets without them, so a tier without groups can.
+   */
+  public static boolean canServe(Plan deepPlan, Plan plan) {
+    PlanScope scope = plan.getScope();
+    boolean hasOnlyGroups =
+        scope.mapping() != null && !scope.mapsToLevel() && !scope.filtersBaskets();
+    return deepPlan.getQuotaSupport() < plan.getQuotaSupport()
+        && (deepPlan.getScope().equals(scope)
+            || (hasOnlyGroups
+                && deepPlan.getScope().equals(new PlanScope(scope.predicate(), null))));
   }
 
   /** Stores the known counts of the new itemsets with {@code indexes}, and clears their bits. */

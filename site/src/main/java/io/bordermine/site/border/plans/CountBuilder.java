@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.site.border.counters.DeeperTier;
 import io.bordermine.site.border.resources.Job;
 import io.bordermine.site.border.resources.PreparedPlan;
 import java.time.Duration;
@@ -44,6 +45,9 @@ record CountBuilder(
                 ? job.submitStep(
                     prepared.plan().size(), 0, context -> beginStep(null, null, context))
                 : submitStep(predecessor.get(), countedSlots))
+        .thenComposeAsync(
+            step -> step.isPresent() ? completedFuture(step) : submitFirstStep(countedSlots),
+            copy.getLoop())
         .thenCompose(step -> step.map(this::submitScan).orElseGet(this::submitRecount))
         .whenCompleteAsync((_, _) -> reservation.release(), copy.getLoop());
   }
@@ -67,34 +71,64 @@ record CountBuilder(
       LocalCounts predecessor, List<PlanSlot> countedSlots) {
     long stepSize = predecessor.estimateStepSize(prepared.plan());
     long scanSize = stepSize + copy.getTuning().smallPlanItemsets();
-    CompletableFuture<Optional<LocalCounts>> deeperFork =
-        forkCounts(stepSize == 0 ? Optional.empty() : findDeeperTier(countedSlots));
-    if (!deeperFork.isDone()) {
+    Optional<PlanSlot> slot = stepSize == 0 ? Optional.empty() : findDeeperTier(countedSlots);
+    return forkDeeperTier(slot, scanSize)
+        .thenCompose(fork ->
+            job.submitStep(
+                stepSize,
+                LocalCounts.countChangedBaskets(predecessor.getPosition(), position),
+                context -> {
+                  Optional<LocalCounts> deeper =
+                      fork.filter(counts -> isNear(counts.getPosition(), scanSize));
+                  Optional<StartedStep> step = beginStep(predecessor, deeper.orElse(null), context);
+                  fork.ifPresent(LocalCounts::release);
+                  return step;
+                }));
+  }
+
+  /**
+   * Starts a small plan without a predecessor from a deeper tier, if that has most of its counts.
+   */
+  private CompletableFuture<Optional<StartedStep>> submitFirstStep(List<PlanSlot> countedSlots) {
+    Plan plan = prepared.plan();
+    Optional<PlanSlot> slot =
+        findDeeperTier(countedSlots)
+            .filter(deeper ->
+                plan.size() <= FULL_SCAN_ITEMSETS
+                    && deeper.getPlan().size() > plan.size()
+                    && 2 * deeper.getPlan().getQuotaSupport() <= plan.getQuotaSupport());
+    return forkDeeperTier(slot, plan.size())
+        .thenCompose(fork ->
+            fork.isEmpty()
+                ? completedFuture(Optional.empty())
+                : job.submitScan(0, context -> beginFirstStep(fork.get(), context)));
+  }
+
+  private Optional<StartedStep> beginFirstStep(LocalCounts deeper, ScanContext context) {
+    Optional<StartedStep> step =
+        isNear(deeper.getPosition(), prepared.plan().size())
+            ? beginStep(LocalCounts.countItems(prepared, copy, deeper, context), deeper, context)
+            : Optional.empty();
+    deeper.release();
+    return step;
+  }
+
+  private CompletableFuture<Optional<LocalCounts>> forkDeeperTier(
+      Optional<PlanSlot> slot, long scanSize) {
+    CompletableFuture<Optional<LocalCounts>> fork = forkCounts(slot);
+    if (!fork.isDone()) {
       // The deeper tier may be in a long move, for which the step must not wait.
       copy.getLoop()
           .schedule(
               SCAN_TIME_PER_ITEMSET.multipliedBy(Math.min(scanSize, MAX_WAIT_ITEMSETS)),
-              () -> deeperFork.complete(Optional.empty()));
+              () -> fork.complete(Optional.empty()));
     }
-    return deeperFork.thenCompose(fork ->
-        job.submitStep(
-            stepSize,
-            LocalCounts.countChangedBaskets(predecessor.getPosition(), position),
-            context -> {
-              Optional<LocalCounts> deeper =
-                  fork.filter(counts -> isNear(counts.getPosition(), scanSize));
-              Optional<StartedStep> step = beginStep(predecessor, deeper.orElse(null), context);
-              fork.ifPresent(LocalCounts::release);
-              return step;
-            }));
+    return fork;
   }
 
   private Optional<PlanSlot> findDeeperTier(List<PlanSlot> countedSlots) {
-    Plan plan = prepared.plan();
     return countedSlots.stream()
-        .filter(slot ->
-            slot.getPlan().getQuotaSupport() < plan.getQuotaSupport()
-                && slot.getPlan().getScope().equals(plan.getScope()))
+        .filter(slot -> DeeperTier.canServe(slot.getPlan(), prepared.plan()))
         .max(Comparator.comparingInt(slot -> slot.getPlan().size()));
   }
 

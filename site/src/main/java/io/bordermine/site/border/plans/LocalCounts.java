@@ -2,6 +2,7 @@ package io.bordermine.site.border.plans;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ScanContext;
@@ -89,6 +90,33 @@ public final class LocalCounts {
     this.budget = copy.budget();
     this.counts = new BorderCounts(0, window.getDictionary());
     this.prepared = prepared;
+  }
+
+  /**
+   * Counts only the items in the scope of {@code successor}, at the position of {@code deeper}. A
+   * step from there can take the joins of {@code deeper}, whose bounds the watermark covers.
+   */
+  static LocalCounts countItems(
+      PreparedPlan successor, CopyContext copy, LocalCounts deeper, ScanContext context) {
+    Plan plan = successor.plan();
+    Plan root =
+        Plan.EMPTY.extend(
+            new PlanDelta(
+                plan.getQuotaSupport(),
+                List.of(),
+                new long[0],
+                new int[0],
+                plan.getTierId(),
+                plan.getMinQuota(),
+                plan.getScope()));
+    LocalCounts items =
+        new LocalCounts(
+            PreparedPlan.create(root, copy.window().getDictionary(), successor.filter()), copy);
+    items.recount(deeper.position, context);
+    if (deeper.counts.getWatermark() > 0) {
+      items.counts.raiseWatermark((int) (items.counts.getQuota() / 2));
+    }
+    return items;
   }
 
   /** Returns an independent copy that does not record changes. */
