@@ -106,6 +106,7 @@ public final class NodeProcess {
 
   private static TcpNetwork createNetwork(String clusterId, @Nullable Credentials credentials) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    TcpNetwork.disableLeakDetection();
     return new TcpNetwork(clusterId, credentials, threadCount);
   }
 

@@ -1,5 +1,9 @@
 package io.bordermine.runtime.transport;
 
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadFactory;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
@@ -81,10 +85,22 @@ public final class TcpNetwork implements Network, AutoCloseable {
     // The other half is for handshakes that wait for their peer, so that a burst evicts none.
     handshakeThreads = new HandshakeThreads(threadCount, maxHandshakeCount / 2);
     threads =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            Thread.ofPlatform().name("network-", 0).daemon().factory(),
-            NioIoHandler.newFactory());
+        new MultiThreadIoEventLoopGroup(threadCount, createThreadFactory(), NioIoHandler.newFactory());
+  }
+
+  /** Netty records a stack trace for one buffer in 128, which only tests need. */
+  public static void disableLeakDetection() {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
+
+  /** Netty caches buffers and objects only for threads of its own class. */
+  private static ThreadFactory createThreadFactory() {
+    AtomicInteger nextNumber = new AtomicInteger();
+    return task -> {
+      Thread thread = new FastThreadLocalThread(task, "network-" + nextNumber.getAndIncrement());
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 
   /** Opens the node port and returns its number. Port 0 selects a free one. */
