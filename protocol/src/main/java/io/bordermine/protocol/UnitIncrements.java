@@ -11,6 +11,7 @@ import java.util.Arrays;
 public record UnitIncrements(byte[] gaps) {
   public static final int MAX_VALUE = 8;
   private static final int CONTINUATION = 255;
+private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
 
   static boolean canHold(long value) {
     return value > 0 && value <= MAX_VALUE;
@@ -47,15 +48,15 @@ public record UnitIncrements(byte[] gaps) {
 
   public long computeLastIndex() {
     long sum = 0;
-    // The compiler vectorizes a sum of ints, which a block cannot overflow.
-    for (int start = 0; start < gaps.length; start += 1 << 20) {
-      int blockSum = 0;
-      for (int offset = start, end = Math.min(gaps.length, start + (1 << 20));
-          offset < end;
-          offset++) {
-        blockSum += gaps[offset] & 0xff;
-      }
-      sum += blockSum;
+    int offset = 0;
+    // The compiler does not vectorize a sum of bytes, so this adds eight within a word.
+    for (; offset < gaps.length - Long.BYTES; offset += Long.BYTES) {
+      long word = BitStream.readWord(gaps, (long) Byte.SIZE * offset);
+      long pairSums = (word & EVEN_BYTES) + (word >>> Byte.SIZE & EVEN_BYTES);
+      sum += pairSums * 0x0001000100010001L >>> 48;
+    }
+    for (; offset < gaps.length; offset++) {
+      sum += gaps[offset] & 0xff;
     }
     return sum;
   }

@@ -210,15 +210,7 @@ final class Totals implements VectorSink {
     byte[] values = bytes.values();
     Objects.checkIndex(values.length - 1, bases.length);
     visitStripes(
-        values.length,
-        DenseBytes.MAX_MAGNITUDE,
-        (start, end) -> addByteRange(values, changes, start, end));
-  }
-
-  private static void addByteRange(byte[] values, short[] target, int start, int end) {
-    for (int index = start; index < end; index++) {
-      target[index] = (short) (target[index] + values[index]);
-    }
+        values.length, DenseBytes.MAX_MAGNITUDE, (start, end) -> bytes.addTo(changes, start, end));
   }
 
   @Override

@@ -92,6 +92,11 @@ class TotalsTest {
   @Test
   void refreshBeyondThePlanFailsAtItsAddition() {
     Reply reply = encodeCounts(createRefresh(new Random(3), 300_000));
-    assertThrows(IllegalArgumentException.class, () -> new CountSums(200_000).addEncoded(reply));
+    CountSums sums = new CountSums(1);
+    sums.totals.setCapacity(299_999);
+    assertThrows(IllegalArgumentException.class, () -> sums.addEncoded(reply));
+    sums.totals.setCapacity(300_000);
+    sums.addEncoded(reply);
+    assertEquals(UnitIncrements.MAX_VALUE, sums.totals.getTotal(299_999));
   }
 }
