@@ -172,3 +172,39 @@ The limit of 0.5 ms omitted the outliers and the read of 4.5 MB from memory.
 | The largest site's forecast outliers | 808,328 to 848,530 | 13 to 9 | 8.2 to 6.0 |
 
 The encodings of release 0.4.0 are still read, so its reply log opens.
+
+## Unit increments, and batches
+
+In the real day at 80d7520b the counts still took 0.44 of the leader's cores: 0.21 for adding, which was cache misses, and 0.08 for the values. The limit is one
+Zstandard frame at 1.2 ns a byte and one increment in the second-level cache, about 2.5 ns an entry.
+
+**The multiplied sites had never sent the encoding for speed.** The multiplier cleared `accepts_join_coding` before it asked a real site, so every clone sent tANS values, at 7 instead of 3 ns for a bulk load.
+Multiplied runs before this change thus overstate decoding, and a comparison across it overstates the gain. It showed when a hot loop turned out to be the wrong decoder.
+
+The data are the replies of 19 sites in a multiplied day. Each cell has the bytes against the earlier encoding, and the decoding time in ns an entry, from one run.
+
+| Vector | Entries | Repeated gaps: a gap of 0 adds 1 again | A stream of gaps and one of values | A byte for each itemset |
+|---|---|---|---|---|
+| Deep commit | 139,000 | **+0%; 2.0** | +16%; 2.9 | +78%; 19.9 |
+| Commit at 0.005% | 93,000 | **+1%; 2.4** | +13%; 2.9 | +61%; 10.3 |
+| Commit at 0.05% | 12,000 | +26%; 7.0 | +21%; 3.5 | +31%; 4.1 |
+| Deep file load | 6.4M | +41%; 5.1 | +8%; 2.2 | **+1%; 1.4** |
+
+The two bold forms are `UnitIncrements` and `DenseBytes`; values that they cannot hold follow as an ordinary vector. Small plans keep tANS, although they are now a third of the decoding.
+
+Increments need no tables, so the sums keep them until they have half a byte for each itemset, or until a read, and then add all of them stripe by stripe. The batches rejected above failed on their tables.
+
+| Decoding and adding, ms of thread CPU time, three runs each | Before | After |
+|---|---|---|
+| Deep commit, alternating | 1.74, 1.20, 1.28 | 0.54, 0.72, 0.54 |
+| Commit at 0.005%, alternating | 0.54, 0.45, 0.52 | 0.22, 0.30, 0.25 |
+| Deep file load | 31, 33, 38 | 8.7, 12.5, 9.9 |
+| Deep forecast at its expiry, alternating | 6.1, 3.4, 6.3 | **6.1, 9.6, 6.6** |
+
+**Forecasts are now compressed** if that leaves three quarters. A deep one takes 3.0 instead of 4.9 MB on the link, in the log and to each follower, for about 3 ms more at the expiry.
+
+| Tried | Outcome |
+|---|---|
+| Adding the bytes to the shorts in a plain loop | 24 to 28 ms for 9M, and 4 to 5 without the compiler's vectorization. A table lookup in the loop still took 12 to 36 ms with decoding, so the cause is not known. Four lanes in a `long` are steady. |
+| Zstandard for sequences from 512 symbols on | A commit at 0.05% decodes in 100 instead of 126 µs, with 20% more bytes |
+| Two byte planes for merged vectors | 3 to 9% more bytes on a disk that is over its target |

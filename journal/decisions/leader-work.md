@@ -137,6 +137,18 @@ This is computed from the measured sizes for an average site. 144 commits of 150
 or 2.5 kbit/s: 0.12% of the slowest uplink. Each copy spends about 0.15 s on a commit and 3 s on the expiry, or 25 core-seconds a day.
 Probes add about 100 bytes for each query.
 
+## The collector failed in the expiry
+
+The pauses of up to 0.34 s had been taken for copying. The log showed failed evacuations. G1 had sized the young generation at 60% of 16 GiB, and humongous snapshots, forecasts and log replies then took the other 6.6 GB before the next
+collection. With no free region it promoted the whole young generation, and after 14 s of back-to-back collections it compacted the heap to 2.5 GB.
+
+| Multiplied day of 180 s, one run each | 60% | 20% |
+|---|---|---|
+| The leader's pauses until its failure, s | 4.8 | 2.6 |
+| The longest, ms | 344 | 43 |
+
+Other changes lie between these runs. Regions of 32 MiB would make most of those arrays ordinary, but the options are written before the heap's size is known.
+
 ## Failures
 
 - **The leader ran out of heap in the first real day, which multiplied sites had not shown.** After the deep step, 33 sites on slow links

@@ -236,6 +236,13 @@ The 1.4 GB that the target leaves would need 66 MB/s of rewritten vectors, which
 
 A merge of one real deep vector with 79 replies takes 0.63 s of CPU since the byte gaps, and allocates 1.1 GB. An encoder that takes its input in parts would remove most of that allocation.
 
+## The level with compressed forecasts
+
+Compression takes the forecasts from 3.5 to about 2.2 GB. The peak of a multiplied day of 180 s fell from 16.2 to 15.2 GB, and to 14.5 GB once the followers deleted during an expiry. It ended at 13.2 GB before the leader's failure.
+
+**12 GB remains out of reach at 150 commits a second.** The clones' live bytes are 10.1 GB, and the 1.9 GB left would need a cycle of about 160 s: 50 MB/s of rewritten vectors beside 24 MB/s of refreshes, on a link of 60 MB/s. Each
+rewritten byte also costs the leader about 6 ns, as it is received, stored and sent twice, so the present 40 MB/s take 0.25 cores. Storing each vector on two of the three coordinators is the only design that I found which lowers both.
+
 ## Not done
 
 - A merged vector crosses the network three times. The follower that computed it need not fetch it, which would save a quarter of each link.

@@ -58,3 +58,25 @@ The broadcast of 1.8 GB ran with direct memory limited to 256 MiB. A real coordi
 which `tc` cannot tell apart. It omits loss and TCP's slow start, so it is optimistic after idle
 periods. The window has not been measured on a lossy link. It never forgets its minimum round trip, so
 after a route becomes much longer, bulk transfers are slow until the connection is reopened.
+
+## The cost of a message and of a byte
+
+The network threads took 0.6 of the leader's cores in the real day and 0.7 to 0.9 with multiplied sites, where a loopback write includes the receiver's TCP stack. The leader sends about 6,000 probes a second, and
+moves 250 MB/s, of which half is the cleaner's vectors. System calls are 40% of the time, the JDK's TLS 20%, and copies and Netty the rest. The limit, estimated from the calls and the cipher alone, is 0.2 to 0.3 cores.
+
+One process had both ends of 602 TLS connections. The figures are the accepting side's thread CPU time, from the last two of three rounds in each of two alternating runs.
+
+| | A probe and its reply, µs | A bulk byte, ns |
+|---|---|---|
+| 0.4.0's transport | 41.8, 44.3, 44.4, 42.8 | 1.49, 1.52, 1.54, 1.56 |
+| Frames on the heap, Netty's own thread class, no leak detection, delayed acknowledgements | 35.9, 37.8, 37.7, 38.1 | 1.25, 1.16, 1.29, 1.23 |
+| The same with the pooled allocator | 38.8, 38.9, 41.4, 41.1 | 1.24, 1.19, 1.31, 1.31 |
+
+Delaying acknowledgements by 5 ms lowered their share of a multiplied day from 0.07 to 0.05 cores, less than I had expected: a link of 50 Mbit/s delivers only two chunks in that time.
+
+| Not built | Estimate |
+|---|---|
+| Polling the sockets at most once a millisecond | Waking up is only 0.05 cores |
+| Probing near sites as late as the distant ones allow, so that more queries share a probe | 0.1 cores, but a lost packet on a near link would be repeated 30 to 75 ms later |
+| BoringSSL | 0.08 cores, for a native library and a second implementation of the certificate checks |
+| Not sending a merged vector back to the follower that computed it | 8% of the bytes |
