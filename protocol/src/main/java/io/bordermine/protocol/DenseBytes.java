@@ -1,17 +1,18 @@
 package io.bordermine.protocol;
 
-import java.nio.ByteOrder;
+import io.bordermine.core.plan.SparseVector;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.MemorySegment;
-import io.bordermine.core.plan.SparseVector;
+import java.nio.ByteOrder;
 
 /** The small values of a dense vector, as after a bulk load: a signed byte for each plan index. */
 public record DenseBytes(byte[] values) {
   public static final int MAX_MAGNITUDE = -Byte.MIN_VALUE;
 
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final long BYTE_SIGNS = 0x0080008000800080L;
   private static final long SHORT_SIGNS = 0x8000800080008000L;
 
@@ -38,8 +39,8 @@ public record DenseBytes(byte[] values) {
     int index = start;
     for (; index < end - 3; index += 4) {
       long added = Integer.toUnsignedLong((int) INTS.get(values, index));
-      added = (added | added << 16) & 0x0000ffff0000ffffL;
-      added = (added | added << 8) & 0x00ff00ff00ff00ffL;
+      added = (added | (added << 16)) & 0x0000ffff0000ffffL;
+      added = (added | (added << 8)) & 0x00ff00ff00ff00ffL;
       added |= (added & BYTE_SIGNS) * 0x1fe;
       long word = words.get(ValueLayout.JAVA_LONG_UNALIGNED, 2L * index);
       long sum = ((word & ~SHORT_SIGNS) + (added & ~SHORT_SIGNS)) ^ ((word ^ added) & SHORT_SIGNS);

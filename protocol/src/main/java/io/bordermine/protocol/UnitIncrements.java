@@ -11,7 +11,7 @@ import java.util.Arrays;
 public record UnitIncrements(byte[] gaps) {
   public static final int MAX_VALUE = 8;
   private static final int CONTINUATION = 255;
-private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
+  private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
 
   static boolean canHold(long value) {
     return value > 0 && value <= MAX_VALUE;
@@ -52,8 +52,8 @@ private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
     // The compiler does not vectorize a sum of bytes, so this adds eight within a word.
     for (; offset < gaps.length - Long.BYTES; offset += Long.BYTES) {
       long word = BitStream.readWord(gaps, (long) Byte.SIZE * offset);
-      long pairSums = (word & EVEN_BYTES) + (word >>> Byte.SIZE & EVEN_BYTES);
-      sum += pairSums * 0x0001000100010001L >>> 48;
+      long pairSums = (word & EVEN_BYTES) + ((word >>> Byte.SIZE) & EVEN_BYTES);
+      sum += (pairSums * 0x0001000100010001L) >>> 48;
     }
     for (; offset < gaps.length; offset++) {
       sum += gaps[offset] & 0xff;

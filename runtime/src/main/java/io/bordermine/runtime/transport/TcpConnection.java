@@ -427,7 +427,10 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     hasUnflushedFrames = true;
     int length = payload.readableBytes();
     // The JDK's cipher copies a direct buffer to the heap, and a socket does the opposite.
-ByteBuf frame = security.equals(PeerSecurity.PLAINTEXT) ? channel.alloc().ioBuffer(FrameType.HEADER_BYTES + length) : channel.alloc().heapBuffer(FrameType.HEADER_BYTES + length);
+    ByteBuf frame =
+        security.equals(PeerSecurity.PLAINTEXT)
+            ? channel.alloc().ioBuffer(FrameType.HEADER_BYTES + length)
+            : channel.alloc().heapBuffer(FrameType.HEADER_BYTES + length);
     channel.write(frame.writeByte(header).writeShort(length).writeBytes(payload));
   }
 

@@ -1,9 +1,5 @@
 package io.bordermine.runtime.transport;
 
-import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ThreadFactory;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
@@ -23,6 +19,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -30,7 +28,9 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -85,7 +85,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
     // The other half is for handshakes that wait for their peer, so that a burst evicts none.
     handshakeThreads = new HandshakeThreads(threadCount, maxHandshakeCount / 2);
     threads =
-        new MultiThreadIoEventLoopGroup(threadCount, createThreadFactory(), NioIoHandler.newFactory());
+        new MultiThreadIoEventLoopGroup(
+            threadCount, createThreadFactory(), NioIoHandler.newFactory());
   }
 
   /** Netty records a stack trace for one buffer in 128, which only tests need. */
