@@ -64,3 +64,8 @@ A p99 of 2 s allows 55.
 - Clones do no counting, so they hid the single sites that delay a launch's step by seconds.
 - An exact answer came 6.7 s after the last absent site was reachable (R7: 5 s). The acknowledgement p99 was 82 ms (50 ms), on machines that each count for 16 copies. A coordinator's disk held 15.2 GB at the end (R11: 12 GB).
   R8 was met: no width without a new item, and a median of 0.1% of `minCount` for the others.
+
+## The question for a second run
+
+The changes that followed address each of those causes. On one shared machine, whole groups of clones are late whenever their real site is short of CPU, which hides any gain, and no packet is lost.
+So: **how many queries are still above 2 s at 600 real sites, and why?**
