@@ -30,3 +30,5 @@ The simulated network now models a lost packet as TCP's timeout. With 200 sites 
 | p99 | 451, 453, 451 | 450, 451, 450 |
 
 The first column reproduces the real day's 0.33 s. The p99 rests on two queries of a run, and did not change; I did not trace it.
+
+In the second real day, which had many other changes, the median time to the last probe was 0.20 to 0.23 s in most phases, against 0.33 s.

@@ -1,5 +1,12 @@
 # Where the time goes in the real day
 
+Two runs at 600 real sites, each with its own untuned seed. [The second](#the-second-run) is current.
+
+| Commit | Queries | Median, s | p99, s | Slowest, s | Above 2 s; allowed | Lagging |
+|---|---|---|---|---|---|---|
+| 80d7520b | 5,582 | 0.48 | 3.29 | 9.3 | 155; 55 | 6.5% |
+| 753bae85 | 5,789 | 0.41 | **2.05** | 4.6 | 69; 57 | 6.4% |
+
 ## The question for separate machines
 
 Multiplied sites on one machine gave a p99 of 4.3 s. They have no packet loss, their clones do no counting, and their coordinators share one memory bus and one disk.
@@ -19,7 +26,7 @@ query wait, and how far is each stage from its limit?** 4.5 billion baskets in t
 
 The reports are [the run's](data/full-80d7520b-day.txt) and [WaitReport's](data/full-80d7520b-day-waits.txt). Every write and cut was checked, and 19 whole results with 3.9M rows were recounted, without a violation.
 
-## The table
+## The first run
 
 5,582 queries had a **median of 0.48 s, a p99 of 3.29 s and a maximum of 9.3 s**. None failed, and in 6.5% a reachable site lagged. All times are in seconds.
 
@@ -44,7 +51,7 @@ The reports are [the run's](data/full-80d7520b-day.txt) and [WaitReport's](data/
 
 **It is the tail.** Nine tenths of the sites are done after 0.1 s in nearly every query, and no machine is saturated for long. So the work is to repeat or hide the slow sites' part, and to shorten the successor's first seconds.
 
-## The 155 queries above 2 s
+### The 155 queries above 2 s
 
 A p99 of 2 s allows 55.
 
@@ -57,7 +64,7 @@ A p99 of 2 s allows 55.
 | A launch's step | 3 |
 | Repeated by the client 9 s before the failure, for a reason not yet known | 3 |
 
-## What was predicted, and what was not
+### What was predicted, and what was not
 
 - Multiplied sites had predicted 2.9 and 4.3 s, and the same two largest causes.
 - They have no loss, so they hid that the typical query spends two thirds of its time on the last probe: 0.33 s against 0.15 s there at an idle leader. See [probe-hedging.md](../decisions/probe-hedging.md).
@@ -69,3 +76,49 @@ A p99 of 2 s allows 55.
 
 The changes that followed address each of those causes. On one shared machine, whole groups of clones are late whenever their real site is short of CPU, which hides any gain, and no packet is lost.
 So: **how many queries are still above 2 s at 600 real sites, and why?**
+
+## The second run
+
+The same method on new machines of the same kind, at 753bae85 with seed 72409. Site machines had a mean steal time of 3 to 6%, and up to 40%. The reports are [the run's](data/full-753bae85-day.txt) and
+[WaitReport's](data/full-753bae85-day-waits.txt). 19 whole results with 8.2M rows were recounted, without a violation, and no query failed. **R1's p99 is missed by 0.05 s, and its slowest query is met.**
+
+Seed and machines differ from the first run, and each ran once, so the difference is no change's own gain. The wait ends with the last byte. For a large result that is now the last byte of its differences from
+an earlier download, and the client still has to add them. The limits are counted as above.
+
+| Phase | Took; first run | Limit | Half; 90%; last of the sites | Up to the 90%, the time was | Why the last were last |
+|---|---|---|---|---|---|
+| Typical query at 0.05% | 0.28; 0.40 | 0.13 | 0.05; 0.08; 0.19 | Waiting for round trips, and for the next round of probes | The slowest round trip, after that wait |
+| Typical query down to 0.005% | 0.56; 0.58 | 0.17 | 0.07; 0.10; 0.45 | The same | A commit in transit on a slow link: 0.34 s, and one begins every 0.12 s |
+| Typical query below 0.005% | 1.83; 1.95 | 0.8 | 0.07; 0.10; 1.58 | The same | More work: a large site's commit on a slow link, behind its other tiers' replies |
+| Slowest 1% of all | 2.05 to 4.6; 3.29 to 9.3 | 1.83 | By tier: 0.2; 0.3; 2.0, then 0.1; 0.2; 2.3, then 2.7; 2.9; 3.8 | The same, or waiting for a step | A slow link or a fault; see below |
+| Deep refresh at 50 Mbit/s, 67 KB | 0.14; 0.15 | 0.03 | Of the replies: 0.14; 0.46; p99 2.8 | 47% computing at the site, 20% sending, 33% at the leader | Waiting for others: 0.95 s in the leader's queue, instead of 2.9 |
+| Deep refresh at 2 Mbit/s, 50 KB | 0.71; 0.66 | 0.26 | Of the replies: 0.71; 1.49; p99 6.4 | 13% computing, 75% sending or queued for the link, 12% at the leader | More work: up to 490 KB |
+| Catch-up after the failover, deep tier | 2.2; 7.2 | 0.8 | 0.69; 0.86; 2.19 | 27% computing, 31% sending, 42% at the successor | More work: 180 KB on a slow link. The other tiers took under 2 s. |
+| First refresh after the idle count-ahead, deep tier | 7.3; 9.1 | 2.5: 600 KB at 2 Mbit/s | 4.5; 5.8; 7.3 | 4% computing, 5% sending, 91% in the leader's queue | The slow link. All sites send 12 s of commits at once. |
+| Cold build of 0.005%, during the load | 24.3; 24.1 | 9.5 | 8.2; 11.5; 24.3 | 53% scanning or waiting for a core, 17% sending, 30% in the leader's queue | A lossy link: 1.8 MB took 15 s |
+| Count-ahead | 167; 189 | 52 | Its main step, for the first 384 sites: 28; 55; 151 | 37% scanning, 21% sending, 42% in the leader's queue | A lossy link: 24 s for the plan, and 120 s for 9.6 MB |
+
+| Machines, over the day's phases | Computing | I/O wait | Disk busy | Sent, MB/s |
+|---|---|---|---|---|
+| Leader, with the tunnels | 51 to 69% | 0% | 5 to 9% | 70 to 131 |
+| One follower | 26 to 35% | 0 to 1% | 4 to 10% | 10 to 12 |
+| Sites, the mean | 10 to 24% | 0% | 1 to 2% | 0.4 to 0.7 |
+
+The leader's Java threads used 2.8 of its 8 virtual cores, against 3.1.
+
+| Cause of the 69 queries above 2 s | Queries |
+|---|---|
+| Up to 1.8 s for a slow site or link, and then 0.2 to 0.7 s for the answer and its download | 37 |
+| The first 10 s of the leader's successor | 11 |
+| A first scope, a step, a refusal, or a wait for a site beyond 1.8 s | 10 |
+| The end of the slow site's pauses, when a primary also died | 7 |
+| Over 0.5 s in the leader's queue | 4 |
+
+An exact answer came 3.8 s after the last absent site was reachable (R7: 5 s, met), and R8 was met again. A coordinator's disk held 14.2 GB (R11: 12 GB). The acknowledgement p99 was 101 ms (50 ms), which is
+worse than the first run's 82 ms; the steal time was higher too, and I did not separate the two.
+
+### What stands in the way
+
+- The p99 is 1.1 times its limit. The rule that a site may lag only after 1.8 s leaves 0.2 s for everything else.
+- The typical query is 2.2 to 3.3 times its limit. It waits for whichever slow link has a commit in transit, and at 150 times real time one nearly always has.
+- Cold builds are 2.6 to 3.2 times theirs. With 1% loss and 120 ms, the last site's uploads reached 0.6 to 1.0 of its 2 Mbit/s.
