@@ -149,6 +149,25 @@ collection. With no free region it promoted the whole young generation, and afte
 
 Other changes lie between these runs. Regions of 32 MiB would make most of those arrays ordinary, but the options are written before the heap's size is known.
 
+## Many analysts and many commits
+
+These are single runs with multiplied sites and three coordinators of four cores each, on a machine that builds shared.
+
+| Target | Phase | Queries | Median; p99, s | Leader's cores | Outcome |
+|---|---|---|---|---|---|
+| R9 | `1000-analysts`, after 25 s of 400 | 10,090 | 0.41; 1.53 | 3.6 | 224 a second without a refusal or election. The target is 1.5 s. |
+| R9 | The same without that warm-up, profiled, and before the cheaper admission | 6,198 | 1.74; refused | 3.7 | 785 queries failed with `OVERLOADED`. Not repeated. |
+| R9 | `1000-analysts:+reconnect` | 5,705 | 1.63; 8.8 | 3.2 | Missed, without a refusal. The time is in transit and retries. The driver needs 10 to 25 ms for a new client, so it may be the cause. |
+| R15 | `tills` | 567 | 0.27; 0.70 | 2.6 | Within 1 s, on too few queries. The slowest took 4.8 s. |
+| R13 | `600-commits`, two runs | 336 and 274 | 1.9; 7.8 and 11.0 | 3.8 and 3.6 | All thresholds together; 45% had a lagging site. The multiplier was short of CPU too. |
+
+## What `answering` waits for in the real day at 753bae85
+
+This is read from the leader's profile. Neither cause has been changed.
+
+- When the first analysts arrived, three queries spent 0.7 to 1.6 s there. For 1.5 s, about 90% of the workers' samples were in `JoinCodec`, which decodes one bit at a time.
+- Deep queries spent up to 0.5 s there in the launch, and one 1.4 s in the file load. `StepPlanner` and a snapshot's `CandidateSearch` each read the sums on one thread, and replies queue behind them. The profile does not show how much of the wait that is.
+
 ## Failures
 
 - **The leader ran out of heap in the first real day, which multiplied sites had not shown.** After the deep step, 33 sites on slow links
