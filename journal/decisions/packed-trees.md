@@ -37,6 +37,7 @@ Times are thread CPU time for the tree and all its batches, with an analyst's ma
 
 A query with both bases therefore costs about 250 ms instead of 420, and only 45 of them follow its last answer. A preview that a late site outdates also costs its packing.
 
+The Java client reads the columns in 116 ms instead of 222, and Python takes about 0.2 s either way (one process each).
 
 - Byte planes take 2.7 instead of 6.1 bytes a row, because a bound is its difference from the estimate. That is one number for most batches, which their extreme counts prove.
 - Finding the ancestors and items of 3.9M rows took 22 of the constructor's 36 ms. An itemset with an exact count has all its subsets listed, so only the others are visited.
