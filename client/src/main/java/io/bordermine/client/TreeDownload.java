@@ -26,8 +26,8 @@ public final class TreeDownload<T> implements AutoCloseable {
   /** A smaller tree takes under 50 ms on a LAN. */
   private static final long MIN_BASE_ROW_COUNT = 1_000_000;
 
-  /** Most queries end sooner. The largest base still arrives before sites may lag, at 1.8 s. */
-  private static final Duration BASE_DELAY = Duration.ofSeconds(1);
+  /** Without a late site a query ends sooner. Several large bases at once take up to a second. */
+  private static final Duration BASE_DELAY = Duration.ofMillis(500);
 
   /** The first answer, and the two that a coordinator may prepare before sites may lag. */
   private static final int MAX_BASE_COUNT = 3;

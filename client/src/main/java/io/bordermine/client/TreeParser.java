@@ -62,6 +62,9 @@ public final class TreeParser {
       }
       // A connection is reused only after the end of its response.
       body.transferTo(OutputStream.nullOutputStream());
+      if (messages.size() == 1 && base != null) {
+        return base;
+      }
       var parser =
           new TreeParser(messages.get(0).getSchema(), messages.subList(2, messages.size()));
       List<String> itemNames = List.of(readStrings(messages.get(1)));

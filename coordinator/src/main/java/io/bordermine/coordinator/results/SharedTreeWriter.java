@@ -37,8 +37,9 @@ public final class SharedTreeWriter {
   /** A tree that only {@code clientId} has received, so that no other can use it as a base. */
   private record BaseId(String clientId, String resultId) {}
 
-  /** The parts are the messages after the schema. */
+  /** The parts are the messages after the schema. {@code rowsId} is from {@link #identifyRows}. */
   private record EncodedTree(
+      Object rowsId,
       int itemCount,
       int byteCount,
       List<CompletableFuture<byte[]>> parts,
@@ -53,7 +54,11 @@ public final class SharedTreeWriter {
           CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
               .thenApply(_ -> new byte[0]);
       return new EncodedTree(
-          itemCount, OVERHEAD_BYTES + (base == null ? 0 : base.getByteCount()), List.of(end), base);
+          rowsId,
+          itemCount,
+          OVERHEAD_BYTES + (base == null ? 0 : base.getByteCount()),
+          List.of(end),
+          base);
     }
   }
 
@@ -88,15 +93,20 @@ public final class SharedTreeWriter {
       ResultStore.Owner owner,
       OutputStream output)
       throws IOException {
-    TreeBase base = takeBase(owner.clientId(), options.baseResultId());
+    Object rowsId = identifyRows(result);
+    EncodedTree baseTree = takeBase(owner.clientId(), options.baseResultId());
+    TreeBase base = baseTree == null ? null : baseTree.base();
     Supplier<EncodedTree> encoder =
-        () -> startEncoding(builder.get(), result.rows(), options, base, owner.executor());
+        () -> startEncoding(builder.get(), result, options, base, owner.executor());
     int byteCount = estimateBytes(result.rows(), options);
     EncodedTree tree;
-    if (options.keep() || base != null) {
+    if (baseTree != null && baseTree.rowsId().equals(rowsId)) {
+      // A stream without a dictionary stands for its base.
+      tree = new EncodedTree(rowsId, 0, 0, List.of(), base);
+    } else if (options.keep() || base != null) {
       tree = encoder.get();
     } else {
-      tree = shareTree(List.of(identifyRows(result), options.packed()), byteCount, encoder);
+      tree = shareTree(List.of(rowsId, options.packed()), byteCount, encoder);
     }
     if (options.keep()) {
       EncodedTree kept = tree.dropParts();
@@ -118,18 +128,26 @@ public final class SharedTreeWriter {
   private static Object identifyRows(Result result) {
     ResultRows rows = result.rows();
     SortedSnapshot.Prefix prefix = rows.prefix();
-    return rows.exact() && prefix != null && prefix.extraIndexes().isEmpty()
-        ? List.of(prefix.snapshot().snapshotId, prefix.minEstimate())
-        : List.of(rows, rows.exact() ? 0 : result.unlistedUpperBound());
+    long unlistedUpperBound = rows.exact() ? 0 : result.unlistedUpperBound();
+    return prefix == null
+        ? List.of(rows, unlistedUpperBound)
+        : List.of(
+            prefix.snapshot().snapshotId,
+            prefix.minEstimate(),
+            prefix.extraIndexes(),
+            rows.exact(),
+            rows.widening(),
+            rows.disclosure(),
+            unlistedUpperBound);
   }
 
   /** A base serves one download, so that it does not displace those of other queries. */
-  private @Nullable TreeBase takeBase(String clientId, @Nullable String resultId) {
+  private @Nullable EncodedTree takeBase(String clientId, @Nullable String resultId) {
     EncodedTree tree =
         resultId == null
             ? null
             : trees.synchronous().asMap().remove(new BaseId(clientId, resultId));
-    return tree != null && tree.isComplete() ? tree.base() : null;
+    return tree != null && tree.isComplete() ? tree : null;
   }
 
   private EncodedTree shareTree(Object key, int byteCount, Supplier<EncodedTree> encoder) {
@@ -167,10 +185,11 @@ public final class SharedTreeWriter {
   /** Each batch starts after an earlier one, so that a large tree does not fill the queue. */
   private static EncodedTree startEncoding(
       ItemsetTree tree,
-      ResultRows rows,
+      Result result,
       TreeOptions options,
       @Nullable TreeBase base,
       Executor executor) {
+    ResultRows rows = result.rows();
     String[] itemNames = tree.getItemNames();
     TreeBase ownBase = options.keep() ? tree.createBase() : null;
     IntFunction<byte[]> encoder =
@@ -187,6 +206,7 @@ public final class SharedTreeWriter {
               .get(Math.max(0, parts.size() - Pipeline.WINDOW_SIZE))
               .thenApplyAsync(_ -> encoder.apply(batchIndex), executor));
     }
-    return new EncodedTree(itemNames.length, estimateBytes(rows, options), parts, ownBase);
+    return new EncodedTree(
+        identifyRows(result), itemNames.length, estimateBytes(rows, options), parts, ownBase);
   }
 }

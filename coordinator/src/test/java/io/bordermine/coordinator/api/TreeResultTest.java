@@ -273,6 +273,21 @@ final class TreeResultTest {
   }
 
   @Test
+  void treeThatEqualsItsBaseIsNotSentAgain() throws Exception {
+    ItemsetListing listing = createWideListing(PLAN, 3);
+    for (ItemsetListing later : List.of(listing, listing.widen(0, 1, BASKET_COUNT))) {
+      String basePath = createResult(listing, "");
+      ResultTree base = parseTree(readPacked(basePath, "&keep=true"), null);
+      String path = createResult(later, "");
+
+      ResultTree tree = parseTree(readPacked(path, formatBase(basePath)), base);
+
+      assertEquals(later.equals(listing), tree.equals(base));
+      assertEquals(formatSortedRows(readNdjson(path)), formatSortedRows(tree.toTable()));
+    }
+  }
+
+  @Test
   void clientFetchesTheApproximateResultsWhileItWaits(@TempDir Path directory) throws Exception {
     long[] counts = createMonotoneCounts();
     var earlier = ItemsetListing.ofExact(new CountSnapshot(PLAN, counts), 5);
