@@ -167,6 +167,7 @@ This is read from the leader's profile. Neither cause has been changed.
 
 - When the first analysts arrived, three queries spent 0.7 to 1.6 s there. For 1.5 s, about 90% of the workers' samples were in `JoinCodec`, which decodes one bit at a time.
 - Deep queries spent up to 0.5 s there in the launch, and one 1.4 s in the file load. `StepPlanner` and a snapshot's `CandidateSearch` each read the sums on one thread, and replies queue behind them. The profile does not show how much of the wait that is.
+- That search took 0.27 cores in the launch, against 0.14 in an earlier multiplied day. Half of it merges the [excess table](excess-table.md)'s runs, so the new table may have made it slower.
 
 ## Failures
 
