@@ -149,7 +149,7 @@ final class HistoryForms {
         .filter(group -> reply.laggingSites().isEmpty() && !group.key().isEmpty())
         .map(group ->
             new Lookup(
-                convertScope(request.scope()).selectGroup(grouping, group.key()),
+                convertScope(request.scope()).selectGroup(grouping.toString(), group.key()),
                 formatAllowLag(request.allowLag()),
                 sentNanos,
                 receivedNanos,

@@ -1,6 +1,5 @@
 package io.bordermine.workload.oracle;
 
-import io.bordermine.core.plan.Grouping;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
@@ -33,18 +32,21 @@ public record Scope(
     this(sites, fromDate, toDate, null, null, level);
   }
 
-  /** Returns the scope of the group {@code key} of a trend by day, weekday or tag. */
-  public Scope selectGroup(Grouping grouping, String key) {
-    boolean isDay = grouping.unit() == Grouping.Unit.DAY;
+  /**
+   * Returns the scope of the group {@code key} of a trend by {@code day}, {@code weekday} or {@code
+   * tag:NAME}.
+   */
+  public Scope selectGroup(String groupBy, String key) {
+    boolean isDay = groupBy.equals("day");
     Map<String, Set<String>> groupTags = new TreeMap<>(Objects.requireNonNullElse(tags, Map.of()));
-    if (grouping.unit() == Grouping.Unit.TAG) {
-      groupTags.put(grouping.tagName(), Set.of(key));
+    if (groupBy.startsWith("tag:")) {
+      groupTags.put(groupBy.substring("tag:".length()), Set.of(key));
     }
     return new Scope(
         sites,
         isDay ? LocalDate.parse(key) : fromDate,
         isDay ? LocalDate.parse(key) : toDate,
-        grouping.unit() == Grouping.Unit.WEEKDAY ? List.of(key) : weekdays,
+        groupBy.equals("weekday") ? List.of(key) : weekdays,
         groupTags,
         level);
   }

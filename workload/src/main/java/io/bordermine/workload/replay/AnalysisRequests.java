@@ -7,7 +7,6 @@ import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.ItemsetValues;
-import io.bordermine.core.plan.Grouping;
 import io.bordermine.workload.generator.Chain;
 import io.bordermine.workload.generator.GeneratedTags;
 import io.bordermine.workload.history.History;
@@ -90,8 +89,7 @@ record AnalysisRequests(Scenario scenario, BordermineClient client, History hist
                 .toList();
         history.addLookup(
             trend.toLookup(
-                SCOPE.selectGroup(
-                    Grouping.parse("groupBy", groupBy), group.path("group").asString()),
+                SCOPE.selectGroup(groupBy, group.path("group").asString()),
                 new Lookup.Reply(
                     cut, group.path("basketCount").asLong(), 0, List.of(), List.of(), counts),
                 null));
