@@ -36,3 +36,8 @@ In `EarlySnapshotTest`, with syncs of 100 ms, an exact answer arrives within 1,8
 It gains nothing when late sites keep arriving, and then costs a snapshot for each arrival after 1.55 s, which queries share.
 
 `LaggingAnswerFaultsTest` checks all promises with sites that arrive around 1.8 s, absent sites, expiries and failovers. The general scenarios had only 3 previews.
+
+## A stall before the delay begins
+
+In both real days, four queries spent 0.25 to 0.6 s in `checking` when a copy was killed, and their 1.8 s began that much later. I first blamed the audit log. The second day's samples show the event loop building
+status reports for 0.8 s: each of the replay's 75 workers fetches the membership then. `SharedComputation` now gives all waiting requests one report, and pauses twice as long as it took. No day has measured it.

@@ -20,7 +20,7 @@ The limit: 3.9M rows need 10 MB, or 0.17 s at 60 MB/s, so no encoding of a whole
 The server keeps a bitmap of the base's plan indexes and its counts in 31 bits, 4 bytes a row, and no snapshot. The key is the client and the result id.
 The [preview](early-snapshot.md#the-preview) is a further base, after which nothing remains unless a site arrives.
 
-The Java client starts after 1 s, and only from 1M rows. Python downloads packed trees without a base: it needs 1 to 4 s to expand such a result, and its
+The Java client starts after 0.5 s, and only from 1M rows. Python downloads packed trees without a base: it needs 1 to 4 s to expand such a result, and its
 query does not say that a download follows. The console reads pages, and no whole result.
 
 ## Gain of the encoding
@@ -50,6 +50,12 @@ The Java client reads the columns in 116 ms instead of 222, and Python takes abo
   and level -5 saved a fifth of the time for 40% more bytes. So differences save bytes, but little CPU time unless the trees are equal.
 - Differences without any change took 30 ms to compress. That was a new Zstandard context for each of 1,900 tiny buffers; with reused contexts it takes 5 ms.
 - A count above 31 bits first made its row a new one. Its children then referred to a base row that the client had not matched.
+
+## The second real day
+
+[That run](../measurements/waits.md) had this and the preview, among many other changes. Queries above 2 s with a download of 0.15 s or more, without a step and before the failover, fell from 50 to 9. The seeds differ.
+Four of those were deep queries whose answer was ready at 1.8 s. Two changes followed, which no day has measured: the base starts at 0.5 s instead of 1 s, because three at once were still in progress at 1.8 s
+by my reading of their times, and a tree that equals its base is only a schema, which saves the 45 ms above.
 
 ## NDJSON
 

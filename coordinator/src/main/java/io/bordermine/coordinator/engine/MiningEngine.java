@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MiningEngine implements QueryEngine, SitePreparer {
   private final NodeRuntime runtime;
+
+  /** A report takes about 10 ms at 600 sites, and many machines may ask at once. */
+  private final SharedComputation<EngineStatus> statusReports;
+
   private final EngineSettings settings;
   private final ClusterStateStore store;
   private final LogReplicator replicator;
@@ -59,6 +63,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
       LogReplicator replicator,
       MeterRegistry registry) {
     this.runtime = runtime;
+    statusReports = new SharedComputation<>(runtime.loop(), this::createStatus);
     this.settings = settings;
     this.store = store;
     this.replicator = replicator;
@@ -249,14 +254,14 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
 
   @Override
   public CompletableFuture<EngineStatus> getStatus() {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          if (session == null) {
-            throw createNotLeadingError();
-          }
-          return session.getStatus();
-        },
-        runtime.loop());
+    return statusReports.requestResult();
+  }
+
+  private EngineStatus createStatus() {
+    if (session == null) {
+      throw createNotLeadingError();
+    }
+    return session.getStatus();
   }
 
   private Cancellable submit(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.Progress.Stage;
 import io.bordermine.coordinator.QueryEngine;
@@ -14,12 +15,32 @@ import io.bordermine.core.Threshold;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a query reports while it waits, and why it times out. */
 class ProgressTest extends SimulatedClusterTest {
   private static final String BASKETS = "40x tea jam / 30x tea rye / 20x oat / 6x fig nut / 4x yam";
+
+  /** Each report visits all sites on the event loop, where 75 of them delayed queries by 0.8 s. */
+  @Test
+  void simultaneousRequestsShareAStatusThatNoLaterOneGets() {
+    startCluster(3);
+    QueryEngine engine = cluster.getLeader().getEngine();
+    List<CompletableFuture<EngineStatus>> requests =
+        Stream.generate(engine::getStatus).limit(75).toList();
+    runSeconds(1);
+    Set<EngineStatus> reports = Collections.newSetFromMap(new IdentityHashMap<>());
+    requests.forEach(request -> reports.add(request.resultNow()));
+
+    assertTrue(reports.size() <= 2, reports.size() + " reports");
+    assertTrue(reports.add(client.getStatus()));
+  }
 
   @Test
   void stagesOfAColdAndOfAWarmQuery() {
