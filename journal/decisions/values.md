@@ -42,6 +42,21 @@ A count of 1,000 hides each of its baskets, and a sum does not.
 
 ## Measurements
 
+**R18 is missed on a busy machine, and was not measured on an idle one.** It asks for the values of 20,000 itemsets in 10 s. One site had 7.5M baskets from `replay --role load --workload tags --seed 77`,
+with each process pinned to one core of a machine with a load of 65 to 105 on 32 cores. The top 20,000 itemsets have 210M matches, of which 70% belong to items and pairs.
+
+| `ValueCounter` | Wall time of each request, s |
+|---|---|
+| As it is | 12.1, 10.6, 10.5, 11.0, 11.3 |
+| As it is, with a heap of 1.4 GB and a profiler | 12.1, 11.9, 12.8 |
+| Itemsets sorted by length and items, likewise | 11.5, 10.5, 10.5 |
+| A prefix tree, in which a match adds one amount to its parent's value, likewise | 11.3, 10.8, 11.5 |
+
+The variants were not alternated and the load varied, so neither gain is established, and neither was kept. In the profile, the sums take 42%, the intersections 9%, and ranking the amounts 9%.
+The tile and its offsets exceed a core's 1 MB of cache, which is the likely cause; a smaller tile is the next thing to try.
+
+The adjusted lift of 1,000 rules took 0.9 to 2.9 s at that site.
+
 **Without amounts.** Parsing and encoding 5,000 NDJSON receipts took a median of 686, 474 and 693 ns of thread CPU time for each before this change, alternated with 596, 444 and 582 ns after it, on a busy machine.
 The payloads were identical. With amounts it took 3,148 ns (one run), and each receipt had 32.7 bytes instead of 20.5.
 
