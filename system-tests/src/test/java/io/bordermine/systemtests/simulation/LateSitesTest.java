@@ -128,11 +128,7 @@ class LateSitesTest extends SimulatedClusterTest {
   /** In the warm class, its long replies would precede those of all other tiers. */
   @Test
   void queryPromotesTheRefreshesOfAnIdleDeepTierOnlyToTheColdClass() {
-    startCluster(
-        SimulatedCluster.Shape.createFlat(2)
-            .withEngine(
-                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-                    .withTuning(SimulatedTuning.createEngineTuning(2, 1 << 20))));
+    startWithLargePlanSize(2, 2);
     insertAtEverySite("200x " + createBundle(8) + " / 100x rye");
     client.queryCounts("20%");
     runSeconds(15);
@@ -160,11 +156,7 @@ class LateSitesTest extends SimulatedClusterTest {
   /** The leader asks only as many sites at once as their replies fit in its memory. */
   @Test
   void slowestSiteOfALargeStepIsAskedFirstForTheNext() {
-    startCluster(
-        SimulatedCluster.Shape.createFlat(5)
-            .withEngine(
-                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-                    .withTuning(SimulatedTuning.createEngineTuning(20, 1 << 20))));
+    startWithLargePlanSize(5, 20);
     insertAtEverySite("900x a b c d e f / 90x " + createBundle(8) + " / 900x rye");
     var slowMachine = cluster.sites.getLast().nodes().getFirst().machine;
     slowMachine.setMaxWorkerDelay(Duration.ofMillis(300));
@@ -186,11 +178,7 @@ class LateSitesTest extends SimulatedClusterTest {
   /** A large plan's refresh is otherwise repeated only after 3 s. */
   @Test
   void refreshLeavesACopyThatHasMissedAProbeAndAHeartbeat() {
-    startCluster(
-        SimulatedCluster.Shape.createFlat(2)
-            .withEngine(
-                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-                    .withTuning(SimulatedTuning.createEngineTuning(100, 1 << 20))));
+    startWithLargePlanSize(2, 100);
     insertAtEverySite("200x " + createBundle(8) + " / 100x rye");
     client.queryCounts("20%");
     runSeconds(15);
@@ -228,11 +216,7 @@ class LateSitesTest extends SimulatedClusterTest {
 
   @Test
   void stepsOfALargePlanDecodeNoVector() {
-    startCluster(
-        SimulatedCluster.Shape.createFlat(6)
-            .withEngine(
-                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-                    .withTuning(SimulatedTuning.createEngineTuning(2, 1 << 20))));
+    startWithLargePlanSize(6, 2);
     insertAtEverySite("200x tea jam / 100x rye");
     client.queryCounts("20%");
     runSeconds(5);
@@ -258,5 +242,13 @@ class LateSitesTest extends SimulatedClusterTest {
     cluster.simulation.waitUntil(
         () -> cluster.sumCounter(counter) > initialCount, SimulatedCluster.TIMEOUT);
     return cluster.simulation.getNanoTime();
+  }
+
+  private void startWithLargePlanSize(int siteCount, int largePlanSize) {
+    startCluster(
+        SimulatedCluster.Shape.createFlat(siteCount)
+            .withEngine(
+                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                    .withTuning(SimulatedTuning.createEngineTuning(largePlanSize, 1 << 20))));
   }
 }

@@ -2,15 +2,20 @@ package io.bordermine.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +77,36 @@ class SiteAvailabilityTest extends SimulatedClusterTest {
     assertEquals(FAILED_SITE, answer.laggingSites());
     assertEquals(List.of(), answer.unreachableSites());
     assertEquals(301, answer.cut().getBasketCount());
+  }
+
+  @Test
+  void changeOfAnotherMemberDoesNotRestartTheWaitForASlowSite() {
+    var scope = new QueryEngine.Scope(Set.of("site-000", "site-001"), PlanScope.ALL);
+    Threshold threshold = Threshold.parseSupport("0.2");
+    Duration timeout = Duration.ofSeconds(20);
+    client.runUntilConverged(threshold, scope, timeout);
+    applyToBothCopies(SimulatedNode::pause);
+    var query =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                threshold,
+                AllowLag.SLOW,
+                timeout,
+                false,
+                false,
+                scope,
+                QueryEngine.Restriction.NONE));
+    cluster.simulation.runFor(Duration.ofMillis(1400));
+    client.history.startAbsence(cluster.sites.getLast());
+    var _ = cluster.getLeader().getMembership().retireSite("site-002");
+    cluster.simulation.runFor(Duration.ofMillis(350));
+    assertFalse(query.hasEnded());
+
+    cluster.simulation.runFor(Duration.ofMillis(350));
+    assertTrue(query.hasEnded());
+    assertEquals(FAILED_SITE, query.getExactAnswer().laggingSites());
+    assertEquals(2, query.getExactAnswer().membership().version());
   }
 
   @Test

@@ -20,6 +20,8 @@ public final class ClientRequest implements Cancellable {
   /** Confined to the event loop. */
   @Nullable SentApproximation lastApproximation;
 
+  Execution.@Nullable Start lastStart;
+
   public ClientRequest(
       long startNanos,
       Duration timeout,

@@ -52,16 +52,33 @@ public abstract class Execution {
   private boolean closed;
   private @Nullable Publication earlyPublication;
 
+  /** A change of the membership that leaves {@code sites} alone repeats no probe and no wait. */
+  record Start(List<Site> sites, long probeRound, long nanos) {}
+
   private record Publication(Cut cut, CompletableFuture<Cut> result) {}
 
+  /**
+   * For a request that asks the sites itself, so that each execution gives them their whole time.
+   */
   Execution(QuerySources sources, ClientRequest request, List<Site> sites) {
+    this(sources, request, sites, null);
+  }
+
+  Execution(
+      QuerySources sources, ClientRequest request, List<Site> sites, @Nullable Start previous) {
     this.sources = sources;
     this.context = sources.context();
     this.request = request;
     this.sites = sites;
     this.membership = sources.directory().getMembership();
-    this.probeRound = sources.prober().requestRound();
-    this.startNanos = context.nanoTime();
+    Start start =
+        previous != null && previous.sites().equals(sites)
+            ? previous
+            : new Start(sites, sources.prober().requestRound(), context.nanoTime());
+    // While the cut is uncertain, a copy may answer that a later membership knows to be replaced.
+    request.lastStart = sources.publisher().isCertain() ? start : null;
+    this.probeRound = start.probeRound();
+    this.startNanos = start.nanos();
   }
 
   /** Returns the members in {@code scope}, and fails {@code request} if the scope is invalid. */

@@ -72,7 +72,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       ClientRequest request,
       QueryEngine.Query query,
       Consumer<Answer> onAnswer) {
-    super(sources, request, resolveSites(sources, request, query.scope()));
+    super(sources, request, resolveSites(sources, request, query.scope()), request.lastStart);
     this.query = query;
     this.lagFinder = new LagFinder(this, query.allowLag());
     this.fallbackLagFinder = new LagFinder(this, query.allowLag());
