@@ -43,6 +43,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [A strict grammar in place of guessing](decisions/input-grammar.md)
 - [Item groups in a scope](decisions/item-groups-in-scopes.md)
 - [A successor that has already run the leader's code](decisions/warm-successor.md)
+- [A failover at 600 sites](decisions/failover-at-full-size.md)
 - [A site counts before it joins](decisions/joining-sites.md)
 - [The leader's work follows the change](decisions/leader-work.md)
 - [Loading by partition](decisions/loading-by-partition.md)

@@ -1,5 +1,7 @@
 # A successor that has already run the leader's code
 
+[A failover at 600 sites](failover-at-full-size.md) continues this entry. It explains the waits that remain below, shortens the silence, and removes the followers' bounds.
+
 ## Problem
 
 The p99 in the minute after the leader's loss was 4.9 to 22 s, against a goal of 3 s. The election takes 1.3 s, and [followers have the tiers](reply-log.md) 0.2 s later. Earlier runs left

@@ -237,7 +237,7 @@ public final class JvmOptions {
       options.addAll(COORDINATOR_OPTIONS);
       if (cluster.listProcesses(Role.COORDINATOR).size() > 1) {
         // A new leader compiles for 20 s. More than one optimizing thread would take a third of its
-        // cores from the waiting queries; see journal/decisions/warm-successor.md.
+        // cores from the waiting queries; see journal/decisions/failover-at-full-size.md.
         options.add("-XX:CICompilerCount=2");
       }
     }

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * How long one peer may be silent before it counts as dead. It follows the recent intervals between
- * that peer's replies. See journal/decisions/warm-successor.md.
+ * that peer's replies. See journal/decisions/failover-at-full-size.md.
  */
 final class SilenceTimeout {
   /** Tolerates a collection pause of 1 s between two polls. */
