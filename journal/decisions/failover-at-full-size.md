@@ -90,7 +90,14 @@ In the phase `lost-machines`, one copy of every second site falls silent. The si
 | The first probes | More than 64 unanswered probes counted as a queue for 1 s | 0.25 s, once half of the round has answered | 1.05 s before, below 0.6 s now |
 | A large tier's refresh | It was repeated to the other copy after 3 s, or after 6 s of silence | At once, if the copy has missed a heartbeat and the other one answers the probes | 2.3 s before, below 1 s now |
 
-With only the second change and no site off, 20 s of the phase had a p99 of 2.8 s in 172 queries, and the first probes took up to 2.4 s. One deep query took 10.8 s. With both, they took at most 0.6 s.
+**R10 is missed for this case.** One run of `lost-machines:-outage` with both changes had a p99 of 3.8 s in 562 queries, against 3 s. The first probes took up to 0.9 s, against 2.4 s in a run without the first change.
+
+| Above 3 s | Queries | Wait |
+|---|---|---|
+| First scoped queries, four of them within 4 s of the loss | 5 | 3.9 to 15.6 s. A scan leaves a silent copy only after 6 s. Without the loss, the first ones took 7 to 10 s in other runs. |
+| The tier with 1.6M itemsets, at the loss | 4 | 3.4 to 3.8 s, of which up to 2.4 s pass until the heartbeat is overdue |
+
+The next step is to take an unanswered probe as the evidence for each copy, so that no request waits for a heartbeat.
 
 A spare's takeover changes the membership, which restarted every query with a new probe and a new 1.8 s for slow sites. That cost three queries of the second real day. A query whose sites are unchanged now keeps both.
 
