@@ -99,7 +99,7 @@ In the phase `lost-machines`, one copy of every second site falls silent. The si
 
 The next step is to take an unanswered probe as the evidence for each copy, so that no request waits for a heartbeat.
 
-A spare's takeover changes the membership, which restarted every query with a new probe and a new 1.8 s for slow sites. That cost three queries of the second real day. A query whose sites are unchanged now keeps both.
+A spare's takeover changes the membership, which restarted every query with a new probe and a new 1.8 s for slow sites. Three queries of the second real day spent 1.9 s probing across such a change; the event loop also stalled for 0.8 s then, so its share is unknown. A query whose sites are unchanged now keeps both.
 
 ## Wrong guesses, and what was not built
 
