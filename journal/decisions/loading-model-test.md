@@ -71,3 +71,6 @@ All on a shared machine at a load average of 50 to 180.
 | Seeds 48 to 2047, first run | 11 | 6 failed: 2 for the adopted id fields above, and 4 for the reply to an equal overwrite, in which the window was right |
 | Second run | 11 | Seed 1144 failed. The model expected named fields in the ids of an overwritten batch that had never been adopted. |
 | Third run, at 06b68906 | 11 | All passed in 699 s: 56,112 single commands, 21,536 of them during a node's fault, 4,768 killed clients and 3,889 concurrent pairs. All 15 reasons for a refusal occurred. One seed was reset after a slow refusal. |
+| Seeds 96 to 2111, with hours | 4 | 2,013 passed, and seeds 477, 490 and 1639 showed the model's three errors above: 56,692 single commands, 4,813 killed clients, 3,776 concurrent pairs and 740 replacements with hours. The model was corrected during the run, and the repeat with a changed hour came after it. |
+| The final model | 4 | Seeds 0 to 431 and 1636 to 1643 passed |
+| The same, with a site that compares no hour in an upsert or an overwrite | 4 | 14 of the default 48 seeds failed, for both reasons |

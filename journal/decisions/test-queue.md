@@ -48,3 +48,8 @@ The archive needs its jars at the start of the class path, and child processes i
 ## A failure whose output is lost
 
 Only the last lines of that run survived, and they were the process logs of one of its two failures. `bin/test` now ends with each failed test's name, exception and innermost test frame.
+
+## The whole suite afterwards
+
+At 60e9165f, on 19 cores, it took 1,301 s: 114 s for the build, and 304 jobs with 9,387 s in all. No test with a class-level timeout used over 19% of it.
+`UpgradeTest` took 739 s, so no number of cores brings the suite below 14 minutes until its stored clusters can move to other ports. Neither it nor `--fast` was timed on 32 idle cores.

@@ -2,6 +2,8 @@
 
 The aim was that the main Java code shrinks, apart from new features. **It did not.** It grew from 115,036 lines at 0.4.0 (6566578f) to 133,148 at b8a9c203, and less than half of that is features.
 
+Later work on speed and on analyses took it to about 141,900, which is not divided here.
+
 ## How the growth divides
 
 Each commit's net lines under `*/src/main` (`git log --numstat`), with a model-labelled purpose. A commit that serves two purposes counts for the one in its subject.
@@ -28,7 +30,7 @@ Site epochs replaced guesses by a protocol, which is longer than the guesses wer
 | `DirectRouter` beside Javalin | Kept. It has [its own gain](small-batch-cost.md): the request threads' overhead fell from 16% of a site's CPU time to 10%. |
 | `WeakCache` in place of Caffeine | Kept. Its values go when the key is collected, without a further call ([C34](../bugs/results/c34-weak-cache-values.md)), and it is 50 lines in a module without that dependency. |
 | `RecentMap` in place of Caffeine | Kept as `LruMap`, 16 lines on `LinkedHashMap`. Both ends of a link evict the same shared tasks, which needs an exact order that Caffeine does not promise. |
-| `replay` against releases before 0.4.0 | Deleted |
+| `replay` against release 0.1.0 | Deleted |
 | `Map<String, Object>` in 50 files | Not changed. It is the public form of a request in the Java client, so a typed one would be a second API. |
 
 ## `cli/ingest`

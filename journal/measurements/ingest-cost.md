@@ -1,7 +1,7 @@
 # The cost of `ingest` against 0.4.0
 
 The requirement: `ingest` of 7.5M baskets, with and without ids, is no slower than at 6566578f (0.4.0) and needs no more memory, and a nightly file costs the same on a full window as on an empty one.
-The new build is a7face9c.
+The first sections measure a7face9c on a busy machine. [After two changes](#after-two-changes), on an idle one, time and memory are at or below those of 0.4.0, with the exceptions named there.
 
 | Part | Result | Old against new |
 |---|---|---|
@@ -57,3 +57,31 @@ The command's heap may grow to 70% of the machine's memory, so its peak shows wh
 | old | Without ids | repeat | 3 | 3.3 | 7.1 | 718 | 5578 | 8 | 7500000 |
 | new | Without ids | first | 3 | 6.3 | 8.6 | 1261 | 5391 | 7 | 7500000 |
 | new | Without ids | repeat | 3 | 2.8 | 5.6 | 879 | 5760 | 8 | 7500000 |
+
+## After two changes
+
+`benchmarks/measure-ingest` ran on 8 cores of an idle AMD EPYC machine, three times for each build in turn. The cells have the three runs in order. Every load reported the expected counts.
+
+| 7.5M baskets, d5245bb0 | Wall, s: 0.4.0 | New | CPU, s: 0.4.0 | New | Peak, MiB: 0.4.0 | New |
+|---|---|---|---|---|---|---|
+| Without ids, first | 16.2, 8.2, 7.8 | 7.5, 7.3, 7.1 | 20.8, 12.0, 11.1 | 10.8, 10.8, 9.9 | 2570, 1976, 1956 | 1351, 1414, 1363 |
+| Without ids, repeat | 3.7, 3.6, 3.2 | 3.7, 4.1, 3.5 | 7.6, 7.5, 6.3 | 6.7, 7.8, 6.7 | 710, 718, 702 | 631, 657, 652 |
+| With ids, first | 62.7, 57.6, 53.8 | 54.5, 60.7, 52.3 | 65.4, 60.2, 56.3 | 65.4, 72.1, 62.2 | 4094, 5306, 4945 | 3771, 3681, 3666 |
+| With ids, repeat | 53.3, 52.3, 52.2 | **65.2, 61.8, 57.8** | 58.7, 57.8, 58.4 | 78.2, 75.2, 69.6 | 4208, 4206, 3989 | 3703, 3699, 3696 |
+
+| 5M baskets, c66259e4 | Wall, s: 0.4.0 | New | CPU, s: 0.4.0 | New | Peak, MiB: 0.4.0 | New |
+|---|---|---|---|---|---|---|
+| With ids, first | 66.3, 43.7, 37.5 | 37.0, 41.6, 35.9 | 67.5, 46.0, 40.4 | 45.7, 50.7, 44.6 | 4989, 5001, 3112 | 2543, 2528, 2598 |
+| With ids, repeat | 40.5, 36.2, 36.6 | 38.9, 31.8, 33.4 | 46.2, 42.1, 42.3 | 48.8, 41.3, 42.7 | 4006, 2280, 4238 | 2365, 2350, 2468 |
+
+The first run of 0.4.0 in each table has several times its usual system time, so it flatters the new build. Without it, a first load with ids still takes 10% more CPU time, and less wall time.
+The repeat without ids was 0 to 0.5 s slower. The final build was not run on 7.5M baskets.
+
+| Change | Own gain |
+|---|---|
+| d5245bb0: a young generation of at most 256 MB, and rows that share their repeated cells | The repeat without ids fell from about 880 to 650 MiB. The two were not measured apart. On 1M baskets, the collector's time rose from 1.0 to between 1.2 and 1.5 s. |
+| c66259e4: a basket is emitted by item codes, so a chunk looks each name up once | 16.0 against 16.8 s of user time for 1M baskets, in one pair on a busy machine |
+| c66259e4: the grouper's dictionary has packed keys in place of strings | 14.8 and 15.7 against 16.3 and 15.9 s |
+| Not kept: a table of 65,536 recent cells by hash, so that an item allocates no string | 16.6 and 17.9 against 13.6 and 14.8 s. Each hit costs two cache misses, and a new string none. |
+
+A wrong lead: every profile put 12% of the samples on one line of `TableReader.addText`, which compares two characters. Rewriting the line moved the samples to the next call and gained nothing.
