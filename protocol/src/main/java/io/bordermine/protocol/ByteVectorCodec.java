@@ -19,11 +19,18 @@ final class ByteVectorCodec {
 
   private static final double MIN_DENSITY = 0.5;
 
+  /** The expiry of a small tier has this many changes, and thousands of sites send one at once. */
+  private static final int MIN_DENSE_SIZE = 1 << 13;
+
   private ByteVectorCodec() {}
 
   /** Returns nothing if neither form suits {@code vector}. */
   static Optional<ByteString> tryEncode(SparseVector vector) {
-    if (!ByteGaps.isSuitedTo(vector.keys())) {
+    boolean suitsGaps = ByteGaps.isSuitedTo(vector.keys());
+    boolean isDense =
+        vector.size() >= MIN_DENSE_SIZE
+            && vector.size() >= MIN_DENSITY * vector.keys()[vector.size() - 1];
+    if (!suitsGaps && !isDense) {
       return Optional.empty();
     }
     long incrementSum = 0;
@@ -35,12 +42,12 @@ final class ByteVectorCodec {
       byteCount += DenseBytes.canHold(value) ? 1 : 0;
     }
     int minCount = vector.size() - vector.size() / MAX_OUTLIER_DIVISOR;
-    if (incrementCount >= minCount && incrementSum <= MAX_MEAN_INCREMENT * incrementCount) {
+    if (suitsGaps && incrementCount >= minCount && incrementSum <= MAX_MEAN_INCREMENT * incrementCount) {
       byte[] gaps = UnitIncrements.of(vector).gaps();
       return Optional.of(
           encodeFrame(VectorFormat.INCREMENTS, gaps, vector, UnitIncrements::canHold));
     }
-    if (byteCount >= minCount && vector.size() >= MIN_DENSITY * vector.keys()[vector.size() - 1]) {
+    if (isDense && byteCount >= minCount) {
       byte[] values = DenseBytes.of(vector).values();
       return Optional.of(
           encodeFrame(VectorFormat.SIGNED_BYTES, values, vector, DenseBytes::canHold));
