@@ -9,6 +9,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.CopyHealth;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,12 @@ import java.util.concurrent.CompletableFuture;
  * Makes cuts durable before clients see them, and knows the lowest cut that a new query may get.
  */
 public final class CutPublisher {
+  /**
+   * The store takes about a tenth of this for each copy, on a loop of its own. It would never catch
+   * up if every pass repeated the same evidence of thousands of sites.
+   */
+  private static final long EVIDENCE_INTERVAL_NANOS_PER_COPY = 20_000;
+
   private final EventLoop loop;
   private final SiteDirectory directory;
   private final Prober prober;
@@ -41,6 +48,8 @@ public final class CutPublisher {
   private boolean formerDisksFenced;
   private long term;
   private long cutTimeMillis;
+  private List<CopyStatus> lastEvidence = List.of();
+  private long nextEvidenceNanos;
 
   public CutPublisher(
       EventLoop loop, SiteDirectory directory, Prober prober, ClusterStateStore store) {
@@ -48,11 +57,13 @@ public final class CutPublisher {
     this.directory = directory;
     this.prober = prober;
     this.store = store;
+    nextEvidenceNanos = loop.nanoTime();
   }
 
   /** Follows the directory. Publications in progress stay in force at the {@code previousSites}. */
   public void updateMembership(ClusterStateStore.LeaderState state, Set<Site> previousSites) {
     term = state.term();
+    nextEvidenceNanos = loop.nanoTime();
     formerDisksFenced = state.formerDisksFenced();
     published = mergeStoredCut(published, state.published(), previousSites);
     durable = mergeStoredCut(durable, state.published(), previousSites);
@@ -164,11 +175,7 @@ public final class CutPublisher {
     if (uncertainSites.isEmpty()) {
       return;
     }
-    store.reportEvidence(
-        directory.getSites().stream()
-            .flatMap(site -> site.getCopies().stream().filter(site::isReachable))
-            .map(SiteCopy::status)
-            .toList());
+    reportEvidence();
     List<Site> reported = uncertainSites.stream().filter(Site::hasVerifiedLogEnd).toList();
     if (formerDisksFenced) {
       confirmSites(reported);
@@ -178,6 +185,19 @@ public final class CutPublisher {
     for (Site site : uncertainSites.stream().filter(this::isUncertain).toList()) {
       prober.preferNewestCopy(site);
       prober.markChanged(site);
+    }
+  }
+
+  private void reportEvidence() {
+    List<CopyStatus> evidence =
+        directory.getSites().stream()
+            .flatMap(site -> site.getCopies().stream().filter(site::isReachable))
+            .map(SiteCopy::status)
+            .toList();
+    if (loop.nanoTime() - nextEvidenceNanos >= 0 || !evidence.equals(lastEvidence)) {
+      lastEvidence = evidence;
+      nextEvidenceNanos = loop.nanoTime() + EVIDENCE_INTERVAL_NANOS_PER_COPY * evidence.size();
+      store.reportEvidence(evidence);
     }
   }
 

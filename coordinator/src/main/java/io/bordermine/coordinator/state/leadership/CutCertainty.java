@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * At which sites one leadership knows the last published position. Confined to the event loop,
@@ -73,6 +74,15 @@ final class CutCertainty {
    * has the mark of each later one's addition.
    */
   Set<String> listUnheardMembers(ClusterState state) {
+    return streamUnheardMembers(state).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Each changed heartbeat asks this, so it stops at the first such member. */
+  boolean hasUnheardMember(ClusterState state) {
+    return streamUnheardMembers(state).findAny().isPresent();
+  }
+
+  private Stream<String> streamUnheardMembers(ClusterState state) {
     LeadershipHistory history = state.getLeaderships();
     return state.getMembership().members().stream()
         .filter(member ->
@@ -80,8 +90,7 @@ final class CutCertainty {
                 || (history.possiblyIncomplete()
                     && member.joinedVersion() <= history.doubtVersion()
                     && isUncertain(state, member.site())))
-        .map(Membership.Member::site)
-        .collect(Collectors.toCollection(TreeSet::new));
+        .map(Membership.Member::site);
   }
 
   /** Returns whether every site is certain, without visiting the members. */

@@ -218,7 +218,7 @@ public final class LeaderTerm {
     ClusterState state = log.getState();
     return state.isInitialized()
         && !witnesses.hasUnloggedLoss(state)
-        && (certainty.isCertain(state) || certainty.listUnheardMembers(state).isEmpty());
+        && (certainty.isCertain(state) || !certainty.hasUnheardMember(state));
   }
 
   private void checkConditions() {
