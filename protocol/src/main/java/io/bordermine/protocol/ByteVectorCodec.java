@@ -42,7 +42,9 @@ final class ByteVectorCodec {
       byteCount += DenseBytes.canHold(value) ? 1 : 0;
     }
     int minCount = vector.size() - vector.size() / MAX_OUTLIER_DIVISOR;
-    if (suitsGaps && incrementCount >= minCount && incrementSum <= MAX_MEAN_INCREMENT * incrementCount) {
+    if (suitsGaps
+        && incrementCount >= minCount
+        && incrementSum <= MAX_MEAN_INCREMENT * incrementCount) {
       byte[] gaps = UnitIncrements.of(vector).gaps();
       return Optional.of(
           encodeFrame(VectorFormat.INCREMENTS, gaps, vector, UnitIncrements::canHold));
