@@ -52,6 +52,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Lowering a threshold](decisions/lowering.md)
 - [The whole `mine` command](decisions/mine-command.md)
 - [Multiplied sites](decisions/multiplied-sites.md)
+- [Thousands of sites](decisions/thousands-of-sites.md)
 - [New popular items](decisions/new-items.md)
 - [The oracle and the replay driver](decisions/oracle.md)
 - [Finding a part of a batch](decisions/overlap-lookup.md)
