@@ -25,11 +25,16 @@ final class ByteVectorCodec {
   private ByteVectorCodec() {}
 
   /** Returns nothing if neither form suits {@code vector}. */
-  static Optional<ByteString> tryEncode(SparseVector vector) {
-    boolean suitsGaps = ByteGaps.isSuitedTo(vector.keys());
+  static Optional<ByteString> tryEncode(SparseVector vector, boolean acceptsShortVector) {
+    if (vector.size() == 0) {
+      return Optional.empty();
+    }
+    long lastKey = vector.keys()[vector.size() - 1];
+    boolean suitsGaps =
+        ByteGaps.isSuitedTo(vector.keys()) || (acceptsShortVector && lastKey < MIN_DENSE_SIZE);
     boolean isDense =
-        vector.size() >= MIN_DENSE_SIZE
-            && vector.size() >= MIN_DENSITY * vector.keys()[vector.size() - 1];
+        (acceptsShortVector || vector.size() >= MIN_DENSE_SIZE)
+            && vector.size() >= MIN_DENSITY * lastKey;
     if (!suitsGaps && !isDense) {
       return Optional.empty();
     }

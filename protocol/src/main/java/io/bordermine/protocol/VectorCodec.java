@@ -24,7 +24,12 @@ public final class VectorCodec {
     SIZE,
 
     /** It takes up to 14% more bytes, and a fifth to two thirds of the time to decode. */
-    SPEED
+    SPEED,
+
+    /**
+     * The same, with the forms of long vectors also for short ones. The simulation has no others.
+     */
+    SPEED_AT_ANY_LENGTH
   }
 
   /** A step waits for the slowest link, but the refreshes on fast links wait for the leader. */
@@ -39,9 +44,10 @@ public final class VectorCodec {
   }
 
   public static ByteString encode(SparseVector vector, Goal goal) {
-    return goal == Goal.SPEED
-        ? ByteVectorCodec.tryEncode(vector).orElseGet(() -> encodeSparse(vector, goal))
-        : encodeSparse(vector, goal);
+    return goal == Goal.SIZE
+        ? encodeSparse(vector, goal)
+        : ByteVectorCodec.tryEncode(vector, goal == Goal.SPEED_AT_ANY_LENGTH)
+            .orElseGet(() -> encodeSparse(vector, Goal.SPEED));
   }
 
   static ByteString encodeSparse(SparseVector vector, Goal goal) {

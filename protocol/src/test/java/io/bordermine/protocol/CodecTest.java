@@ -122,9 +122,10 @@ class CodecTest {
   void smallValuesByPlanIndexSurviveTheByteFormats() {
     Random random = new Random(10);
     Set<VectorFormat> formats = EnumSet.noneOf(VectorFormat.class);
-    for (int iteration = 0; iteration < 40; iteration++) {
+    for (int iteration = 0; iteration < 80; iteration++) {
       boolean isDense = iteration % 2 == 0;
-      long[] values = new long[200_000 + random.nextInt(1000)];
+      boolean isShort = iteration % 4 >= 2;
+      long[] values = new long[(isShort ? 7000 : 200_000) + random.nextInt(1000)];
       for (int index = random.nextInt(2) * 255; index < values.length; ) {
         values[index] =
             random.nextInt(100) == 0
@@ -136,7 +137,9 @@ class CodecTest {
                 : random.nextInt(50) == 0 ? random.nextInt(253, 513) : 1 + random.nextInt(30);
       }
       SparseVector expected = SparseVector.fromDense(values, 0);
-      ByteString bytes = VectorCodec.encode(expected, VectorCodec.Goal.SPEED);
+      ByteString bytes =
+          VectorCodec.encode(
+              expected, isShort ? VectorCodec.Goal.SPEED_AT_ANY_LENGTH : VectorCodec.Goal.SPEED);
       formats.add(VectorFormat.of(bytes));
       assertEquals(expected.size(), VectorCodec.readSize(bytes));
       SparseVector actual = VectorCodec.decode(bytes);

@@ -148,7 +148,7 @@ final class TaskRunner {
         task.getPrepareOnly() || task.getBaseVersion() == Plan.EMPTY.getVersion()
             ? null
             : forecasts.findExpiredForecast(range);
-    Goal goal = VectorCodec.selectGoal(request);
+    Goal goal = VectorCodec.selectGoal(request) == Goal.SIZE ? Goal.SIZE : tuning.fastLinkGoal();
     if (forecast != null) {
       return encodeReport(advance.report().subtract(forecast), goal, replyRange);
     }

@@ -119,7 +119,8 @@ public final class TestCoordinator implements Connection.Handler {
         defaults.timeSlice(),
         defaults.smallPlanItemsets(),
         smallBatchBaskets,
-        defaults.minJoinCodedChanges());
+        defaults.minJoinCodedChanges(),
+        defaults.fastLinkGoal());
   }
 
   void restartSite() {

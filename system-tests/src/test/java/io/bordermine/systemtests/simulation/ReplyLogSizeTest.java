@@ -58,7 +58,8 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
             period,
             2000,
             1,
-            80_000);
+            80_000,
+            BorderTuning.DEFAULT.fastLinkGoal());
     EngineSettings engine =
         EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
             .withTuning(SimulatedTuning.createEngineTuning(100, segmentBytes));

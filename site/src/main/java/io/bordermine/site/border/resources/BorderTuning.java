@@ -1,11 +1,12 @@
 package io.bordermine.site.border.resources;
 
+import io.bordermine.protocol.VectorCodec.Goal;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
  * The size and time thresholds of a site's counts. No value changes a reply, except that {@code
- * maxExplicitCandidates} causes refusals, and {@code minJoinCodedChanges} selects an encoding.
+ * maxExplicitCandidates} causes refusals, and the last two select an encoding.
  *
  * @param minCheckpointBaskets a smaller window is recounted after a restart
  * @param minCheckpointInterval between two checkpoints of one plan
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
  * @param smallBatchBaskets smaller batches share a segment with their neighbours
  * @param minJoinCodedChanges fewer changed counts take at most 0.2 s even on a slow link, which
  *     does not repay the leader's decoding
+ * @param fastLinkGoal the encoding of a refresh on a fast link
  */
 public record BorderTuning(
     long minCheckpointBaskets,
@@ -33,7 +35,8 @@ public record BorderTuning(
     Duration timeSlice,
     long smallPlanItemsets,
     int smallBatchBaskets,
-    int minJoinCodedChanges) {
+    int minJoinCodedChanges,
+    Goal fastLinkGoal) {
   public static final BorderTuning DEFAULT =
       new BorderTuning(
           250_000,
@@ -47,7 +50,8 @@ public record BorderTuning(
           Duration.ofMillis(250),
           2_000,
           256,
-          80_000);
+          80_000,
+          Goal.SPEED);
 
   /** Beyond this, the join codec saves a third, and takes the leader a large part of a second. */
   private static final int MAX_JOIN_CODED_CHANGES = 2_000_000;
@@ -71,6 +75,7 @@ public record BorderTuning(
         Duration.ofMillis(random.nextLong(251)),
         random.nextLong(1, 8),
         1 << random.nextInt(9),
-        1);
+        1,
+        Goal.SPEED_AT_ANY_LENGTH);
   }
 }
