@@ -113,6 +113,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The limits of cold queries](measurements/cold-limits.md)
 - [What the fixes of 0.4.0 cost on the main path](measurements/cost-of-fixes.md)
 - [The independent fault check](measurements/fault-check.md)
+- [The independent check of disclosure](measurements/disclosure-check.md)
 - [The independent check of operations and loading](measurements/operator-check.md)
 - [Figures of 0.1.0](measurements/figures-0.1.0.md)
 - [The full-scale runs](measurements/full-scale.md)

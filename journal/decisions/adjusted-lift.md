@@ -39,4 +39,4 @@ The second counts those and the rules' items everywhere. The result therefore do
 ## Disclosure
 
 The profiles never leave the coordinator, but a ratio can be solved for them. For a masked token, sizes are merged until each range has the minimum count of baskets, and again for each item,
-so no result depends on a smaller count.
+so no result depends on a smaller count. The ranges themselves [can show](../measurements/disclosure-check.md#limits-that-are-new) where a count reaches the minimum.

@@ -204,6 +204,17 @@ final class TreeResultTest {
     }
   }
 
+  /** With 5 expired baskets, the lowest count has the lower bound 0 with and without the mask. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 5, 6})
+  void lowerBoundsBetweenTheExtremesAreMasked(int expiredBasketCount) throws Exception {
+    long[] counts = {BASKET_COUNT, 5, 7, 100};
+    var listing = ItemsetListing.ofExact(new CountSnapshot(ApiFixture.createPlan(3), counts), 5);
+    api.role = Token.Role.ANALYST;
+    String path = createResult(listing.widen(expiredBasketCount, 0, BASKET_COUNT), "");
+    assertEquals(formatSortedRows(readNdjson(path)), formatSortedRows(readTree(path)));
+  }
+
   @Test
   void equalBoundsTakeNoFurtherBytes() throws Exception {
     long[] counts = createMonotoneCounts();

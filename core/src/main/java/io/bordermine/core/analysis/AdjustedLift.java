@@ -85,6 +85,8 @@ final class AdjustedLift {
     long[] counts = sumRanges(profiles.getCounts(item), stratumStarts);
     int[] starts = mergeRanges(counts, minCount);
     long[] sums = sumRanges(counts, starts);
+    // The total itself can be small, as without a site. It then has its masked upper bound.
+    sums[0] = Math.max(sums[0], minCount - 1);
     double[] shares = new double[counts.length];
     for (int range = 0; range < sums.length; range++) {
       int start = starts[range];

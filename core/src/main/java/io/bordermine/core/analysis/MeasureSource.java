@@ -1,6 +1,9 @@
 package io.bordermine.core.analysis;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Reads the baskets of a result, in its scope and at its cut, for its {@link ExtraMeasures}. */
 public interface MeasureSource {
@@ -12,4 +15,12 @@ public interface MeasureSource {
    * SizeProfiles#isCommon common} ones, whose counts may then lack some sites.
    */
   SizeProfiles countSizes(List<String> items);
+
+  /** Returns the profiles of {@code items} and of all common items. */
+  default SizeProfiles countSizesWithCommonItems(Collection<String> items) {
+    Set<String> names = new TreeSet<>(countSizes(List.of()).countsByItem().keySet());
+    names.addAll(items);
+    names.remove(SizeProfiles.ALL_BASKETS);
+    return countSizes(List.copyOf(names));
+  }
 }

@@ -79,8 +79,8 @@ public record MeasuredRules(
   }
 
   private static SizeProfiles countSizes(List<List<String>> itemsets, MeasureSource source) {
-    return SizeProfiles.countWithCommonItems(
-        itemsets.stream().flatMap(List::stream).collect(Collectors.toSet()), source);
+    return source.countSizesWithCommonItems(
+        itemsets.stream().flatMap(List::stream).collect(Collectors.toSet()));
   }
 
   private static double[] adjustLifts(RuleTable rules, AdjustedLift model) {

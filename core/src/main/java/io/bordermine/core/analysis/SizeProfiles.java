@@ -1,10 +1,7 @@
 package io.bordermine.core.analysis;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The baskets with some items, by the <em>class</em> of their number of items. Each size up to 16
@@ -47,14 +44,6 @@ public record SizeProfiles(Map<String, long[]> countsByItem, List<String> uncoun
    */
   public static boolean isCommon(long itemCount, long basketCount) {
     return itemCount > 0 && itemCount * COMMON_SUPPORT_DIVISOR >= basketCount;
-  }
-
-  /** Returns the profiles of {@code items} and of all common items. */
-  public static SizeProfiles countWithCommonItems(Collection<String> items, MeasureSource source) {
-    Set<String> names = new TreeSet<>(source.countSizes(List.of()).countsByItem.keySet());
-    names.addAll(items);
-    names.remove(ALL_BASKETS);
-    return source.countSizes(List.copyOf(names));
   }
 
   long[] getCounts(String item) {

@@ -40,7 +40,8 @@ public final class SnapshotTree implements ItemsetTree {
 
   /**
    * Unless {@code listing} is exact, {@code boundsMapper} applies its widening and any mask. It
-   * gets tables without items, and may shift a bound only by a constant, within fixed limits.
+   * gets tables without items, and may shift a bound only by a constant, within fixed limits, and
+   * set the lowest lower bounds to 0.
    */
   public SnapshotTree(
       ItemsetListing listing, long unlistedUpperBound, UnaryOperator<ItemsetTable> boundsMapper) {
@@ -174,7 +175,9 @@ public final class SnapshotTree implements ItemsetTree {
     long[] lower = mapped.getIntervals().lower();
     long[] upper = mapped.getIntervals().upper();
     long range = extremes[1] - extremes[0];
+    // A mask sets the small lower bounds to 0, which does not show at an extreme that is 0 anyway.
     return Arrays.equals(mapped.counts(), extremes)
+            && lower[0] > 0
             && lower[1] - lower[0] == range
             && upper[1] - upper[0] == range
         ? List.of(

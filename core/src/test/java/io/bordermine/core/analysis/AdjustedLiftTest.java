@@ -66,6 +66,17 @@ final class AdjustedLiftTest {
             1));
   }
 
+  /** An item of a rule can be rare in the profiles if they lack a site. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "9, 2", "9, 3"})
+  void maskedResultDependsOnNoSmallTotal(int size, int itemCount) {
+    long[] baskets = createProfile(3, 500, 9, 300);
+    long[] second = createProfile(3, 40, 9, 60);
+    assertEquals(
+        computeCount(baskets, createProfile(3, 4), second, 5, 0, 1),
+        computeCount(baskets, createProfile(size, itemCount), second, 5, 0, 1));
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 0", "16, 16", "17, 17", "32, 24", "33, 25", "64, 32", "1048576, 63"})
   void sizeHasItsClass(int size, int expected) {

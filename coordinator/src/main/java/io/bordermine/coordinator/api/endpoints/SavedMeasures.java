@@ -11,9 +11,11 @@ import io.bordermine.core.analysis.SizeProfiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +28,17 @@ import tools.jackson.databind.json.JsonMapper;
  * @param itemsets empty without values
  * @param sums for each of {@code itemsets}
  * @param unvaluedBasketCount null without values
- * @param profiles null without {@code adjustedLift}
+ * @param profiledItems the items of the rows; empty without {@code adjustedLift}
+ * @param profiles also those of the common items; null without {@code adjustedLift}
  */
 record SavedMeasures(
     List<List<String>> itemsets,
     List<ItemsetValues.Sums> sums,
     @Nullable Long unvaluedBasketCount,
+    List<String> profiledItems,
     @Nullable Map<String, long[]> profiles)
     implements MeasureSource {
-  static final SavedMeasures NONE = new SavedMeasures(List.of(), List.of(), null, null);
+  static final SavedMeasures NONE = new SavedMeasures(List.of(), List.of(), null, List.of(), null);
 
   /** Fails unless every site has counted, because the outcome is stored. */
   static SavedMeasures computeMeasures(
@@ -48,21 +52,22 @@ record SavedMeasures(
     ItemsetTable table = rows.toTable();
     List<List<String>> itemsets = measures.values() ? table.listItemsets() : List.of();
     ItemsetValues values = measures.values() ? source.sumValues(itemsets) : null;
-    SizeProfiles profiles =
+    List<String> items =
         measures.adjustedLift()
-            ? SizeProfiles.countWithCommonItems(
-                Arrays.stream(table.items(), 0, table.offsets()[table.getRowCount()])
-                    .distinct()
-                    .mapToObj(item -> table.itemNames()[item])
-                    .toList(),
-                source)
-            : null;
+            ? Arrays.stream(table.items(), 0, table.offsets()[table.getRowCount()])
+                .distinct()
+                .mapToObj(item -> table.itemNames()[item])
+                .toList()
+            : List.of();
+    SizeProfiles profiles =
+        measures.adjustedLift() ? source.countSizesWithCommonItems(items) : null;
     MeasureRequest.checkComplete(values == null ? List.of() : values.uncountedSites());
     MeasureRequest.checkComplete(profiles == null ? List.of() : profiles.uncountedSites());
     return new SavedMeasures(
         itemsets,
         values == null ? List.of() : itemsets.stream().map(values::getSums).toList(),
         values == null ? null : values.unvaluedBasketCount(),
+        items,
         profiles == null ? null : profiles.countsByItem());
   }
 
@@ -85,10 +90,16 @@ record SavedMeasures(
 
   @Override
   public SizeProfiles countSizes(List<String> items) {
-    if (profiles == null || !profiles.keySet().containsAll(items)) {
+    // A common item has a profile too, but one basket can make it common at a small site.
+    if (profiles == null || !Set.copyOf(profiledItems).containsAll(items)) {
       throw createMissingError("adjustedLift");
     }
     return new SizeProfiles(profiles, List.of());
+  }
+
+  @Override
+  public SizeProfiles countSizesWithCommonItems(Collection<String> items) {
+    return countSizes(List.copyOf(items));
   }
 
   private static BordermineException createMissingError(String parameter) {
