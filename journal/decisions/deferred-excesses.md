@@ -26,7 +26,7 @@ The site names the highest increase, so the leader decodes nothing. A reply is d
 deferred, the bound therefore rises by about 6% of the tier's support, within the 13% between floor and support.
 
 Only refreshes at the newest version are deferred, so their keys are tracked by no site, and the [residuals](absent-bounds-from-sums.md) stay exact. Everything is added before a
-step is planned or started, and before the sums are copied. If the margin makes an answer inexact, the query therefore asks for a step, and waits as long as it did before.
+step is started, before a decision that depends on it, and before the sums are copied. If the margin makes an answer inexact, the query asks for a step and waits for all of them, so a tier that is not deep [defers only while its bound has room](slow-site-work.md).
 The statistics omit the margin, so that it starts no growth by itself. A checkpoint waits for the queue. Followers add each reply at once.
 
 ## Cost

@@ -65,6 +65,32 @@ at the leader, compilation included. They were not run.
 On 32 cores the 4.8 s were 1.6 s of deciding and planning on one thread, 1.8 s of scans, 1.0 s of replies and the rest delivery. Reaching 2.5 s needs the first of those in parallel, and one large step
 instead of two.
 
+## Where the 16 sites' time goes now
+
+Four runs on 32 virtual cores took 4.1, 4.8, 5.4 and 6.3 s without the download, with a temporary log of the sites' tasks. The host took up to 101 CPU seconds from a run. This is the one of 5.4 s:
+
+| Step, ms | Deciding | Planning | Sites and replies |
+|---|---|---|---|
+| The quota | 6 | 9 | 426 |
+| 598,879 itemsets | 340 | 638 | 1,647 |
+| 404,272 | 376 | 319 | 564 |
+| 58,436 | 153 | 98 | 273 |
+| 26,194 | 59 | 105 | 239 |
+
+The five processes use 44 to 64 CPU seconds, of which a profile finds about 20 in the program's own threads. The rest is mostly compilation, and the program runs in profiled code meanwhile.
+No method has more than a tenth of the profile. The leader's 2.1 s are on one thread, and the first step of a site is a chain: 0.2 s to decode the plan, 0.1 s to begin, 0.7 s to scan and 0.13 s to report.
+
+`replay --seed 4177 --duration 3` with four site processes and without count-ahead, on the same idle machine. The seed was not tuned on. The first row is alternated.
+
+| First query at 0.005%, s | b8a9c203 | 1b963c18 | Checked | Target |
+|---|---|---|---|---|
+| 16 sites, 1M baskets | 5.5, 4.0, 4.0 | 4.6, 3.9, 4.1 | No violation | 2.5: **missed**, and unchanged |
+| The same with fixed, pre-touched heaps of 2 GiB and huge pages | | 3.6, 3.6 | No violation | Not the default: it would cost every trial 10 GiB |
+| 600 sites, 20M baskets; one run | | 30.0 | No violation | A p99 of 10 s. The 17 warm queries took at most 1.1 s, so it depends on the run's length. |
+| 600 sites, 120M baskets; one run | | 38.5 | The check did not end in time | |
+
+At 0.05%, the last two took 6.1 and 4.5 s. They share 32 cores among 1,200 copies, so they are bound by CPU time, and separate machines would not be.
+For 16 sites, a tenth is the growth of the heaps. What stands in the way of the rest is uncompiled code on a chain of five steps. The next steps are to plan on several threads, and to compile the steps' code before the first query.
 ## Rejected
 
 | Option | Result |
@@ -74,6 +100,7 @@ instead of two.
 | Even less inlining: 70 bytes and four levels | 9.2 s, after 8.1 and 8.3 s with 120 bytes |
 | A quota for each row, in proportion to the parent's local count | By reasoning: a parent near the threshold occurs two or three times at a site, so rounding down leaves less than the quota of 1 |
 | Sums of candidates by hash bucket, which need no quota | By estimate: 3M buckets to prune at 20M baskets, of which a site fills half. That is more than it names now. |
+| Predicting more supersets: an eighth of the plan as the least budget, and estimates from 70% of the threshold | Still five steps on two data sets, for 7% more plan. From 55% on there are four, for 14% more. |
 | Count-ahead below 12 baskets a site | It hides the build instead of shortening it, and costs every trial 450 bytes a basket |
 
 ## Wrong guesses

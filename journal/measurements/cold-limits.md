@@ -144,4 +144,51 @@ Refusing from the 1% tier would need an extrapolation that also refuses results 
 ## The order on the uplink gained nothing
 
 A week's query took 18.4 s beside a file load, and short cold replies were then given precedence over long warm ones. The same query took 18.7 s in the
-next multiplied run, with 7.5 s of `refreshing` and 6.9 s of `counting`. So the inferred cause was wrong, or not the only one. The change is reverted.
+next multiplied run, and the change was reverted. The inferred cause was right, but the clones had their own order ([slow-site-work.md](../decisions/slow-site-work.md)).
+
+## 600 sites on separate machines, at 753bae85
+
+One run of the real day, with packet loss and an MTU of 60,000. The stages are from the leader's log.
+
+| Build, s | Samples and plan | Half of the baskets | The last site | Repairs | Total | Target |
+|---|---|---|---|---|---|---|
+| 0.005%, as count-ahead | 3.1 | 8.6 | 15.6 | 14.7 | 42.0 | R6: 12 |
+| 0.0017% | 16.8 | 29.3 | 93.4 | 24.0 | 163.4 | R11: 90 for all rungs |
+| Category pairs | 0.45 | 1.0 | 1.8 | | 3.3 | R12: 3 |
+| A week | 0.16 | 0.4 | 1.5 | 0.8 | 2.8 | R12: 3; its query took 3.3 |
+
+**The last slow link decides all four, and it runs far below its rate.** That site sent 1.82 MB in 15 s and 9.56 MB in 120 s, where 2 Mbit/s allow 7.3 and 38 s. The deep plan of 2.1 MB took 24 s to reach it.
+Its link has a round trip of 120 ms and loses 1%. By our reading, which no measurement confirms, each retransmission shrinks `BulkWindow` to its minimum of two chunks, with which the next loss costs a timeout.
+A larger minimum would queue another 130 ms before that site's probes, so it must be measured against R1 on a link with loss. That is the next step.
+
+Overlapping the scan and the upload would save at most the scan: 4 of those 42 s, and 11 of 163. It was not built. Even at the link's full rate, R6 needs 3 s of samples, 2 s for the plan and 7 s for the reply, and then a repair.
+
+| Change since the tables above | Gain |
+|---|---|
+| The leader asks only as many sites as their replies fit in its memory, 388 of 600 for the deep rung. It now starts with those that were slowest in the last large step. | The run above has it, and still waited 93 s for the last site. With multiplied sites it was not measured. |
+
+| Not attempted | Why |
+|---|---|
+| Fewer excesses, by a higher `alpha` for deep tiers | At 0.85 a site names half as many, for [6% more plan](../decisions/alpha-and-headroom.md). But excesses are a quarter of the slow site's bytes, and a launch's warning time would fall by a quarter. |
+| The 256-bit kernel | Its profile is flat (above), and the scan is a tenth of these waits |
+
+R5 was not measured again.
+
+## Item groups
+
+A group changes no count of the itemsets without it. A site now starts a plan of up to 100,000 itemsets from a tier with at most half its quota, after one pass for the items, and scans only for the itemsets with a group.
+`TierBenchmark`, 7.5M baskets, thread CPU time: 2.4 and 3.1 s before, and 1.5 and 1.4 s after, side by side, for replies of equal size. The whole query, which also takes a sample, was not timed again. A tag's first query is unchanged; its 3.35 s were one run on three shared cores, with an uncompiled scan.
+
+## Warm queries beside abandoned ones
+
+Forty clients lower to distinct cold thresholds and disconnect, on four sites with 3.6M baskets and heaps of 2.5 GB. Two runs of 30 s on an otherwise idle machine of 32 virtual cores.
+
+| Measure | First run | Second run |
+|---|---|---|
+| p99 at 0.05% alone; beside them, s | 0.021; 0.263 | 0.020; 0.184 |
+| Collection pauses of each of the three processes, in all, s | 2.1 to 2.6 | 1.9 |
+| The longest, s | 0.32 | 0.18 |
+
+**The target, twice the idle p99, is missed.** Four closed loops send about 1,100 queries, so the p99 is the third-longest pause of any process. The slow queries come in groups of four, and most end with a long pause.
+The sites' scheduling is not the cause. The limit is thus G1's pause while it copies new plans and counts, and the next step is a concurrent collector or counters outside the heap.
+Each run also had one stall of 0.5 to 0.6 s in `answering`, as the first lowered tier was finished. Its cause is unknown.
