@@ -1,6 +1,6 @@
 # Scorecard
 
-These are the figures up to 0.4.0. [waits.md](waits.md) has the real day of 0.5.0, and [multiplied-day.md](multiplied-day.md) its earlier figures for R1 to R3, R9, R10 and R15.
+These are the figures up to 0.4.0. [thousands-of-sites.md](../decisions/thousands-of-sites.md) has R14 for 0.5.0, [waits.md](waits.md) its real day, and [multiplied-day.md](multiplied-day.md) its earlier figures for R1 to R3, R9, R10 and R15.
 
 [docs/performance.md](../../docs/performance.md) describes the setups. Every figure is one run, and old and new were not alternated.
 The figures of 0.2.0 are those of the round's targets. The day's report is `data/full-fc1f1b5-day.txt`, and the multiplied runs are

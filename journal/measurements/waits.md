@@ -122,3 +122,12 @@ worse than the first run's 82 ms; the steal time was higher too, and I did not s
 - The p99 is 1.1 times its limit. The rule that a site may lag only after 1.8 s leaves 0.2 s for everything else.
 - The typical query is 2.2 to 3.3 times its limit. It waits for whichever slow link has a commit in transit, and at 150 times real time one nearly always has.
 - Cold builds are 2.6 to 3.2 times theirs. With 1% loss and 120 ms, the last site's uploads reached 0.6 to 1.0 of its 2 Mbit/s.
+
+The next steps, by the queries that they may bring below 2 s:
+
+1. About 15 deep queries spend 0.15 to 0.47 s in `answering` after their last site. Each snapshot searches the candidates twice, which is a quarter of the workers' time in the launch.
+   The search starts from the quota sum; the previous snapshot's highest candidate would prune most pages, with the same result.
+2. Slow links still carry each tier's counts apart, and the doubled quota is not built.
+3. `BulkWindow`'s minimum of 32 KB has not been measured on a lossy link.
+
+The changes after 753bae85 address the loop's stall at the dead primary, the downloads after 1.8 s and the successor's compiler. No real day has measured them.
