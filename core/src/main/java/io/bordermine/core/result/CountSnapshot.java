@@ -211,9 +211,10 @@ public final class CountSnapshot {
     return ((value - minimum) | (maximum - value)) >>> (Long.SIZE - 1);
   }
 
-  /** Returns a copy of {@code indexes} in result order: by descending estimate. */
+  /** Returns a copy of {@code indexes} in result order: by descending estimate, then by index. */
   public int[] sortIndexes(int[] indexes) {
     int[] sorted = indexes.clone();
+    Arrays.sort(sorted);
     RadixSort.sortByDescendingKey(sorted, estimates);
     return sorted;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,5 +60,19 @@ class ItemsetListingTest {
       assertEquals(estimates[expected[row]], table.counts()[row]);
       assertEquals(upper[expected[row]], table.bounds().upper()[row]);
     }
+  }
+
+  /** A converged answer lists its extra rows with a width before those without one. */
+  @Test
+  void treeAndTableOrderExtraRowsOfOneEstimateAlike() {
+    Plan plan =
+        Plan.EMPTY.extend(new PlanDelta(0, List.of("a", "b", "c"), new long[0], new int[0]));
+    var snapshot = new CountSnapshot(plan, new long[] {100, 5, 5, 9});
+    var listing = new ItemsetListing(snapshot, 9, new int[] {2, 1}, false);
+    var tree = new SnapshotTree(listing, 0, Widening.NONE::widenTable);
+
+    assertEquals(
+        listing.toTable().listItemsets(),
+        tree.readBatch(0).toTable(tree.getItemNames()).listItemsets());
   }
 }
