@@ -279,7 +279,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O5 | [Python raised built-in exceptions, and `InvalidInputError` after an insert](clients/o5-python-errors.md) | Fixed | `test_errors.py` |
 | O6 | [A failed write truncated a linked output, and statuses were wrong](clients/o6-output-and-exit-status.md) | Fixed | `OutputOptionsTest` |
 | O7 | [An answer with `include` could not be saved](results/o7-include-answer-save.md) | Fixed | `ResultLabelsTest.answerWhoseSubsetsAreRefusedCanBeSaved` |
-| O8 | [An uncertain site delayed queries of other sites](queries/o8-uncertain-site-outside-scope.md) | Fixed | `MonotonicCutTest.uncertainSiteDelaysOnlyTheScopesThatHaveIt` |
+| O8 | [An uncertain site delayed queries of other sites](queries/o8-uncertain-site-outside-scope.md) | Fixed | `MonotonicCutTest.absentAddedSiteDelaysOnlyTheScopesThatHaveIt` |
 | O9 | [`unlistedUpperBound` rose in a top-k stream](queries/o9-top-k-bound.md) | Fixed | `ConvergedAnswerTest.unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced` |
 | O10 | [A follower called a live result expired](results/o10-follower-expired.md) | Fixed | `ResultLifetimeTest.followerWithoutALeaderDoesNotReportAResultAsExpired` |
 | O12 | [Short clean files are refused](readers/o12-clean-files-refused.md) | A stated limit | `BasketReaderTest.rareFirstLineIsBasketIfLaterBasketHasItsItems`, `AmbiguousInputTest` |
@@ -389,3 +389,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | T10 | [Tests of a site's copies were weaker than in 0.4.0](tests/t10-weaker-after-site-epochs.md) | Fixed | `SpareRecoveryTest`, `WeakenedRulesTest` |
 | O200 | [A coordinator without votes restarted its Raft server](coordinators/o200-candidate-restarts-server.md) | Fixed | `FailoverTest.candidateWithoutVotesDoesNotRestartItsServer` |
 | O201 | [The first leader after a restart gave up its role](coordinators/o201-transfer-while-sites-connect.md) | Fixed | `LeadershipPolicyTest.leaderKeepsItsRoleWhileItsSitesConnect` |
+| O290 | [A converged result's ties had another order in NDJSON than in its tree](results/o290-order-of-ties.md) | Fixed | `ItemsetListingTest.treeAndTableOrderExtraRowsOfOneEstimateAlike` |

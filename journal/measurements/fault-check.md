@@ -484,3 +484,99 @@ their NDJSON. They had only about five deferred replies, and only class loading 
 
 Not covered: locality, tags, TLS, full disks, power loss, `restore-site`, clocks and the automatic window. With one link between two coordinators blocked, one of them
 restarted its Raft server twice. No check failed then. That was [O200](../bugs/coordinators/o200-candidate-restarts-server.md).
+
+## The seventh check
+
+This one covers the changes since b8a9c203. The checker is a model that wrote none of them; it wrote the fix of O290, which has had no other review. It found no wrong count, unsound bound or lost write.
+
+### Method
+
+A secured deployment had three coordinators and five site processes, with a proxy in each direction between each two. A *wide* run had 13 sites, two aggregators and results of up to about 330,000 rows; a *deep* run had 4 sites and 1.1 million.
+Two sites had spares, and one a link of 3 or 4 Mbit/s. Three analysts used the Java client, one of them with masks, and a fourth the Python client. Writers sent small batches, whole days, expiries, sales, launches, amounts and erasures.
+
+Each basket has items of only one of 26 departments of 16 items. A superset sum over 16 bits then gives the count of **every** itemset at any cut, so each result was checked whole, also for missing rows.
+An agent counted the calls of chosen methods in a file that survives kills. From the third run on it also lowered size thresholds, such as those of a large plan, the watermark and the join codec, and made the election timeout fall 25 times faster.
+The first two runs, with the real thresholds, had no surge and only 11 deferred replies. A short run with a wrong count and a wrong acknowledgement planted in the oracle failed all 35 of its exact answers on both rules.
+
+| Build | Shape | Faults | Writes | Results checked | Finding |
+|---|---|---|---|---|---|
+| 14065deb | Wide | 14 | 1,074 | 135 | |
+| cf048cc6 | Deep | 34 | 1,040 | 283 | The refusal below |
+| 753bae85 | Wide | 47 | 2,327 | 498 | |
+| be481dbe | Deep; the only run with the optimizing compiler | 25 | 1,644 | 290 | The refusal |
+| 188a51a3 | Wide, with scopes and item groups from here on | 25 | 1,631 | 308 | |
+| b4f91f7f | Deep | 25 | 1,152 | 192 | O290, once; the refusal |
+| 3ec6d14f | Wide, with retirements and additions | 37 | 1,867 | 461 | |
+| 3ec6d14f | Wide, a site off nearly throughout | 8 | 825 | 174 | O290, in 4 of 134 converged answers |
+| 9ad6a60e with the fix | The same seed, and then all faults | 35 | 1,725 | 679 | None in 222 converged answers |
+
+The 250 faults are kills, pauses, blocked, reset and delayed links, 9 old disks and 10 empty ones. After each round all processes became ready and answers exact, within 36 s on four shared cores.
+
+| Promise | Checks | Mechanisms that the counters show |
+|---|---|---|
+| Exact counts and sets; sound intervals and unlisted bounds | 1,902 and 1,118 results, with 462 million rows | 20,890 unit increments, 794 byte vectors, 270 forecasts, 358 join-coded and 526 deferred replies, 10 checkpoints with deferred excesses, 1,997 held replies, 3.6 million baskets in surge scans, 759 starts from a deeper tier |
+| The same after a failover | 74 queries had answers of two leaders | 84 terms, 496 restored tiers, 608 checkpoints, 329 rounds of the cleaner |
+| The clients' rows equal the NDJSON | 808 after a base, 1,321 others; 261 in Python against Arrow | 1,228 trees after a base, 35 equal to it; 74 checked results of over a million rows came as differences |
+| Masks | 836 results, with 4.7 million lower bounds of 0 | |
+| Freshness; monotonic cuts and no omitted site; no lag before 1.8 s | 2,448, 4,885 and 142 lines | 317 early snapshots, 284 prepared lagging answers, 5,650 tests of a snapshot for reuse |
+| `status` shows no earlier cut; the audit line precedes an answer | 3,573; 1,810 | |
+| Values, whole or partial | 2,632 rows of 330 replies, 139 of them partial | |
+| No file of a running node or a later backup has an erased item | 67 erasures, sent to any node, 6 with a node off; 27 backups | The last three runs also decoded the amounts. The search found the kept items, except in one run that had erased them all. |
+
+### Findings
+
+- [O290](../bugs/results/o290-order-of-ties.md): two orders of one converged result.
+- In all three deep runs, the first queries for 1.08 million itemsets got `RESULT_TOO_LARGE`, "extrapolated from higher thresholds", for up to 31 s. Their growth ends at 16 items, which no extrapolation sees. The docs state that it is no proof.
+- **The check missed [S312](../bugs/security/s310-s312-new-analyses.md)**, which the builds of eight runs had. Its mask rule covers such a bound, so presumably no result had the counts and expiries that it needs.
+
+Wrong suspicions, by reading: a chain of bases that names one result twice gets a cached tree (it is encoded again); concurrent readers retract polled excesses twice; a short in `Totals` overflows.
+
+### Not reached
+
+- The flush of a stripe in `Totals`, which needs about 130 byte vectors in one tier. Aggregators do not sum.
+- Probes of both copies and the shortened election timeout ran, but nothing measured their effect. No run had packet loss, 64 sites, a follower's warm-up, or an election that a counter attributes to the tie-break.
+- No counter shows a follower's deletion during a replay, a probe kept across a membership change, C210's rule, or the order of replies on a link.
+- Power loss, corrupt or full disks, clocks, watches, rules, the adjusted lift, `topK`, saved results and restricted searches.
+
+### The fault scripts
+
+They ran once each, at 14065deb or 753bae85, with only the first compiler. Seven of the passes are second attempts. Three first ones did not start, one of them because a port was in use. Three reached the runner's limit of 330 s, and
+`replaced_receipts_delay_warm_query` had a ratio of 2.2 on busy cores, where it allows 2. Those four passed at 3ec6d14f with the default compiler, the last with 0.8.
+
+Of the 150 regression scripts 134 pass, and of the five open ones three. No failure is a new bug.
+
+| Script | Verdict | Project test |
+|---|---|---|
+| `interrupted_replacement_stops_writes` (open) | It asserts a frozen epoch, which no longer exists. It passes without that line. | `FailoverTest.writesResumeWithinFiveSecondsOfLosingAnyMachine` |
+| `upgrade_stops_writes_at_waiting_sites` (open) | **It fails as written:** it upgrades the coordinator first, and the waiting sites run the old code. It passes in the changelog's order. | `UpgradeTest.sitesTakeWritesBeforeTheCoordinatorIsUpgraded`, `EarlierReleasesTest` |
+| `backup_accepts_outdated_log` | It waits for a former message, and passes with the current one | `BackupTest.backupOfAnOldDiskFailsWhileNoCopyServes` |
+| `python_error_contract` | It passes once it names the date column | `test_refusal_after_a_write_is_no_input_error` |
+| `uncertain_site_delays_other_scope` | **A promise was withdrawn:** after a reboot, a scoped query waits for every site, as the changelog says | `MonotonicCutTest.unheardSiteDelaysEveryScope` asserts the wait |
+| `python_frame_differs_from_ingest` | Python refuses, and stores nothing, where `ingest` reads a printed list | `test_frame_gives_the_counts_of_ingest`, after the refusal's advice |
+| `additional_repeats_directory_files`, `expire_source_removes_earlier_loads`, `replaced_baskets_reported_as_present` | Outdated setups | [Listed](../decisions/ingest-command.md) |
+| `batch_id_prefix_drops_receipts`, `lost_vector_blocks_converged_answer`, `upgraded_tier_blocks_converged_answer` (not run) | Outdated setups | [T5](../bugs/tests/t3-t6-test-gaps.md) |
+| `replaced_disk_suspends_expiry_at_idle_site` | Outdated setup | `AutomaticWindowTest.emptyDiskOfAnIdlePrimaryDoesNotSuspendExpiry` |
+| `scope_difference_reveals_masked_count`, `title_line_read_as_basket`, `two_restarted_coordinators_wait` | Documented limits | |
+| `abandoned_queries_delay_warm_query` | The known missed target: the p99 rose from 0.078 to 0.334 s | |
+| `zstd_frames_fail_in_httpx` | Not checked: the package `zstandard` could not be installed | `ZstdPartCompressorTest` asserts one frame |
+
+The checker confirmed that these tests exist, but read only the body of `test_frame_gives_the_counts_of_ingest`.
+
+### Reviews of the changed tests
+
+Up to 4f64e169, no fault test lost a seed or a fault, or got a looser assertion, except as follows.
+
+| Change | Verdict |
+|---|---|
+| Only the first compiler in the processes of system tests | **Weaker in coverage.** Those processes count with the scalar kernel, and have no optimized code that could reorder a race. Nine classes keep the optimizing compiler. The proxied fault tests already ran without it. |
+| Each file of browser tests has the timeout that all shared | **Looser**, as a guard against a hang. No assertion changed. |
+| `StandbyBoundsTest` is deleted with its mechanism | **Weaker:** it also asserted a converged answer after a failover beside an absent site, in three scripted cases |
+| The loading model has 48 seeds for each cluster | As strict: the default run had one cluster of 48, and a long run has twice the faults for each seed |
+| Three rules of the loading model follow the site | Fitted to the product, so they are no independent evidence. Each concerns the state after an expiry, and none counts a basket twice. The docs state none of the three, and the default run lacks their seeds (477, 490, 1639). |
+| `CoordinatorHeapTest` adds a heap size | Stricter, but it still kills the coordinator before the checkpoint that caused C260; `CountSumsTest` has that |
+| `ReplyBurstTest` and `EarlySnapshotTest` lower the size of a large plan | As strict; they need that to reach their mechanisms |
+| `TagsTest`, `ValuesTest`, `TreeResultTest`, `ExcessTableTest`, `RandomWorkload`, `OutdatedCountsTest` | They follow specified changes, or are stricter |
+
+### Finding a change's package
+
+From the README and `docs/architecture.md` alone, the checker named the right package for eight of ten changes. It missed the retry of a request to a site (`engine.sites`, not `routing`) and a field of the audit log (`api.disclosure`, not `server`). The page now has both.
