@@ -42,7 +42,7 @@ The table has the CPU seconds of one cluster of one site, with `cluster start`, 
 | An archive of every class that this run loads, which takes 30 s longer to create | 6.0 | 14.2 | 20.1 |
 | That, and only the first compiler | 3.7 | 8.5 | 12.2 |
 
-`bin/test` now uses the launcher's archive and the first compiler for the processes of system tests. Classes with the tag `large-data` keep the optimizing compiler, so its code is still tested in real nodes.
+`bin/test` now uses the launcher's archive and the first compiler for the processes of system tests. Classes with the tag `large-data`, and since the seventh fault check those of the package `faults`, keep the optimizing compiler, so its code is still tested in real nodes.
 The archive needs its jars at the start of the class path, and child processes inherit both.
 
 ## A failure whose output is lost

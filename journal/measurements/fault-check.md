@@ -570,7 +570,7 @@ Up to 4f64e169, no fault test lost a seed or a fault, or got a looser assertion,
 |---|---|
 | Only the first compiler in the processes of system tests | **Weaker in coverage.** Those processes count with the scalar kernel, and have no optimized code that could reorder a race. Nine classes keep the optimizing compiler. The proxied fault tests already ran without it. |
 | Each file of browser tests has the timeout that all shared | **Looser**, as a guard against a hang. No assertion changed. |
-| `StandbyBoundsTest` is deleted with its mechanism | **Weaker:** it also asserted a converged answer after a failover beside an absent site, in three scripted cases |
+| `StandbyBoundsTest` is deleted with its mechanism | **Weaker:** it also asserted a converged answer after a failover beside an absent site, in three scripted cases. They have since returned as `SuccessorConvergenceTest`. |
 | The loading model has 48 seeds for each cluster | As strict: the default run had one cluster of 48, and a long run has twice the faults for each seed |
 | Three rules of the loading model follow the site | Fitted to the product, so they are no independent evidence. Each concerns the state after an expiry, and none counts a basket twice. The docs state none of the three, and the default run lacks their seeds (477, 490, 1639). |
 | `CoordinatorHeapTest` adds a heap size | Stricter, but it still kills the coordinator before the checkpoint that caused C260; `CountSumsTest` has that |
