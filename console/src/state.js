@@ -42,9 +42,15 @@ function getDefault(name) {
  * @param {Record<string, string>} fields
  */
 export function applySavedDefaults(fields) {
+  // Text that is still being typed is not in the URL yet.
+  const typedFields = [...defaults.keys()]
+    .filter((name) => getField(name) === document.activeElement)
+    .filter((name) => getValue(name) !== getDefault(name))
+    .map((name) => [name, getValue(name)]);
   savedDefaults = { name: getValue("saved"), fields };
   loadFromUrl();
   saveToUrl("replaceState");
+  writeFields(Object.fromEntries(typedFields));
 }
 
 /** @param {string} name */

@@ -5,6 +5,7 @@ import {
   clickButton,
   enterText,
   getField,
+  holdRequests,
   openConsole,
   openExactAnswer,
   page,
@@ -75,6 +76,23 @@ test("keeps the time of a result that is saved under its own name", async (conte
 
   const saved = await callLeader("GET", "/v1/saved-results/draft");
   assert.deepEqual([saved.savedAt, saved.view.minLength], [savedAt, 2]);
+});
+
+test("keeps a filter that is being typed when the saved view arrives", async (context) => {
+  await openConsole("threshold=10%");
+  await saveView(context, "draft");
+  const held = await holdRequests("**/v1/saved-results/draft");
+  await openSavedResult("draft");
+  // Without an input event, no timer applies the text before the view arrives.
+  await getField("Min items").evaluate((field) => {
+    field.focus();
+    field.value = "2";
+  });
+
+  held.release();
+
+  await waitForText("#saved-description", "”: ");
+  assert.equal(await getField("Min items").inputValue(), "2");
 });
 
 test("keeps the rows of a saved search after a product is renamed", async (context) => {

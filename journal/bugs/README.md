@@ -390,3 +390,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O200 | [A coordinator without votes restarted its Raft server](coordinators/o200-candidate-restarts-server.md) | Fixed | `FailoverTest.candidateWithoutVotesDoesNotRestartItsServer` |
 | O201 | [The first leader after a restart gave up its role](coordinators/o201-transfer-while-sites-connect.md) | Fixed | `LeadershipPolicyTest.leaderKeepsItsRoleWhileItsSitesConnect` |
 | O290 | [A converged result's ties had another order in NDJSON than in its tree](results/o290-order-of-ties.md) | Fixed | `ItemsetListingTest.treeAndTableOrderExtraRowsOfOneEstimateAlike` |
+| O320 | The console dropped a filter that was being typed when a saved view arrived. A browser test failed by that race once. | Fixed | `saved-views.test.js` |
