@@ -4,10 +4,33 @@
 pinned cores and 16 GiB of heap each, on one otherwise idle virtual machine with 32 AMD EPYC cores, which also had their one disk.
 [docs/multiplied-sites.md](../../benchmarks/README.md#multiplied-sites) describes the benchmark. Only the summaries of these runs were kept.
 
-**R1 is missed.** The full day on the final code had a p99 of 4.28 s and a maximum of 14.9 s, against 2 s and 5 s.
+The full day at 3c3bf3f2 had a p99 of 4.28 s and a maximum of 14.9 s. [waits.md](waits.md) has later days on real sites.
 
 **The runs of 3b0bda34 and 4582d47b lack the join codec.** The multiplier dropped the plans that it needs for it until cf320f84, so a large site on a slow link
 sent about twice the bytes of a real one.
+
+## b8a9c203 against 9ad6a60e
+
+Seed 52711, which nothing was tuned on; three alternating runs of `measure --check undisturbed:seconds=20 day:seconds=130`, without a profile. The old build had the multiplier's fix 3fb01a90 too.
+A short day has more of its queries in the events, so this is a comparison and no figure for R1. It shows all changes together.
+
+| Run by run; seconds | b8a9c203 | 9ad6a60e |
+|---|---|---|
+| Queries | 1,107, 1,028, 1,084 | 1,240, 1,219, 1,200 |
+| Median | 0.64, 0.85, 0.66 | 0.49, 0.50, 0.51 |
+| **p99** | **9.0, 11.4, 8.4** | **2.8, 3.0, 3.9** |
+| Timeouts | 1, 1, 3 | 0, **1, 1** |
+| p99 after the leader's power loss | 9.7, 4.2, 7.8 | 1.9, 2.0, 3.0 |
+| Answers with a reachable lagging site | 10.2, 9.4, 8.0% | 7.0, 7.4, 8.6% |
+| Leader's cores until its failure | 3.8, 3.9, 3.8 | 3.6, 3.7, 3.8 |
+| Largest disk, GB | 15.6, 17.3, 15.4 | 14.4, 14.6, 14.6 |
+| Acknowledgement p99, ms | 139, 98, 116 | 62, 77, **301** |
+| `undisturbed`, p99 of about 190 queries | 0.91, 0.72, 1.05 | 0.61, 0.71, 1.05 |
+
+None of 65,209 and 50,818 recounted rows was wrong.
+
+**Both timeouts of the new build were sent in the phase of the added site, and ended in `counting`.** The old build's were in the launch and the file load. They are not traced. 60e9165f, which grows the tiers
+before a site joins, is the first thing to check: it is later than the second real day, and was tested only in the simulation.
 
 ## The full day at 3c3bf3f2
 
