@@ -363,6 +363,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
 | C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest`, `DecodingQueueTest` |
 | C260 | [The checkpoint of a restored tier filled a small heap](../decisions/tier-memory-limits.md#encoding-a-checkpoint) | Fixed | `CountSumsTest`, `CoordinatorHeapTest` |
+| C330 | [A new tier beside many unreachable sites filled the leader's heap](coordinators/c330-borrowed-vectors-fill-the-heap.md) | Fixed | `WideOutageTest` |
 | C81 | [The nodes of a site ignored the peer addresses of their own bundles](membership/c81-announced-address.md) | Fixed | `LocalityTest`, `FaultHistoryTest` |
 | O175 | [After an expiry, a mistyped threshold was counted instead of refused](queries/o175-mistyped-threshold-after-expiry.md) | Fixed | `TierPolicyTest.mistypedThresholdWaitsUntilAnExpiryIsCounted` |
 | O170 | [A converged answer did not wait for the item bounds of an absent site](queries/o170-item-bounds-race.md) | Fixed | `ColdQueryTest.partnersOfARareItemHaveNarrowBoundsWhileASiteIsOff` |

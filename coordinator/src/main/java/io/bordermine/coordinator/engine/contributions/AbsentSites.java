@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +158,6 @@ public final class AbsentSites {
             .mapToInt(contribution -> contribution.getSummedState().version().size())
             .reduce(version.size(), Math::min);
     AbsentBounds bounds = new AbsentBounds(counts.getPlan().getPlan(), version, firstIndex);
-    long maxDecoderCount = computeMaxDecodedCount(context.tuning().memoryBytes(), version.size());
     List<Supplier<CompletableFuture<AbsentSite>>> sources = new ArrayList<>();
     AbsentCohorts cohorts = new AbsentCohorts();
     absent.forEach((key, contribution) -> {
@@ -166,7 +166,7 @@ public final class AbsentSites {
         return;
       }
       Supplier<CompletableFuture<AbsentSite>> task = createTask(contribution);
-      if (decoders.size() < maxDecoderCount) {
+      if (hasMemoryFor(key, version)) {
         decoders.putIfAbsent(key, new Decoder(task));
       }
       sources.add(Objects.requireNonNullElse(decoders.get(key), task));
@@ -187,15 +187,30 @@ public final class AbsentSites {
                 Futures.runForEach(
                     sources,
                     Math.ceilDiv(context.runtime().parallelism(), 2),
-                    source -> source.get().thenAcceptAsync(bounds::addSite, workers)))
+                    source -> decodeSite(source).thenAcceptAsync(bounds::addSite, workers)))
             .thenApply(_ -> bounds);
     absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));
     context.continueWith(result, _ -> {}, _ -> {});
     return result;
   }
 
-  public static long computeMaxDecodedCount(long memoryBytes, int planSize) {
-    return memoryBytes / MEMORY_DIVISOR / DECODED_BYTES_PER_ITEMSET / planSize;
+  /** A borrowed vector may be far larger than the {@code target} version. */
+  private boolean hasMemoryFor(Key key, PlanVersion target) {
+    long itemsetCount =
+        Stream.concat(decoders.keySet().stream(), Stream.of(key))
+            .mapToLong(kept -> Math.max(target.size(), kept.state().version().size()))
+            .sum();
+    return itemsetCount <= computeMaxDecodedItemsets(context.tuning().memoryBytes());
+  }
+
+  /** Decodes no further vector for a discarded tier. */
+  private CompletableFuture<AbsentSite> decodeSite(Supplier<CompletableFuture<AbsentSite>> source) {
+    return counts.getFailure().map(CompletableFuture::<AbsentSite>failedFuture).orElseGet(source);
+  }
+
+  /** Returns the total size of the decoded vectors that one tier may keep. */
+  public static long computeMaxDecodedItemsets(long memoryBytes) {
+    return memoryBytes / MEMORY_DIVISOR / DECODED_BYTES_PER_ITEMSET;
   }
 
   private Supplier<CompletableFuture<AbsentSite>> createTask(Contribution contribution) {

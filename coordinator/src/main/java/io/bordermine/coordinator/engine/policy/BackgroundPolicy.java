@@ -43,7 +43,7 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
 
   /** Selects one tier to build, unless one is being built. */
   Optional<TierAction> selectBuild() {
-    if (cluster.loading()
+    if (cluster.defersBuilds()
         || tiers.stream()
             .anyMatch(tier ->
                 !tier.isServing()

@@ -9,14 +9,15 @@ import java.util.function.ToLongFunction;
  * What the policy knows about the cluster.
  *
  * @param windowSizes returns the baskets in the windows of a space's sites
- * @param loading whether a bulk load is in progress, during which background work would be wasted
+ * @param defersBuilds whether a background build would be wasted, because a bulk load is in
+ *     progress or most sites are unreachable
  * @param siteCapacity the tracked itemsets, of all tiers, that the sites have memory for
  * @param restrictedCurves the sizes of restricted spaces, as the tiers that include them show
  */
 public record ClusterView(
     int siteCount,
     ToLongFunction<SearchSpace> windowSizes,
-    boolean loading,
+    boolean defersBuilds,
     long siteCapacity,
     BuildHistory history,
     Map<SearchSpace, SizeCurve> restrictedCurves) {}

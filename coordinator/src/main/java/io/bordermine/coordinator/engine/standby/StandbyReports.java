@@ -57,7 +57,7 @@ final class StandbyReports {
     reports.keySet().retainAll(absent.keySet());
     reports.values().removeIf(CompletableFuture::isCompletedExceptionally);
     long maxCount =
-        AbsentSites.computeMaxDecodedCount(memoryBytes, sums.getPlan().getPlan().size());
+        AbsentSites.computeMaxDecodedItemsets(memoryBytes) / sums.getPlan().getPlan().size();
     // In a step, most sites lack the newest version.
     if (2 * absent.size() <= contributions.size()) {
       absent.forEach((state, contribution) -> {

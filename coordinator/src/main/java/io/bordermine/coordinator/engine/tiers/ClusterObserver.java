@@ -18,7 +18,7 @@ final class ClusterObserver {
 
   private final EngineContext context;
   private final SiteDirectory directory;
-  private boolean loading = true;
+  private boolean defersBuilds = true;
   private long observedChanges;
   private long observationNanos;
   private long siteCapacity = Long.MAX_VALUE;
@@ -39,10 +39,11 @@ final class ClusterObserver {
         positions.stream()
             .mapToLong(position -> position.countChangesSince(SitePosition.ORIGIN))
             .sum();
-    loading =
+    defersBuilds =
         changes - observedChanges
                 > positions.stream().mapToLong(SitePosition::getBasketCount).sum() / 100
-            || directory.hasUnverifiedLoad();
+            || directory.hasUnverifiedLoad()
+            || 2 * directory.selectUnreachableSites(directory.getSites()).size() > positions.size();
     observedChanges = changes;
     observationNanos = context.nanoTime();
     siteCapacity =
@@ -67,7 +68,7 @@ final class ClusterObserver {
     return new ClusterView(
         directory.getSites().size(),
         space -> directory.countVerifiedBaskets(space.sites()),
-        loading,
+        defersBuilds,
         siteCapacity,
         history,
         restrictedCurves);

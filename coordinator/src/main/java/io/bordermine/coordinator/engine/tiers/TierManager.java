@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.tiers;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.AbsentSites;
 import io.bordermine.coordinator.engine.contributions.Contribution;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CountSums;
@@ -285,12 +286,17 @@ public final class TierManager {
 
   /** Returns the tier whose vector of {@code site} bounds the counts in {@code scope} best. */
   public Optional<Tier> findVectorSource(Site site, PlanScope scope) {
+    return findVectorSource(site, scope, Integer.MAX_VALUE);
+  }
+
+  private Optional<Tier> findVectorSource(Site site, PlanScope scope, int maxSize) {
     return tiers.values().stream()
         .filter(tier -> {
           Contribution contribution = tier.getCounts().getContributions().get(site);
           return contribution != null
               && tier.getCounts().getSpace().scope().equals(scope)
               && !contribution.state().version().isEmpty()
+              && contribution.state().version().size() <= maxSize
               && vectors.isReadable(contribution.vector());
         })
         .min(Comparator.comparingLong(tier -> estimateWidth(site, tier)));
@@ -440,7 +446,8 @@ public final class TierManager {
     for (Tier tier : tiers.values()) {
       tier.updateStatisticsIfDue(publisher.getPublished());
       tier.requestForecastsIfLarge(isBusy);
-      borrowVectors(tier.getCounts(), site -> tier.isServing() || site.isUnreachable());
+      borrowVectors(
+          tier.getCounts(), tier.getSupport(), site -> tier.isServing() || site.isUnreachable());
     }
     storage.runMaintenance(tiers.values());
   }
@@ -454,18 +461,44 @@ public final class TierManager {
   }
 
   /** Bounds each selected site that has counted nothing by its vector in another tier. */
-  private void borrowVectors(TierCounts counts, Predicate<Site> filter) {
+  private void borrowVectors(TierCounts counts, double support, Predicate<Site> filter) {
     List<Site> sites =
         counts.getContributions().entrySet().stream()
             .filter(entry ->
                 entry.getValue().state().version().isEmpty() && filter.test(entry.getKey()))
             .map(Map.Entry::getKey)
             .toList();
+    if (sites.isEmpty()) {
+      return;
+    }
+    PlanScope scope = counts.getSpace().scope();
+    int maxSize = computeMaxBorrowedSize(counts, support, sites.size());
     for (Site site : sites) {
-      findVectorSource(site, counts.getSpace().scope())
+      findVectorSource(site, scope, maxSize)
+          .or(() -> findVectorSource(site, scope))
           .map(Tier::getCounts)
           .ifPresent(source -> counts.borrowContribution(site, source));
     }
+  }
+
+  /**
+   * Each step decodes again the vectors that a tier cannot keep. So in a wide outage it borrows
+   * none deeper than those of the smallest other tier that covers its {@code support}.
+   */
+  private int computeMaxBorrowedSize(TierCounts counts, double support, int siteCount) {
+    long keptSize =
+        AbsentSites.computeMaxDecodedItemsets(context.tuning().memoryBytes()) / siteCount;
+    int coveringSize =
+        tiers.values().stream()
+            .filter(tier ->
+                tier.isServing()
+                    && !tier.getCounts().equals(counts)
+                    && tier.getCounts().getSpace().includes(counts.getSpace())
+                    && tier.getSupport() <= support * TierView.SUPPORT_TOLERANCE)
+            .mapToInt(tier -> tier.getCounts().getPlan().getVersion().size())
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return Math.clamp(keptSize, coveringSize, Integer.MAX_VALUE);
   }
 
   private Tier getTier(long id) {
@@ -475,7 +508,10 @@ public final class TierManager {
   private void execute(TierAction action) {
     switch (action) {
       case TierAction.Create create ->
-          startTier(createEmptyCounts(create.space()), create.support(), create.countedAhead());
+          startTier(
+              createEmptyCounts(create.space(), create.support()),
+              create.support(),
+              create.countedAhead());
       case TierAction.Fork fork -> forkTier(fork);
       case TierAction.GrowForQuery grow ->
           getTier(grow.tierId()).grow(grow.threshold(), Tier.Purpose.QUERY, new Inputs());
@@ -493,7 +529,7 @@ public final class TierManager {
     }
   }
 
-  private TierCounts createEmptyCounts(SearchSpace space) {
+  private TierCounts createEmptyCounts(SearchSpace space, double support) {
     TierCounts counts =
         new TierCounts(
             context,
@@ -503,7 +539,7 @@ public final class TierManager {
             PlanVersion.EMPTY,
             CompletableFuture.completedFuture(new CountSums(1)));
     counts.updateSites(directory.selectSites(space.sites()));
-    borrowVectors(counts, Site::isUnreachable);
+    borrowVectors(counts, support, Site::isUnreachable);
     return counts;
   }
 
@@ -518,7 +554,7 @@ public final class TierManager {
             .allMatch(site -> vectors.isReadable(parent.getContribution(site).vector()));
     TierCounts counts;
     if (!hasVectors) {
-      counts = createEmptyCounts(fork.space());
+      counts = createEmptyCounts(fork.space(), fork.support());
     } else {
       counts = isSubset ? parent.selectSites(fork.space(), sites) : parent.fork();
     }
