@@ -23,19 +23,27 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs the seeds from {@code loading.seed} on, {@code loading.seedCount} of them, while site
- * processes are killed.
+ * processes are killed. Without {@code loading.seed}, it also runs the regression seeds.
  */
 @Tag("slow")
 @Tag("large-data")
 final class LoadingModelTest {
   private static final int FIRST_SEED = Integer.getInteger("loading.seed", 0);
   private static final int SEED_COUNT = Integer.getInteger("loading.seedCount", 48);
+
+  /**
+   * Each reaches a rare state after an expiry: a version whose correction has expired before an
+   * overwrite, a partition whose kind has changed, and an overwrite whose successor has expired.
+   */
+  private static final List<Integer> REGRESSION_SEEDS = List.of(477, 490, 1639);
+
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int THREAD_COUNT = Math.clamp(3L * CORE_COUNT, 8, 24);
 
@@ -64,11 +72,7 @@ final class LoadingModelTest {
               new CommandLineDriver(launcher, python),
               new PythonDriver(python));
       List<Callable<Object>> rounds = new ArrayList<>();
-      for (List<Integer> seeds :
-          IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-              .boxed()
-              .gather(Gatherers.windowFixed(SEEDS_PER_CLUSTER))
-              .toList()) {
+      for (List<Integer> seeds : listSeedsByCluster()) {
         rounds.add(() -> {
           try (var cluster = new LoadingCluster(directory.resolve("cluster-" + seeds.getFirst()))) {
             runSeeds(cluster, seeds, drivers);
@@ -92,6 +96,17 @@ final class LoadingModelTest {
                     failures.values().stream()
                         .limit(MAX_REPORTED_COUNT)
                         .collect(Collectors.joining("\n"))));
+  }
+
+  private static List<List<Integer>> listSeedsByCluster() {
+    return Stream.concat(
+            IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .boxed()
+                .gather(Gatherers.windowFixed(SEEDS_PER_CLUSTER)),
+            System.getProperty("loading.seed") == null
+                ? Stream.of(REGRESSION_SEEDS)
+                : Stream.empty())
+        .toList();
   }
 
   private void runSeeds(LoadingCluster cluster, List<Integer> seeds, List<Driver> drivers)
