@@ -33,6 +33,8 @@
   </modules>
 
   <properties>
+    <!-- bin/test runs the static analysis in another directory, while tests read this one. -->
+    <bordermine.buildDirectory>target</bordermine.buildDirectory>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -254,6 +256,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${bordermine.buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
