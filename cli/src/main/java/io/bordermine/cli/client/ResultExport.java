@@ -1,10 +1,8 @@
 package io.bordermine.cli.client;
 
-import io.bordermine.cli.options.MeasureOptions;
 import io.bordermine.cli.options.MixedValues;
 import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.OutputOptions.ResultWriter;
-import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.ResultTree;
@@ -19,12 +17,7 @@ import io.bordermine.core.analysis.FrequentItemsets;
 import io.bordermine.core.analysis.SortOrder;
 import io.bordermine.export.OutputFormat;
 import io.bordermine.export.ResultColumns;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +37,6 @@ import tools.jackson.databind.JsonNode;
  */
 final class ResultExport {
   private static final int TERMINAL_ROW_COUNT = 30;
-  private static final int BLOCK_BYTES = 1 << 20;
 
   /** The coordinator formats fewer rows sooner than a new JVM does. */
   private static final int MIN_TREE_ROW_COUNT = 500_000;
@@ -246,7 +238,9 @@ final class ResultExport {
     // The server itself refuses a value that a level lacks.
     if (savedName != null && !answer.has("catalogVersion")) {
       ItemSpellings.checkSavedItems(
-          connection, downloadFields, item -> hasItem(client, parsed.resultId(), item));
+          connection,
+          downloadFields,
+          item -> ResultDownloads.hasItem(client, parsed.resultId(), item));
     }
     reportedExact = parsed.isExact();
     System.err.println(
@@ -284,21 +278,6 @@ final class ResultExport {
         .values();
   }
 
-  /** The coordinator has kept that number from the download. */
-  private static void printUnvalued(BordermineClient client, String resultId) {
-    JsonNode line =
-        client.callCoordinator(
-            ApiRequest.createPost(
-                "/v1/results/" + resultId, Map.of("values", true, "metadata", true, "limit", 0)));
-    MeasureOptions.printUnvalued(line.at("/metadata/unvaluedBasketCount").asLong());
-  }
-
-  private static boolean hasItem(BordermineClient client, String resultId, String item) {
-    Map<String, Object> parameters =
-        Map.of("include", List.of(item), "limit", 1, "format", "ndjson", "metadata", false);
-    return downloadBlocks(client, "/v1/results/" + resultId, parameters).getFirst().length > 0;
-  }
-
   /**
    * Saves only once the rows have been downloaded and fit into the output file.
    *
@@ -313,7 +292,7 @@ final class ResultExport {
       boolean queryFailed) {
     ResultWriter rows = downloadResult(client, resultId, type, parameters);
     if (hasValues(parameters)) {
-      printUnvalued(client, resultId);
+      ResultDownloads.printUnvalued(client, resultId);
     }
     if (saveName == null) {
       return rows;
@@ -346,8 +325,8 @@ final class ResultExport {
     Map<String, Object> allParameters = new HashMap<>(parameters);
     allParameters.put("format", output.getFormat().name().toLowerCase(Locale.ROOT));
     allParameters.put("metadata", output.hasMetadata());
-    boolean asksSites = type == RowType.RULES || hasValues(parameters);
-    if (asksSites) {
+    boolean needsSiteCounts = type == RowType.RULES || hasValues(parameters);
+    if (needsSiteCounts) {
       allParameters.putAll(timeout.toFields());
     }
     if (limit != null) {
@@ -369,9 +348,9 @@ final class ResultExport {
       Map<String, Object> ranked = new HashMap<>(allParameters);
       ranked.put("sort", "rank");
       try {
-        return asksSites && reportedExact
+        return needsSiteCounts && reportedExact
             ? downloadExactRows(client, path, ranked)
-            : downloadFile(client, path, ranked);
+            : ResultDownloads.downloadFile(client, path, ranked);
       } catch (BordermineException e) {
         // Sorting needs the whole result in the coordinator's heap, and the stored order does not.
         if (e.getCode() != ErrorCode.RESULT_TOO_LARGE) {
@@ -379,10 +358,10 @@ final class ResultExport {
         }
       }
     }
-    if (asksSites && reportedExact) {
+    if (needsSiteCounts && reportedExact) {
       return downloadExactRows(client, path, allParameters);
     }
-    return downloadFile(client, path, allParameters);
+    return ResultDownloads.downloadFile(client, path, allParameters);
   }
 
   /** Returns whether the whole result is written, and no parameter needs the server. */
@@ -422,7 +401,7 @@ final class ResultExport {
     Map<String, Object> exactParameters = new HashMap<>(parameters);
     exactParameters.put("exactOnly", true);
     try {
-      return downloadFile(client, path, exactParameters);
+      return ResultDownloads.downloadFile(client, path, exactParameters);
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.SITE_UNREACHABLE) {
         throw e;
@@ -435,37 +414,7 @@ final class ResultExport {
       if (!stopWhenConverged && !allowLag.equalsIgnoreCase("unreachable")) {
         throw e;
       }
-      return downloadFile(client, path, parameters);
-    }
-  }
-
-  /** The download completes before any output, so that a failover never leaves partial output. */
-  private static List<byte[]> downloadBlocks(
-      BordermineClient client, String path, Map<String, Object> parameters) {
-    return client.callCoordinator(
-        ApiRequest.createPost(path, parameters), ResultExport::readBlocks);
-  }
-
-  private static ResultWriter downloadFile(
-      BordermineClient client, String path, Map<String, Object> parameters) {
-    List<byte[]> blocks = downloadBlocks(client, path, parameters);
-    return stream -> {
-      for (byte[] block : blocks) {
-        stream.write(block);
-      }
-    };
-  }
-
-  private static List<byte[]> readBlocks(InputStream body) throws IOException {
-    List<byte[]> blocks = new ArrayList<>();
-    while (true) {
-      byte[] block = new byte[BLOCK_BYTES];
-      int length = body.readNBytes(block, 0, BLOCK_BYTES);
-      if (length < BLOCK_BYTES) {
-        blocks.add(Arrays.copyOf(block, length));
-        return blocks;
-      }
-      blocks.add(block);
+      return ResultDownloads.downloadFile(client, path, parameters);
     }
   }
 

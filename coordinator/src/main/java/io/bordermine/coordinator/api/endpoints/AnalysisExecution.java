@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.StageTimer;
@@ -27,7 +27,7 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
   private final long startNanos = System.nanoTime();
   private final ApiServices apiServices;
   private final Context context;
-  private final Map<QueryEngine.Scope, DisclosurePolicy.Permit> permitsByScope = new HashMap<>();
+  private final Map<QueryEngine.Scope, Permit> permitsByScope = new HashMap<>();
 
   AnalysisExecution(ApiServices services, String coordinatorId, Context context, R request) {
     apiServices = services;
@@ -39,8 +39,8 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
     disclosure = services.disclosure().getDisclosure(context);
   }
 
-  DisclosurePolicy.Permit checkRequest(ResolvedScope scope) {
-    DisclosurePolicy.Permit permit =
+  Permit checkRequest(ResolvedScope scope) {
+    Permit permit =
         apiServices
             .disclosure()
             .checkRequest(

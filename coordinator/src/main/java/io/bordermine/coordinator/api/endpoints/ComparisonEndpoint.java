@@ -2,7 +2,7 @@ package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.results.Result;
@@ -50,8 +50,8 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     /** Returns the fields of both answers, without their snapshots. */
     Map<String, Object> storeComparison() {
       services.results().checkCapacity(connection.getClientId(), view);
-      DisclosurePolicy.Permit permit = checkRequest(request.scope());
-      DisclosurePolicy.Permit basePermit = checkBaseline();
+      Permit permit = checkRequest(request.scope());
+      Permit basePermit = checkBaseline();
       AnswerQueue answers = new AnswerQueue(stages);
       AnswerQueue baseAnswers = new AnswerQueue(stages);
       Cancellable query =
@@ -73,7 +73,7 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
 
     /** A refusal must say which of the two scopes it refers to. */
-    private DisclosurePolicy.Permit checkBaseline() {
+    private Permit checkBaseline() {
       try {
         return checkRequest(request.baseScope());
       } catch (BordermineException e) {

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
 import io.bordermine.coordinator.api.disclosure.GroupRestrictions;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.disclosure.PooledCountMask;
 import io.bordermine.coordinator.api.disclosure.SiteCountMask;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
@@ -68,14 +68,14 @@ final class MaskedCounts {
     disclosure = services.disclosure().getDisclosure(context);
 
     ClientConnection connection = ClientConnection.of(context);
-    DisclosurePolicy.Permit permit =
+    Permit permit =
         services
             .disclosure()
             .checkRequest(context, null, scope.engineScope(), timeout, connection::checkConnected);
     // The counts by site need no grouping at the sites.
     Grouping siteGrouping =
         grouping == null || grouping.unit() == Grouping.Unit.SITE ? null : grouping;
-    DisclosurePolicy.Permit groupPermit =
+    Permit groupPermit =
         siteGrouping == null
             ? null
             : services

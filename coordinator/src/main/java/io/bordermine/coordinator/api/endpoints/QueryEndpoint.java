@@ -8,7 +8,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.api.http.StageTimer;
@@ -144,7 +144,7 @@ public final class QueryEndpoint {
     private final QueryRequest request;
 
     private final Disclosure disclosure;
-    private DisclosurePolicy.@Nullable Permit permit;
+    private @Nullable Permit permit;
     private @Nullable Cancellable lastQuery;
     private boolean answered;
     private SearchRestriction restriction;

@@ -3,7 +3,7 @@ package io.bordermine.coordinator.api.endpoints;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.api.delivery.PageRequest;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.results.Result;
@@ -64,7 +64,7 @@ public record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
 
     Answer queryItems() {
       services.results().checkCapacity(connection.getClientId(), request.view());
-      DisclosurePolicy.Permit permit = checkRequest(request.scope());
+      Permit permit = checkRequest(request.scope());
       AnswerQueue answers = new AnswerQueue(stages);
       Cancellable query =
           services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);

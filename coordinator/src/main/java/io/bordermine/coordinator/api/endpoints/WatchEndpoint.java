@@ -5,7 +5,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.admission.RequestMemory;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
-import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.QueryParameters;
@@ -74,7 +74,7 @@ public record WatchEndpoint(ApiServices services) {
     JsonLineStream stream = new JsonLineStream(context, HEARTBEAT_INTERVAL, null);
     try (var subscription = new Subscription(context, request, stream)) {
       while (true) {
-        DisclosurePolicy.Permit permit =
+        Permit permit =
             services
                 .disclosure()
                 .checkRequest(
@@ -131,7 +131,7 @@ public record WatchEndpoint(ApiServices services) {
      * Returns when the catalog or the site group of {@code scope} changes, or the next line needs
      * the exact counts with which each watch of the engine starts.
      */
-    void streamChanges(ResolvedScope scope, DisclosurePolicy.Permit permit) {
+    void streamChanges(ResolvedScope scope, Permit permit) {
       needsExactAnswer = false;
       // Whether an itemset is closed depends on the counts, not only on the set.
       AnswerQueue answers = new AnswerQueue(request.filter().kind() != ItemsetKind.CLOSED);
@@ -156,7 +156,7 @@ public record WatchEndpoint(ApiServices services) {
     private Runnable prepareOutput(
         @Nullable Answer answer,
         ResolvedScope scope,
-        DisclosurePolicy.Permit permit,
+        Permit permit,
         ResultWorkspace.Session session) {
       if (answer == null) {
         return () -> {};
