@@ -89,9 +89,8 @@ public interface ClusterStateStore {
    *
    * @param uncertainSites the members that a lost disk may have published above {@code published}.
    *     No answer names one of them until it has reported its position.
-   * @param unheardSites the uncertain sites that may hold the only mark of a lost change, so that
-   *     every answer waits for them
-   * @param diskProven whether sites have shown, after the start of the term, that no entry was lost
+   * @param unreportedSites the uncertain sites that may hold the only mark of a lost change, so
+   *     that every answer waits for them
    * @param formerDisksFenced whether no disk on a former host can be taken for the current one.
    *     Until then all members are uncertain, and none may be confirmed.
    */
@@ -100,8 +99,7 @@ public interface ClusterStateStore {
       Membership membership,
       Cut published,
       Set<String> uncertainSites,
-      Set<String> unheardSites,
-      boolean diskProven,
+      Set<String> unreportedSites,
       boolean formerDisksFenced) {
     public boolean possiblyStale() {
       return !uncertainSites.isEmpty();

@@ -47,10 +47,6 @@ public interface QueryEngine {
   Cancellable watchThreshold(
       Threshold threshold, AllowLag allowLag, Scope scope, Listener listener);
 
-  default Cancellable watchThreshold(Threshold threshold, Listener listener) {
-    return watchThreshold(threshold, AllowLag.SLOW, Scope.ALL, listener);
-  }
-
   /** Counts arbitrary itemsets at each site. */
   CompletableFuture<ItemsetCounts> countItemsets(CountRequest request);
 

@@ -100,15 +100,6 @@ public interface CommittedLog {
     return (int) (batchKey >>> SEQUENCE_BITS);
   }
 
-  /**
-   * Returns what the automatic window will expire at the next midnight of this node's clock, or
-   * null if that is nothing. It does not block. A late batch or a client's expiry can change the
-   * result.
-   */
-  default @Nullable ScheduledExpiry findNextExpiry() {
-    return null;
-  }
-
   /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
   void observeCoordinatorTime(long timeMillis);
 
@@ -117,14 +108,6 @@ public interface CommittedLog {
 
   /** Adds to a heartbeat the node's epoch, role and waits. */
   default void describeAssignment(CopyStatus.Builder status) {}
-
-  /**
-   * The batches that leave the window together.
-   *
-   * @param timeMillis when they leave it, by this node's wall clock
-   * @param insertSequences in the order in which their expiries will be logged
-   */
-  record ScheduledExpiry(long timeMillis, List<Long> insertSequences) {}
 
   /**
    * The state of a copy.

@@ -54,10 +54,6 @@ public final class FilterOptions {
     return names;
   }
 
-  public void setKind(ItemsetKind kind) {
-    this.kind = kind;
-  }
-
   /** Adds to {@code --include}, which restricts the search and not only the rows. */
   public void requireItems(List<String> items) {
     include = Stream.concat(include.stream(), items.stream()).distinct().toList();

@@ -51,10 +51,6 @@ public final class OutputOptions {
     this.file = file;
   }
 
-  public void setFormat(OutputFormat format) {
-    this.format = format;
-  }
-
   public boolean hasMetadata() {
     return metadata;
   }

@@ -36,7 +36,7 @@ final class Relay {
   private final ChildRegistry children;
   private final Runnable onFinished;
   private final Set<String> pendingSites = new HashSet<>();
-  private final Set<ChildLink> askedLinks = new LinkedHashSet<>();
+  private final Set<ChildLink> requestedLinks = new LinkedHashSet<>();
   private final Map<String, Reply> bufferedReplies = new LinkedHashMap<>();
   private Uplink.Link parent;
 
@@ -74,7 +74,7 @@ final class Relay {
             request.getId(), range.getSite(), "the copy is not connected to its aggregator");
       } else if (!bufferedReplies.containsKey(range.getSite())) {
         pendingSites.add(range.getSite());
-        askedLinks.add(copy.get().link());
+        requestedLinks.add(copy.get().link());
         outgoing.sendTo(copy.get().link(), List.of(range.toBuilder().clearMemberId().build()));
       }
     }
@@ -103,7 +103,7 @@ final class Relay {
   }
 
   void cancel() {
-    askedLinks.forEach(link -> link.sendCancellation(request.getId()));
+    requestedLinks.forEach(link -> link.sendCancellation(request.getId()));
     bufferedReplies.clear();
     onFinished.run();
   }

@@ -107,12 +107,12 @@ final class StatusReport {
 
   private static String describeOutage(
       SiteDirective directive, List<EngineStatus.NodeStatus> copies) {
-    Stream<String> unheardNodes =
+    Stream<String> unreportedNodes =
         directive.getNodesList().stream()
             .filter(node -> copies.stream().noneMatch(copy -> copy.node().equals(node.getId())))
             .map(node ->
                 "%s: has not connected; start it on %s".formatted(node.getId(), node.getHost()));
-    return Stream.concat(copies.stream().map(StatusReport::describeProblem), unheardNodes)
+    return Stream.concat(copies.stream().map(StatusReport::describeProblem), unreportedNodes)
         .collect(Collectors.joining("; "));
   }
 

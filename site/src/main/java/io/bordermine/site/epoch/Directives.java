@@ -8,7 +8,7 @@ import io.bordermine.protocol.wire.SiteMember;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What this process has heard from the coordinators. A delayed message takes nothing back. */
+/** What this process has received from the coordinators. A delayed message takes nothing back. */
 final class Directives {
   private final List<EndedMembership> endedMemberships = new ArrayList<>();
   private SiteDirective last = SiteDirective.getDefaultInstance();

@@ -21,16 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One process's part in the epochs of its site. After each event, the caller applies {@link
- * #getDuty} and {@link #isServing}, starts {@link #takeDiskTask}, and sends {@link #getState}, in
- * that order.
+ * #getActiveRole} and {@link #isServing}, starts {@link #takeDiskTask}, and sends {@link
+ * #getState}, in that order.
  *
  * <pre>
  * From            Trigger                                              To
  * RECOVERING      the disk has been read                               IDLE
  * VOTING          a copy proposes a succession                         JOINED, as its leader
  * VOTING          another voter proposes one with this process         STORING
- * any, unengaged  nobody is engaged, and all members can answer        READING_LOG, as leader
- * any, unengaged  a survey invites this process                        READING_LOG
+ * any, not busy   nobody is busy, and all members can answer           READING_LOG, as leader
+ * any, not busy   a survey invites this process                        READING_LOG
  * READING_LOG     the last write has ended                             JOINED
  * JOINED          the second voter has stored the succession's epoch   STORING
  * JOINED          the survey has all answers; a replacement goes last  STORING
@@ -58,7 +58,7 @@ public final class EpochState {
   private final Directives directives = new Directives();
   private final Successions successions;
   private NodeState published;
-  private Duty duty = Duty.NONE;
+  private ActiveRole activeRole = ActiveRole.NONE;
   private @Nullable DiskTask diskTask;
   private @Nullable SiteWait wait;
   private Position knownPosition = Position.getDefaultInstance();
@@ -76,8 +76,9 @@ public final class EpochState {
    * What the process does with its log: {@code PRIMARY}, {@code REPLICA}, {@code FOLLOWER} or
    * {@code NO_ROLE}. A pair keeps replicating while it changes the other members.
    */
-  public record Duty(SiteRole role, SiteEpoch epoch) {
-    public static final Duty NONE = new Duty(SiteRole.NO_ROLE, SiteEpoch.getDefaultInstance());
+  public record ActiveRole(SiteRole role, SiteEpoch epoch) {
+    public static final ActiveRole NONE =
+        new ActiveRole(SiteRole.NO_ROLE, SiteEpoch.getDefaultInstance());
   }
 
   /** It runs after all earlier writes to the log, and is repeated until it succeeds. */
@@ -101,8 +102,8 @@ public final class EpochState {
     return published;
   }
 
-  public Duty getDuty() {
-    return duty;
+  public ActiveRole getActiveRole() {
+    return activeRole;
   }
 
   public Optional<DiskTask> takeDiskTask() {
@@ -111,7 +112,7 @@ public final class EpochState {
     return task;
   }
 
-  /** Returns whether the process is a reconciled copy, and has heard of no pair without it. */
+  /** Returns whether the process is a reconciled copy, and knows of no pair without it. */
   public boolean isServing() {
     return serving;
   }
@@ -133,12 +134,12 @@ public final class EpochState {
         || (own.getPhase() == Phase.VOTING
             ? Stream.of(Successions.getPartnerId(published), epoch.getSpareProcess())
                 .anyMatch(id -> successions.findInEpoch(id, published).isPresent())
-            : own.getEngaged());
+            : own.getBusy());
   }
 
   /** Returns whether the pair that this process follows may admit it as the spare. */
   public boolean isAdmissible() {
-    return successions.isAdmissible(own.getMember(), duty.epoch());
+    return successions.isAdmissible(own.getMember(), activeRole.epoch());
   }
 
   /** Returns whether {@code member} may copy the log. The former host of a node must not. */
@@ -151,8 +152,8 @@ public final class EpochState {
     return Optional.ofNullable(wait);
   }
 
-  public List<NodeState> listHeardPeers() {
-    return peers.listHeard();
+  public List<NodeState> listLivePeers() {
+    return peers.listLive();
   }
 
   /** Returns a position that the reconciled log of {@code epoch} must contain. */
@@ -234,7 +235,7 @@ public final class EpochState {
   public void onLogInvalid(Position missing) {
     addKnownPosition(own.getEpoch().getHistoryId(), missing);
     serving = false;
-    duty = Duty.NONE;
+    activeRole = ActiveRole.NONE;
     own.setSurvivor(false);
     if (!awaitsDisk(own)) {
       abandonChange();
@@ -243,8 +244,8 @@ public final class EpochState {
   }
 
   private void advance() {
-    own.clearHeardProcesses();
-    peers.listHeard().forEach(peer -> own.addHeardProcesses(peer.getProcessId()));
+    own.clearLiveProcesses();
+    peers.listLive().forEach(peer -> own.addLiveProcesses(peer.getProcessId()));
     if (own.getPhase() != Phase.RECOVERING && isSuperseded()) {
       serving = false;
     }
@@ -252,11 +253,11 @@ public final class EpochState {
       stalledMillis = 0;
       phaseMillis = 0;
     }
-    own.setEngaged(isEngaged());
+    own.setBusy(isBusy());
     wait = findFailedParticipant().orElse(null);
     // A process whose disk has stalled must not keep the others from a survey without it.
-    if (own.getEngaged()
-        || peers.listHeard().stream().anyMatch(peer -> peer.getEngaged() && !awaitsDisk(peer))) {
+    if (own.getBusy()
+        || peers.listLive().stream().anyMatch(peer -> peer.getBusy() && !awaitsDisk(peer))) {
       stalledMillis = 0;
     } else if (!awaitsDisk(own)) {
       startSurveyOrWait();
@@ -286,11 +287,11 @@ public final class EpochState {
     SiteEpoch epoch = own.getEpoch();
     return directives.getKnownEpoch().getHistoryId() > epoch.getHistoryId()
         || directives.hasEnded(own.getMember(), epoch)
-        || peers.listHeard().stream().anyMatch(peer -> Epochs.supersedes(peer, own.build()));
+        || peers.listLive().stream().anyMatch(peer -> Epochs.supersedes(peer, own.build()));
   }
 
   private Optional<SiteWait> findFailedParticipant() {
-    return peers.listHeard().stream()
+    return peers.listLive().stream()
         .filter(isInChange(Phase.STORING))
         .filter(peer ->
             peer.getDisk() != DiskCondition.HEALTHY
@@ -304,7 +305,7 @@ public final class EpochState {
                 .build());
   }
 
-  private boolean isEngaged() {
+  private boolean isBusy() {
     NodeState state = own.build();
     SiteEpoch epoch = own.getEpoch();
     return switch (own.getPhase()) {
@@ -368,14 +369,14 @@ public final class EpochState {
 
   private boolean joinAsSpare() {
     Optional<SiteEpoch> epoch =
-        peers.listHeard().stream()
+        peers.listLive().stream()
             .filter(peer -> peer.getPhase() == Phase.VOTING)
             .map(NodeState::getEpoch)
             .filter(voted -> voted.getSpareProcess() == own.getProcessId())
             .filter(voted -> voted.getNumber() > own.getEpoch().getNumber())
             .max(Epochs.ORDER);
     epoch.ifPresent(voted -> {
-      leaveEpoch(voted.getId(), 0, duty.role() == SiteRole.FOLLOWER);
+      leaveEpoch(voted.getId(), 0, activeRole.role() == SiteRole.FOLLOWER);
       storeEpoch(voted, Epochs.getMinGeneration(voted));
     });
     return epoch.isPresent();
@@ -396,19 +397,19 @@ public final class EpochState {
         participants.stream().map(NodeState::getProcessId).toList().indexOf(own.getProcessId());
     if (wait == null
         && rank >= 0
-        && participants.stream().noneMatch(NodeState::getEngaged)
+        && participants.stream().noneMatch(NodeState::getBusy)
         && stalledMillis >= rank * SURVEY_DELAY_MILLIS) {
       Change.Builder change = Change.newBuilder().setStep(Step.SURVEY);
       participants.stream()
           .filter(state -> state.getProcessId() != own.getProcessId())
           .forEach(state -> change.putInvitations(state.getProcessId(), state.getChangeId()));
       joinSurvey(createId(), own.getProcessId());
-      own.setChange(change).setEngaged(true);
+      own.setChange(change).setBusy(true);
     }
   }
 
   private boolean acceptSurvey() {
-    Optional<NodeState> leader = findInviter(Step.SURVEY).filter(_ -> !isEngaged());
+    Optional<NodeState> leader = findInviter(Step.SURVEY).filter(_ -> !isBusy());
     leader.ifPresent(peer -> joinSurvey(peer.getChangeId(), peer.getProcessId()));
     return leader.isPresent();
   }
@@ -502,7 +503,7 @@ public final class EpochState {
   // Steps of both kinds of change
 
   private Optional<NodeState> findInviter(Step step) {
-    return peers.listHeard().stream()
+    return peers.listLive().stream()
         .filter(peer -> peer.hasChange() && peer.getChange().getStep() == step)
         .filter(peer ->
             Long.valueOf(own.getChangeId())
@@ -516,7 +517,7 @@ public final class EpochState {
     }
     Change change = own.getChange();
     return invited.getChangeId() != change.getInvitationsOrThrow(invited.getProcessId())
-        || (surveyorId == 0 ? invited.getPhase() != Phase.VOTING : invited.getEngaged());
+        || (surveyorId == 0 ? invited.getPhase() != Phase.VOTING : invited.getBusy());
   }
 
   private Predicate<NodeState> isInChange(Phase phase) {
@@ -527,14 +528,14 @@ public final class EpochState {
     return List.copyOf(own.getChange().getInvitationsMap().keySet());
   }
 
-  private void leaveEpoch(long changeId, long newSurveyorId, boolean keepsDuty) {
+  private void leaveEpoch(long changeId, long newSurveyorId, boolean keepsActiveRole) {
     own.setChangeId(changeId).clearChange();
     surveyorId = newSurveyorId;
-    duty = keepsDuty ? duty : Duty.NONE;
+    activeRole = keepsActiveRole ? activeRole : ActiveRole.NONE;
   }
 
   private boolean abandonChange() {
-    leaveEpoch(own.getChangeId(), 0, duty.role() == SiteRole.FOLLOWER);
+    leaveEpoch(own.getChangeId(), 0, activeRole.role() == SiteRole.FOLLOWER);
     own.setPhase(Phase.IDLE);
     return true;
   }
@@ -553,7 +554,7 @@ public final class EpochState {
     surveyorId = 0;
     if (Epochs.isInPair(own.getProcessId(), epoch)) {
       boolean isPrimary = own.getProcessId() == epoch.getPrimaryProcess();
-      duty = new Duty(isPrimary ? SiteRole.PRIMARY : SiteRole.REPLICA, epoch);
+      activeRole = new ActiveRole(isPrimary ? SiteRole.PRIMARY : SiteRole.REPLICA, epoch);
       own.setPhase(Phase.RECONCILING);
     } else if (own.getProcessId() == epoch.getSpareProcess()) {
       startVoting(Epochs.getMinGeneration(epoch));
@@ -565,7 +566,7 @@ public final class EpochState {
 
   /** The primary votes first, and may end before it tells the replica. */
   private boolean followVoters() {
-    boolean reconciled = peers.listHeard().stream().anyMatch(isInChange(Phase.VOTING));
+    boolean reconciled = peers.listLive().stream().anyMatch(isInChange(Phase.VOTING));
     if (reconciled) {
       serving = true;
       startVoting(Epochs.getMinGeneration(own.getEpoch()) + 1);
@@ -579,7 +580,7 @@ public final class EpochState {
 
   private void selectFollowedPair() {
     if (own.getPhase() == Phase.IDLE || own.getPhase() == Phase.VOTING) {
-      peers.listHeard().stream()
+      peers.listLive().stream()
           .filter(peer -> peer.getPhase() == Phase.VOTING || peer.getPhase() == Phase.RECONCILING)
           .map(NodeState::getEpoch)
           .filter(epoch ->
@@ -588,7 +589,7 @@ public final class EpochState {
                   .noneMatch(member -> member.getId() == own.getMember().getId()))
           .max(Epochs.ORDER)
           .filter(_ -> !serving)
-          .ifPresent(epoch -> duty = new Duty(SiteRole.FOLLOWER, epoch));
+          .ifPresent(epoch -> activeRole = new ActiveRole(SiteRole.FOLLOWER, epoch));
     }
   }
 

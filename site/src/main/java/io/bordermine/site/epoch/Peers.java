@@ -25,7 +25,7 @@ final class Peers {
     NodeState state = NodeState.getDefaultInstance();
     long silentMillis;
 
-    boolean isHeard() {
+    boolean isLive() {
       return silentMillis < SILENCE_TIMEOUT_MILLIS;
     }
   }
@@ -66,18 +66,18 @@ final class Peers {
     peersByProcess.values().removeIf(peer -> peer.silentMillis > RETENTION_MILLIS);
   }
 
-  List<NodeState> listHeard() {
-    return peersByProcess.values().stream().filter(Peer::isHeard).map(peer -> peer.state).toList();
+  List<NodeState> listLive() {
+    return peersByProcess.values().stream().filter(Peer::isLive).map(peer -> peer.state).toList();
   }
 
-  /** Returns the processes that this one hears, and that hear it. */
+  /** Returns the processes that are live for this one, and that list it as live. */
   List<NodeState> listConnected() {
-    return listHeard().stream().filter(this::hearsThisProcess).toList();
+    return listLive().stream().filter(this::listsThisProcessAsLive).toList();
   }
 
   Optional<NodeState> findConnected(long processId) {
     Peer peer = peersByProcess.get(processId);
-    return peer != null && peer.isHeard() && hearsThisProcess(peer.state)
+    return peer != null && peer.isLive() && listsThisProcessAsLive(peer.state)
         ? Optional.of(peer.state)
         : Optional.empty();
   }
@@ -91,7 +91,7 @@ final class Peers {
     return peer != null && peer.silentMillis <= MAX_FRESH_MILLIS;
   }
 
-  private boolean hearsThisProcess(NodeState state) {
-    return state.getHeardProcessesList().contains(ownProcessId);
+  private boolean listsThisProcessAsLive(NodeState state) {
+    return state.getLiveProcessesList().contains(ownProcessId);
   }
 }

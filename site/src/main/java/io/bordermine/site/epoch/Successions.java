@@ -89,7 +89,7 @@ final class Successions {
         peers
             .findConnected(getPartnerId(own))
             .filter(partner -> partner.getChangeId() != own.getChangeId())
-            .filter(partner -> partner.hasChange() && partner.getEngaged())
+            .filter(partner -> partner.hasChange() && partner.getBusy())
             .isPresent();
     return findUsableSpare(own)
         .filter(_ -> !partnerLeads)

@@ -195,7 +195,7 @@ final class SurveyPlan {
     NodeState best = ordered.removeFirst();
     ordered.sort(
         Comparator.comparingLong((NodeState state) -> -countRecordsBeyond(state, best))
-            .thenComparing(state -> !hearEachOther(state, best))
+            .thenComparing(state -> !areConnected(state, best))
             .thenComparing(state -> state.getDisk() == DiskCondition.FAILED));
     boolean secondWasPrimary =
         NodeAddresses.isSameMember(
@@ -219,8 +219,8 @@ final class SurveyPlan {
         : Math.max(0, state.getCommitted() - best.getCommitted());
   }
 
-  private static boolean hearEachOther(NodeState first, NodeState second) {
-    return first.getHeardProcessesList().contains(second.getProcessId())
-        && second.getHeardProcessesList().contains(first.getProcessId());
+  private static boolean areConnected(NodeState first, NodeState second) {
+    return first.getLiveProcessesList().contains(second.getProcessId())
+        && second.getLiveProcessesList().contains(first.getProcessId());
   }
 }

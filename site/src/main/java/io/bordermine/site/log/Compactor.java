@@ -157,7 +157,7 @@ final class Compactor {
    */
   private LongList findRelocations(Predicate<RecordHeader> isOld) {
     LongList inserts = new LongArrayList();
-    int worthwhileCount = 0;
+    int selectedCount = 0;
     long droppedCount = 0;
     long savedBytes = 0;
     for (long sequence = index.getBase().getSequence() + 1; ; sequence++) {
@@ -166,7 +166,7 @@ final class Compactor {
       if (expiry == null
           ? !isOld.test(record) || !index.isRelocatable(sequence)
           : !isOld.test(expiry)) {
-        return inserts.subList(0, worthwhileCount);
+        return inserts.subList(0, selectedCount);
       }
       if (expiry == null) {
         inserts.add(sequence);
@@ -174,7 +174,7 @@ final class Compactor {
       } else {
         savedBytes += RECORD_BYTES;
         if (++droppedCount >= settings.minRetainedRecords() && savedBytes >= 0) {
-          worthwhileCount = inserts.size();
+          selectedCount = inserts.size();
         }
       }
     }

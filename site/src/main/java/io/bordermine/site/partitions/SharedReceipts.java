@@ -52,7 +52,7 @@ record SharedReceipts(PartitionLog log) {
     keys.remove(BasketHashes.NO_ID);
     List<String> batchIds = new ArrayList<>();
     for (RecordHeader other : candidates) {
-      if (hasBrought(other, insert, keys, partition)) {
+      if (hasSubmitted(other, insert, keys, partition)) {
         batchIds.add(other.batchId());
       }
     }
@@ -95,7 +95,7 @@ record SharedReceipts(PartitionLog log) {
     LongSet keys = new LongOpenHashSet(requireNonNull(outcome.request.hashes()).keys().keys());
     for (RecordHeader batch : ownBatches.reversed()) {
       if (!keys.isEmpty()) {
-        streamBroughtKeys(batch, requireHashes(batch, partition)).forEach(keys::remove);
+        streamSubmittedKeys(batch, requireHashes(batch, partition)).forEach(keys::remove);
       }
     }
     return !keys.isEmpty();
@@ -132,7 +132,7 @@ record SharedReceipts(PartitionLog log) {
     return hashes;
   }
 
-  private boolean hasBrought(
+  private boolean hasSubmitted(
       RecordHeader other, RecordHeader owner, LongSet keys, Partition partition)
       throws IOException {
     BasketHashes hashes = requireHashes(other, partition);
@@ -140,10 +140,10 @@ record SharedReceipts(PartitionLog log) {
     boolean hasUnknownIds =
         countSkippedIds(other, hashes) < other.summary().receipts().skippedCount();
     return (hasUnknownIds && other.getFirstSequence() > owner.getFirstSequence())
-        || streamBroughtKeys(other, hashes).anyMatch(keys::contains);
+        || streamSubmittedKeys(other, hashes).anyMatch(keys::contains);
   }
 
-  private static LongStream streamBroughtKeys(RecordHeader insert, BasketHashes hashes) {
+  private static LongStream streamSubmittedKeys(RecordHeader insert, BasketHashes hashes) {
     return LongStream.concat(
         Arrays.stream(hashes.keys().keys()),
         Arrays.stream(hashes.absentKeys().keys(), 0, countSkippedIds(insert, hashes)));

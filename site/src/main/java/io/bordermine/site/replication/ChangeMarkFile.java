@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinators' last change that this node has heard of. A leader that lacks it has lost it.
+ * The coordinators' last change that this node has received. A leader that lacks it has lost it.
  * Confined to the event loop.
  */
 final class ChangeMarkFile {

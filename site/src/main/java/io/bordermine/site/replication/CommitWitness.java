@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the last committed record in memory that outlives the process. No backup includes it, so it
- * reveals that both copies have old disks even if no coordinator or spare has heard of the record.
+ * reveals that both copies have old disks even if no coordinator or spare knows of the record.
  */
 final class CommitWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitWitness.class);

@@ -13,8 +13,8 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.epoch.EpochState;
+import io.bordermine.site.epoch.EpochState.ActiveRole;
 import io.bordermine.site.epoch.EpochState.DiskTask;
-import io.bordermine.site.epoch.EpochState.Duty;
 import io.bordermine.site.epoch.wire.DiskCondition;
 import io.bordermine.site.epoch.wire.NodeState;
 import io.bordermine.site.epoch.wire.PeerMessage;
@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  * Connects an {@link EpochState} to the disk, the other nodes and the log. Confined to the event
  * loop unless a method says otherwise.
  */
-final class EpochDriver implements Duties.Listener {
+final class EpochDriver implements RoleRunner.Listener {
   private static final long TICK_MILLIS = 500;
 
   /** A pair without a third node has no failover to be quick for. */
@@ -47,7 +47,7 @@ final class EpochDriver implements Duties.Listener {
   private final TimedDisk disk;
   private final EpochFiles files;
   private final EpochState epochs;
-  private final Duties duties;
+  private final RoleRunner roleRunner;
   private final PeerChannel channel;
   private final ReadConfirmations reads;
   private SiteDirective directive = SiteDirective.getDefaultInstance();
@@ -60,7 +60,7 @@ final class EpochDriver implements Duties.Listener {
   private volatile CopyStatus status = CopyStatus.getDefaultInstance();
   private volatile RecordId knownRecord = RecordId.ORIGIN;
   private volatile boolean spareReady;
-  private volatile boolean primaryHeard;
+  private volatile boolean primaryLive;
 
   EpochDriver(Copy copy, TimedDisk disk, WriteQueue writes) {
     this.copy = copy;
@@ -68,7 +68,7 @@ final class EpochDriver implements Duties.Listener {
     settings = copy.settings();
     files = new EpochFiles(copy.runtime().disk());
     epochs = new EpochState(settings.getMember(), copy.runtime().random());
-    duties = new Duties(copy, writes, this, () -> knownRecord);
+    roleRunner = new RoleRunner(copy, writes, this, () -> knownRecord);
     channel = new PeerChannel(copy, epochs.getState(), this::handleMessage, this::handleLoss);
     reads = new ReadConfirmations(epochs, channel::sendToAll);
   }
@@ -97,7 +97,7 @@ final class EpochDriver implements Duties.Listener {
     if (!closed) {
       closed = true;
       copy.state().setEpoch(epoch.getNumber(), false, false);
-      duties.applyDuty(Duty.NONE, epoch);
+      roleRunner.applyActiveRole(ActiveRole.NONE, epoch);
       timer.cancel();
       channel.cancel();
       reads.refuseReads();
@@ -105,8 +105,8 @@ final class EpochDriver implements Duties.Listener {
   }
 
   /** Any thread may call it. */
-  Duty getDuty() {
-    return duties.getDuty();
+  ActiveRole getActiveRole() {
+    return roleRunner.getActiveRole();
   }
 
   /** Any thread may call it. */
@@ -125,11 +125,11 @@ final class EpochDriver implements Duties.Listener {
   }
 
   /**
-   * Returns whether the primary of {@link #getDuty} is another process that runs. Any thread may
-   * call it.
+   * Returns whether the primary of {@link #getActiveRole} is another process that runs. Any thread
+   * may call it.
    */
-  boolean isPrimaryHeard() {
-    return primaryHeard;
+  boolean isPrimaryLive() {
+    return primaryLive;
   }
 
   /** Returns the listed nodes and the members. Of two with one id, the later is current. */
@@ -186,7 +186,7 @@ final class EpochDriver implements Duties.Listener {
 
   /** Leaves the epoch. No later one of this history reconciles without {@code missing}. */
   void stopServing(Position missing) {
-    if (!closed && (epochs.isServing() || getDuty().role() == SiteRole.PRIMARY)) {
+    if (!closed && (epochs.isServing() || getActiveRole().role() == SiteRole.PRIMARY)) {
       epochs.onLogInvalid(missing);
       applyState();
     }
@@ -209,7 +209,7 @@ final class EpochDriver implements Duties.Listener {
     nodes.addAll(directive.getNodesList());
     List<SiteEpoch> known = new ArrayList<>(List.of(epochs.getState().getEpoch()));
     known.add(directive.getKnownEpoch());
-    epochs.listHeardPeers().forEach(peer -> known.add(peer.getEpoch()));
+    epochs.listLivePeers().forEach(peer -> known.add(peer.getEpoch()));
     known.forEach(each -> each.getMembersList().forEach(member -> nodes.add(member.getNode())));
     channel.connectNodes(nodes);
   }
@@ -272,21 +272,21 @@ final class EpochDriver implements Duties.Listener {
 
   private void applyOutputs() {
     SiteEpoch stored = epochs.getState().getEpoch();
-    Duty duty = epochs.getDuty();
-    knownRecord = RecordId.of(Positions.decode(epochs.getKnownPosition(duty.epoch())));
+    ActiveRole activeRole = epochs.getActiveRole();
+    knownRecord = RecordId.of(Positions.decode(epochs.getKnownPosition(activeRole.epoch())));
     if (!epochs.isServing() || epochs.getVotedEpochId() != 0) {
       epoch = stored;
     }
     copy.state().setEpoch(epoch.getNumber(), epochs.isServing(), epochs.findWait().isPresent());
-    primaryHeard =
-        epochs.listHeardPeers().stream()
-            .anyMatch(peer -> peer.getProcessId() == duty.epoch().getPrimaryProcess());
-    duties.applyDuty(duty, stored);
+    primaryLive =
+        epochs.listLivePeers().stream()
+            .anyMatch(peer -> peer.getProcessId() == activeRole.epoch().getPrimaryProcess());
+    roleRunner.applyActiveRole(activeRole, stored);
     epochs.takeDiskTask().ifPresent(this::startDiskTask);
   }
 
   private CopyStatus createStatus() {
-    SiteRole role = getDuty().role();
+    SiteRole role = getActiveRole().role();
     boolean votes = epochs.getVotedEpochId() != 0;
     boolean follows = role == SiteRole.FOLLOWER && isCaughtUp();
     if (role == SiteRole.FOLLOWER && votes) {
@@ -294,12 +294,12 @@ final class EpochDriver implements Duties.Listener {
     } else if (!votes && !follows) {
       role = SiteRole.NO_ROLE;
     }
-    long spareProcess = getDuty().epoch().getSpareProcess();
+    long spareProcess = getActiveRole().epoch().getSpareProcess();
     spareReady =
         role == SiteRole.VOTING_SPARE
             || (follows
                 && epochs.isAdmissible()
-                && epochs.listHeardPeers().stream()
+                && epochs.listLivePeers().stream()
                     .anyMatch(peer -> peer.getProcessId() == spareProcess));
     CopyStatus.Builder next =
         CopyStatus.newBuilder()
@@ -318,7 +318,7 @@ final class EpochDriver implements Duties.Listener {
   private String describeProblem() {
     if (status.hasWait()) {
       List<SiteMember> runningMembers =
-          Stream.concat(Stream.of(epochs.getState()), epochs.listHeardPeers().stream())
+          Stream.concat(Stream.of(epochs.getState()), epochs.listLivePeers().stream())
               .map(NodeState::getMember)
               .toList();
       return WaitMessages.describeWait(status.getWait(), settings.getSite(), runningMembers)
@@ -326,7 +326,7 @@ final class EpochDriver implements Duties.Listener {
               .map(address -> "; the certificate of " + address + " does not cover the site")
               .collect(Collectors.joining());
     }
-    if (getDuty().role() == SiteRole.FOLLOWER && !epochs.isAdmissible()) {
+    if (getActiveRole().role() == SiteRole.FOLLOWER && !epochs.isAdmissible()) {
       return WaitMessages.describeUnlistedNode(settings.getSite(), settings.node().getId());
     }
     return "";

@@ -23,13 +23,13 @@ import java.util.Set;
 final class LogFeed implements Cancellable {
   private final Copy copy;
   private final SiteEpoch epoch;
-  private final Duties.Listener epochs;
+  private final RoleRunner.Listener epochs;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Cancellable listener;
 
-  LogFeed(Copy copy, SiteEpoch epoch, Duties.Listener epochs) {
+  LogFeed(Copy copy, SiteEpoch epoch, RoleRunner.Listener epochs) {
     this.epoch = epoch;
     this.epochs = epochs;
     this.copy = copy;

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's side of replication with one replica process: one connection at a time. */
-final class PrimaryRole implements Duties.PairRole {
+final class PrimaryRole implements RoleRunner.PairRole {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
@@ -33,7 +33,7 @@ final class PrimaryRole implements Duties.PairRole {
   private final WriteQueue writes;
   private final NodeEndpoint replica;
   private final Supplier<RecordId> knownRecord;
-  private final Duties.Listener listener;
+  private final RoleRunner.Listener listener;
   private volatile SiteEpoch epoch;
   private @Nullable Session session;
   private Cancellable timer = () -> {};
@@ -44,7 +44,7 @@ final class PrimaryRole implements Duties.PairRole {
       WriteQueue writes,
       SiteEpoch epoch,
       Supplier<RecordId> knownRecord,
-      Duties.Listener listener) {
+      RoleRunner.Listener listener) {
     this.copy = copy;
     this.writes = writes;
     this.epoch = epoch;

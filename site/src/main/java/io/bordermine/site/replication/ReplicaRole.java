@@ -19,20 +19,20 @@ import org.jspecify.annotations.Nullable;
  * The replica's side of replication with one primary process. A new connection fences all earlier
  * ones.
  */
-final class ReplicaRole implements Duties.PairRole {
+final class ReplicaRole implements RoleRunner.PairRole {
   private final Copy copy;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private final Cancellable acceptor;
   private final Supplier<RecordId> knownRecord;
-  private final Duties.Listener listener;
+  private final RoleRunner.Listener listener;
   private volatile SiteEpoch epoch;
   private Cancellable timer = () -> {};
   private @Nullable Session session;
   private boolean cancelled;
 
   ReplicaRole(
-      Copy copy, SiteEpoch epoch, Supplier<RecordId> knownRecord, Duties.Listener listener) {
+      Copy copy, SiteEpoch epoch, Supplier<RecordId> knownRecord, RoleRunner.Listener listener) {
     this.knownRecord = knownRecord;
     this.copy = copy;
     this.epoch = epoch;

@@ -15,7 +15,6 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.Release;
 import io.bordermine.site.CommittedLog;
-import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.WindowSettings;
@@ -36,7 +35,6 @@ import io.bordermine.site.replication.CopyState.Source;
 import io.bordermine.site.replication.wire.NodeReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +42,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a site's log, in whichever role it has. */
@@ -60,7 +57,7 @@ public final class ReplicatedLog implements CommittedLog {
   private final LogMaintenance maintenance;
   private Cancellable surveyListener = () -> {};
   private volatile boolean startedEmpty;
-  private boolean heardLeader;
+  private boolean hasLeaderContact;
   private long firstLeadershipId;
 
   public ReplicatedLog(NodeRuntime runtime, SiteSettings settings) {
@@ -164,11 +161,6 @@ public final class ReplicatedLog implements CommittedLog {
     return index;
   }
 
-  /** Returns the stored records, for reading only. */
-  public LogStore getStore() {
-    return copy.store();
-  }
-
   /** Returns the off-heap size of the indexes of records, batch ids and receipts. */
   public long getIndexBytes() {
     return index.getOffHeapBytes() + writes.getReceiptIndexBytes();
@@ -188,7 +180,7 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   public boolean isPrimary() {
-    return epochs.getDuty().role() == SiteRole.PRIMARY;
+    return epochs.getActiveRole().role() == SiteRole.PRIMARY;
   }
 
   /**
@@ -196,10 +188,10 @@ public final class ReplicatedLog implements CommittedLog {
    * none. Throws if that primary is silent, because a client would only wait for it.
    */
   public String getPrimaryUrl() {
-    EpochState.Duty duty = epochs.getDuty();
-    NodeEndpoint primary = Epochs.getPrimary(duty.epoch()).getNode();
-    if ((duty.role() == SiteRole.REPLICA || duty.role() == SiteRole.FOLLOWER)
-        && !epochs.isPrimaryHeard()) {
+    EpochState.ActiveRole activeRole = epochs.getActiveRole();
+    NodeEndpoint primary = Epochs.getPrimary(activeRole.epoch()).getNode();
+    if ((activeRole.role() == SiteRole.REPLICA || activeRole.role() == SiteRole.FOLLOWER)
+        && !epochs.isPrimaryLive()) {
       throw new BordermineException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "the primary of site %s, node %s at %s, is down or cut off from node %s; repeat the request"
@@ -409,24 +401,6 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public @Nullable ScheduledExpiry findNextExpiry() {
-    WindowSettings settings = getWindow();
-    if (settings.windowDays() == 0) {
-      return null;
-    }
-    LocalDate tomorrow = settings.toDate(copy.runtime().loop().currentTimeMillis()).plusDays(1);
-    List<Long> sequences =
-        LongStream.of(
-                index.findLiveInserts(
-                    Long.MIN_VALUE, tomorrow.toEpochDay() - settings.windowDays() - 1))
-            .boxed()
-            .filter(sequence -> sequence <= index.getCommitted().sequence())
-            .toList();
-    long timeMillis = tomorrow.atStartOfDay(settings.timeZone()).toInstant().toEpochMilli();
-    return sequences.isEmpty() ? null : new ScheduledExpiry(timeMillis, sequences);
-  }
-
-  @Override
   public void observeCoordinatorTime(long timeMillis) {
     copy.clocks().recordTime(ClockReadings.Source.COORDINATOR, timeMillis);
   }
@@ -455,8 +429,8 @@ public final class ReplicatedLog implements CommittedLog {
   @Override
   public void assign(SiteAssignment assignment) {
     copy.coordinatorRecord().applyLeaderMessage(assignment);
-    if (!heardLeader) {
-      heardLeader = true;
+    if (!hasLeaderContact) {
+      hasLeaderContact = true;
       firstLeadershipId = assignment.getLeadershipId();
       copy.runtime().loop().schedule(FIRST_LEADERSHIP_REPORT_DURATION, () -> firstLeadershipId = 0);
     }

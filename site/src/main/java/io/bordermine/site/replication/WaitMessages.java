@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 final class WaitMessages {
   private WaitMessages() {}
 
-  /** {@code runningMembers} are this node and those that it hears. */
+  /** {@code runningMembers} are this node and its live peers. */
   static String describeWait(SiteWait wait, String site, List<SiteMember> runningMembers) {
     String nodes =
         wait.getMembersList().stream()

@@ -44,7 +44,7 @@ final class ClockMonitor {
   private long trustedOffsetMillis;
 
   /** Whether a coordinator's clock or an administrator has agreed with the trusted reading. */
-  private boolean corroborated;
+  private boolean confirmed;
 
   /**
    * Whether the trusted reading is an earlier process's, and so no evidence against a later time.
@@ -106,12 +106,12 @@ final class ClockMonitor {
         predatesRestart = false;
       }
       // Format 1 has no version, and may hold a reading that no other clock has confirmed.
-      corroborated = content.hasRemaining();
+      confirmed = content.hasRemaining();
       maxShutdownMillis = MAX_SHUTDOWN_MILLIS;
     }
     if (readings.memory != null) {
       setTrustedMillis(ByteBuffer.wrap(readings.memory).getLong() + loop.getUptimeMillis());
-      corroborated = true;
+      confirmed = true;
       maxShutdownMillis = 0;
     }
   }
@@ -125,9 +125,9 @@ final class ClockMonitor {
     }
   }
 
-  void trustReading(long nowMillis, boolean isCorroborated) {
+  void trustReading(long nowMillis, boolean isConfirmed) {
     setTrustedMillis(nowMillis);
-    corroborated = isCorroborated;
+    confirmed = isConfirmed;
     predatesRestart = false;
     enterState(State.TRUSTED);
   }
@@ -163,15 +163,14 @@ final class ClockMonitor {
       }
       if (state != State.RESTARTED || maxShutdownMillis == 0) {
         // The coordinator's clock may have arrived only after the last accepted reading.
-        corroborated |=
-            state == State.TRUSTED && agreesWith(Source.COORDINATOR, getTrustedMillis());
+        confirmed |= state == State.TRUSTED && agreesWith(Source.COORDINATOR, getTrustedMillis());
         enterState(State.JUMPED);
       }
       return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
     }
     // The two copies may share a wrong time server, so the replica confirms no first reading.
-    boolean replicaConfirms = corroborated && agreesWith(Source.REPLICA, nowMillis);
+    boolean replicaConfirms = confirmed && agreesWith(Source.REPLICA, nowMillis);
     trustReading(nowMillis, replicaConfirms || agreesWith(Source.COORDINATOR, nowMillis));
     long skewMillis =
         Math.abs(clocks.estimateTime(Source.COORDINATOR).orElse(nowMillis) - nowMillis);
@@ -230,13 +229,13 @@ final class ClockMonitor {
       millis = own;
     } else if (agreed.isPresent()) {
       millis = selectNearer(agreed.getAsLong(), own, replica);
-    } else if (corroborated && isSetBack(Math.min(own, replica))) {
+    } else if (confirmed && isSetBack(Math.min(own, replica))) {
       millis = Math.max(own, replica);
     } else {
       return new Estimate(Math.min(own, replica), Math.max(own, replica));
     }
     // An early date would expire the batch as soon as the clocks are corrected.
-    if (corroborated && isSetBack(millis) && (coordinator.isEmpty() || isSetBack(own))) {
+    if (confirmed && isSetBack(millis) && (coordinator.isEmpty() || isSetBack(own))) {
       millis = getTrustedMillis();
     }
     return new Estimate(millis, millis);
@@ -244,7 +243,7 @@ final class ClockMonitor {
 
   /** If no two clocks agree, the coordinator's reading may predate a correction of its clock. */
   private boolean canSelectAmongThreeClocks(long own, long replica) {
-    return corroborated
+    return confirmed
         || followsCoordinator
         || Math.abs(own - replica) <= MAX_JUMP_MILLIS
         || agreesWith(Source.COORDINATOR, own)
@@ -262,7 +261,7 @@ final class ClockMonitor {
    */
   private long selectAmongThreeClocks(long own, long replica, long coordinator) {
     long median = clocks.computeMedianMillis();
-    if (!corroborated && !followsCoordinator) {
+    if (!confirmed && !followsCoordinator) {
       return median;
     }
     long trusted = getTrustedMillis();
@@ -285,7 +284,7 @@ final class ClockMonitor {
   private void enterState(State next) {
     long trustedMillis = getTrustedMillis();
     state = next;
-    if (corroborated
+    if (confirmed
         && (next != persistedState
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
       persistedState = next;

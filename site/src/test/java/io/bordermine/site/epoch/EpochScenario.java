@@ -313,6 +313,7 @@ final class EpochScenario {
   private boolean hasVotingSpare() {
     return site.listProcesses().stream()
         .anyMatch(process ->
-            process.duty.role() == SiteRole.FOLLOWER && process.epochs.getVotedEpochId() != 0);
+            process.activeRole.role() == SiteRole.FOLLOWER
+                && process.epochs.getVotedEpochId() != 0);
   }
 }

@@ -8,8 +8,8 @@ import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.site.epoch.EpochState.ActiveRole;
 import io.bordermine.site.epoch.EpochState.DiskTask;
-import io.bordermine.site.epoch.EpochState.Duty;
 import io.bordermine.site.epoch.wire.DiskCondition;
 import io.bordermine.site.epoch.wire.NodeState;
 import io.bordermine.site.epoch.wire.Phase;
@@ -30,7 +30,7 @@ final class ModelProcess {
   long tickMillis = TICK_MILLIS;
 
   DiskCondition diskCondition = DiskCondition.HEALTHY;
-  Duty duty = Duty.NONE;
+  ActiveRole activeRole = ActiveRole.NONE;
 
   /** A primary's connection, or the last one that a replica has accepted. */
   @Nullable ModelSession session;
@@ -96,11 +96,11 @@ final class ModelProcess {
     epochs.onTick(TICK_MILLIS);
     applyState();
     addAddresses(sent.getEpoch());
-    epochs.listHeardPeers().forEach(peer -> addAddresses(peer.getEpoch()));
+    epochs.listLivePeers().forEach(peer -> addAddresses(peer.getEpoch()));
     sendState();
-    if (duty.role() == SiteRole.PRIMARY) {
+    if (activeRole.role() == SiteRole.PRIMARY) {
       continueSession();
-    } else if (duty.role() == SiteRole.FOLLOWER) {
+    } else if (activeRole.role() == SiteRole.FOLLOWER) {
       followCopy();
     }
     startRead();
@@ -114,11 +114,11 @@ final class ModelProcess {
   }
 
   private void applyState() {
-    if (!epochs.getDuty().equals(duty)) {
-      session = epochs.getDuty().role() == duty.role() ? session : null;
+    if (!epochs.getActiveRole().equals(activeRole)) {
+      session = epochs.getActiveRole().role() == activeRole.role() ? session : null;
       caughtUp = false;
-      duty = epochs.getDuty();
-      if (duty.role() == SiteRole.PRIMARY) {
+      activeRole = epochs.getActiveRole();
+      if (activeRole.role() == SiteRole.PRIMARY) {
         schedule(0, this::continueSession);
       }
     }
@@ -182,12 +182,12 @@ final class ModelProcess {
   }
 
   private void continueSession() {
-    if (duty.role() != SiteRole.PRIMARY) {
+    if (activeRole.role() != SiteRole.PRIMARY) {
       return;
     }
     if (session == null || session.hasTimedOut()) {
       session =
-          site.findProcess(duty.epoch().getReplicaProcess())
+          site.findProcess(activeRole.epoch().getReplicaProcess())
               .map(replica -> new ModelSession(site, this, replica))
               .orElse(null);
     }
@@ -197,7 +197,7 @@ final class ModelProcess {
   }
 
   private void followCopy() {
-    Duty followed = duty;
+    ActiveRole followed = activeRole;
     List<Integer> committed = machine.disk.getCommittedLog();
     SiteEpoch epoch = followed.epoch();
     long sourceId =
@@ -207,8 +207,8 @@ final class ModelProcess {
             source -> site.send(this, source, () -> source.feedLog(this, followed, committed)));
   }
 
-  private void feedLog(ModelProcess follower, Duty followed, List<Integer> followerLog) {
-    if (!epochs.isServing() || duty.epoch().getId() != followed.epoch().getId()) {
+  private void feedLog(ModelProcess follower, ActiveRole followed, List<Integer> followerLog) {
+    if (!epochs.isServing() || activeRole.epoch().getId() != followed.epoch().getId()) {
       return;
     }
     if (!isPrefix(followerLog, machine.disk.log())) {
@@ -219,8 +219,8 @@ final class ModelProcess {
     site.send(this, follower, () -> follower.storeFollowedLog(followed, log));
   }
 
-  private void storeFollowedLog(Duty followed, List<Integer> log) {
-    if (!duty.equals(followed)) {
+  private void storeFollowedLog(ActiveRole followed, List<Integer> log) {
+    if (!activeRole.equals(followed)) {
       return;
     }
     if (log.size() > machine.disk.committed()) {
@@ -242,7 +242,7 @@ final class ModelProcess {
             sent.getEpoch().getNumber(),
             sent.getEpoch().getMembersList().stream().map(SiteMember::getId).toList(),
             machine.disk.generation(),
-            duty.role(),
+            activeRole.role(),
             epochs
                 .findWait()
                 .map(TextFormat.printer().emittingSingleLine(true)::printToString)

@@ -36,7 +36,7 @@ final class ModelSession {
       return;
     }
     waitedTicks = 0;
-    SiteEpoch epoch = primary.duty.epoch();
+    SiteEpoch epoch = primary.activeRole.epoch();
     if (!opened) {
       site.send(primary, replica, () -> acceptConnection(epoch));
     } else if (reconciledEpochId != epoch.getId()) {
@@ -55,7 +55,8 @@ final class ModelSession {
   }
 
   private void acceptConnection(SiteEpoch epoch) {
-    if (replica.duty.role() == SiteRole.REPLICA && replica.duty.epoch().getId() == epoch.getId()) {
+    if (replica.activeRole.role() == SiteRole.REPLICA
+        && replica.activeRole.epoch().getId() == epoch.getId()) {
       replica.session = this;
       Disk disk = replica.machine.disk;
       sendReply(() -> mergeLogs(disk));
@@ -76,7 +77,7 @@ final class ModelSession {
       }
       primary.machine.writeLog(other.log(), other.log().size());
     }
-    copyLog(primary.machine.disk.log(), () -> storeGeneration(primary.duty.epoch()));
+    copyLog(primary.machine.disk.log(), () -> storeGeneration(primary.activeRole.epoch()));
   }
 
   private void copyLog(List<Integer> log, Runnable onCommitted) {

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
-import io.bordermine.site.CommittedLog.ScheduledExpiry;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
@@ -208,13 +207,8 @@ class AutomaticWindowTest {
     restartSiteAfterHours(0);
     setClocks(0, 0);
     assertEquals(DAY_ZERO.minusDays(1), getDate(site.insertBatch("undated")));
-    long sequence = site.waitFor(insertBatch("oldest", -91)).sequence();
+    site.waitFor(insertBatch("oldest", -91));
     site.waitFor(insertBatch("next", -90));
-    long midnightMillis = SimulatedNode.START_TIME.plus(Duration.ofHours(8)).toEpochMilli();
-    for (Node node : List.of(site.primary, site.replica)) {
-      assertEquals(
-          new ScheduledExpiry(midnightMillis, List.of(sequence)), node.getLog().findNextExpiry());
-    }
     setClocks(7, 7);
     assertEquals(List.of(), getExpiredIds());
     setClocks(8, 8);

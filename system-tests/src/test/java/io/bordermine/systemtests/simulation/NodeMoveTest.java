@@ -59,11 +59,11 @@ class NodeMoveTest extends MembershipScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void nodeOfAPairMovesToAnotherHost(boolean bringsDisk) {
+  void nodeOfAPairMovesToAnotherHost(boolean movesDisk) {
     startCluster(FLAT, false);
     cutPower(PRIMARY);
     Copy newHost = addMachine(PRIMARY, "new-host");
-    if (bringsDisk) {
+    if (movesDisk) {
       newHost.machine.getDisk().restoreSnapshot(getMachine(PRIMARY).getDisk().takeSnapshot());
     }
     startNode(newHost);
@@ -76,14 +76,14 @@ class NodeMoveTest extends MembershipScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void bothCopiesMoveOnlyWithRestoreSite(boolean bringDisks) {
+  void bothCopiesMoveOnlyWithRestoreSite(boolean moveDisks) {
     startCluster(FLAT, false);
     assertTeaCount(1);
     cutPower(PRIMARY, REPLICA);
     List<Copy> newHosts =
         List.of(addMachine(PRIMARY, "first-host"), addMachine(REPLICA, "second-host"));
     for (Copy newHost : newHosts) {
-      if (bringDisks) {
+      if (moveDisks) {
         newHost.machine.getDisk().restoreSnapshot(getMachine(newHost.id).getDisk().takeSnapshot());
       }
       startNode(newHost);
@@ -92,7 +92,7 @@ class NodeMoveTest extends MembershipScenario {
     assertFalse(takesWrites());
     restoreSite();
     client.insertBatch(0, "tea");
-    assertTeaCount(bringDisks ? 2 : 1);
+    assertTeaCount(moveDisks ? 2 : 1);
   }
 
   /** The id of a packed process changes with its host name. */

@@ -93,15 +93,15 @@ final class RandomAdministrator {
         .getEngine()
         .getStatus()
         .thenCompose(status -> {
-          boolean isHeard =
+          boolean isLive =
               status.sites().stream()
                   .flatMap(siteStatus -> siteStatus.copies().stream())
                   .anyMatch(node ->
                       node.report().getMemberId() == copy.getMemberId()
                           && node.connected()
                           && node.silenceMillis() < 2500);
-          LOGGER.info("Replacing {} if it is heard: {}", copy.id, isHeard);
-          return isHeard && !formerMachines.containsValue(site)
+          LOGGER.info("Replacing {} if it is heard: {}", copy.id, isLive);
+          return isLive && !formerMachines.containsValue(site)
               ? membership.replaceNode(site.id(), copy.id, null)
               : membership.readMembership();
         });

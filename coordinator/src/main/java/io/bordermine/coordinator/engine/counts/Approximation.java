@@ -374,7 +374,7 @@ public final class Approximation {
    */
   public Approximation restrictTo(SearchSpace subspace) {
     var union = new PlanUnion(Plan.EMPTY, plan, subspace.scope().requiredItems());
-    int[] sources = getListed().stream().filter(index -> liesIn(index, subspace)).toArray();
+    int[] sources = getListed().stream().filter(index -> isInSpace(index, subspace)).toArray();
     int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();
     Approximation result = copyIntervals(subspace, union.buildPlan(), 1);
     BitSet retained = new BitSet();
@@ -388,7 +388,7 @@ public final class Approximation {
     return result;
   }
 
-  private boolean liesIn(int index, SearchSpace subspace) {
+  private boolean isInSpace(int index, SearchSpace subspace) {
     Set<String> items = new HashSet<>(space.scope().requiredItems());
     for (int ancestor = index; ancestor != Plan.ROOT; ancestor = plan.getParent(ancestor)) {
       items.add(plan.getItemNames().get(plan.getItem(ancestor)));

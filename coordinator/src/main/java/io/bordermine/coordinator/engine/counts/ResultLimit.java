@@ -40,13 +40,13 @@ public final class ResultLimit {
           Collections.min(
               curves, Comparator.comparingLong(other -> other.findProvenCount(maxSize)));
       long proven = Math.max(minCount + 1, curve.findProvenCount(maxSize));
-      double affordableSize =
+      double maxAllowedSize =
           Math.min(0.8 * maxSize, StepPlanner.computeMaxPlanSize(settings) / 3.0);
       long estimated =
           Math.min(
               fittingCount,
               curve.supportsExtrapolation()
-                  ? Math.max(minCount + (minCount + 1) / 2, curve.estimateCount(affordableSize))
+                  ? Math.max(minCount + (minCount + 1) / 2, curve.estimateCount(maxAllowedSize))
                   : proven);
       for (SizeCurve other : curves) {
         estimated = other.getProvenSize(estimated) > maxSize ? proven : estimated;

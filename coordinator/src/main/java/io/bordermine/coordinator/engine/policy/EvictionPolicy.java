@@ -68,7 +68,7 @@ final class EvictionPolicy {
               .filter(other -> canReplace(other, tier, sameSpace))
               .min(Comparator.comparingLong(TierView::backlog));
       String reason = null;
-      if (hasOutgrownLimit(tier)
+      if (exceedsSizeLimit(tier)
           && tier.isServing()
           && (tier.absentSequenceSum() > 0 || tier.wasUsedWithin(MIN_IDLE_TIME))
           && tier.support() < Floor.MAX_SUPPORT) {
@@ -77,7 +77,7 @@ final class EvictionPolicy {
             new TierAction.RaiseSupport(
                 tier.id(), Math.min(Floor.MAX_SUPPORT, selectFittingSupport(tier))));
         sameSpace.remove(tier);
-      } else if (hasOutgrownLimit(tier)) {
+      } else if (exceedsSizeLimit(tier)) {
         reason = "it exceeds a size limit";
       } else if (successor.isPresent() && successor.get().backlog() <= tier.backlog()) {
         reason = "another tier covers it at a similar cost";
@@ -107,7 +107,7 @@ final class EvictionPolicy {
    * A tier that has failed only below its support goes on serving, and is rebuilt if it is
    * oversized.
    */
-  private static boolean hasOutgrownLimit(TierView tier) {
+  private static boolean exceedsSizeLimit(TierView tier) {
     StepPlanner.TooLarge failure = tier.failure();
     if (failure == null) {
       return false;

@@ -49,13 +49,13 @@ final class LadderPolicy {
     long usualCount = settings.usualThreshold().getMinCount(basketCount);
     double support = Floor.toSupport(usualCount, basketCount);
     if (deepest == null || !deepest.isWarmFor(support)) {
-      boolean isWorthCounting =
+      boolean needsCountAhead =
           settings.countAhead()
               && basketCount > 0
               && usualCount
                   >= Math.max(MIN_SITE_COUNT, cluster.siteCount())
                       * settings.tuning().minSiteCount();
-      return isWorthCounting && support >= cluster.history().getMinCountAheadSupport(basketCount)
+      return needsCountAhead && support >= cluster.history().getMinCountAheadSupport(basketCount)
           ? Optional.of(createRung(support))
           : Optional.empty();
     }

@@ -42,7 +42,7 @@ public final class TierPolicy {
   /**
    * Scoped tiers that are in use may exceed their budget by this factor. Then no more are built.
    */
-  private static final double MAX_SCOPED_OVERDRAFT = 2;
+  private static final double MAX_SCOPED_OVERCOMMIT = 2;
 
   /** From this count in the window on, rounding hardly changes the support in a part of it. */
   private static final int MIN_UNROUNDED_COUNT = 5000;
@@ -298,7 +298,7 @@ public final class TierPolicy {
             .toList();
     return !space.equals(SearchSpace.DEFAULT)
             && EvictionPolicy.sumScopedShares(inUse, cluster, settings.tuning())
-                > MAX_SCOPED_OVERDRAFT
+                > MAX_SCOPED_OVERCOMMIT
         ? Optional.of(
             new BordermineException(
                 ErrorCode.OVERLOADED,

@@ -126,7 +126,7 @@ public final class Speculation {
   }
 
   private SampleRound createRound(int sketchSize, ObjIntConsumer<Reply> onFirstReply) {
-    long affordableItemsets =
+    long itemsetBudget =
         context.tuning().memoryBytes()
             / BYTES_PER_SAMPLED_ITEMSET
             / Math.clamp(sketchedSites.size(), 1, MAX_STRATA);
@@ -135,8 +135,7 @@ public final class Speculation {
             .setMinSupport(quotaSupport)
             .setMinCount(MIN_SAMPLE_COUNT)
             .setMaxBaskets(sketchSize > 0 ? Math.min(SKETCHED_BASKETS, 2 * sampleSize) : sampleSize)
-            .setMaxItemsets(
-                Math.clamp(affordableItemsets, 1, context.settings().maxTrackedItemsets()))
+            .setMaxItemsets(Math.clamp(itemsetBudget, 1, context.settings().maxTrackedItemsets()))
             .setSketchSize(sketchSize)
             .setScope(ScopeCodec.encode(goal.space().scope()))
             .setMaxLength(goal.space().maxLength());

@@ -47,7 +47,7 @@ public final class WindowExecution extends Execution {
    */
   private final Map<Site, SitePosition> probedPositions = new HashMap<>();
 
-  private final Map<Site, SitePosition> askedPositions = new HashMap<>();
+  private final Map<Site, SitePosition> requestedPositions = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
 
   public WindowExecution(
@@ -154,8 +154,8 @@ public final class WindowExecution extends Execution {
     for (Site site : sites) {
       SitePosition position =
           probedPositions.getOrDefault(
-              site, askedPositions.getOrDefault(site, site.getVerified().getPosition()));
-      if (!hasDatesAt(site, position) && !position.equals(askedPositions.put(site, position))) {
+              site, requestedPositions.getOrDefault(site, site.getVerified().getPosition()));
+      if (!hasDatesAt(site, position) && !position.equals(requestedPositions.put(site, position))) {
         calls.forEach(call -> call.removeSite(site));
         due.put(site, position);
       }

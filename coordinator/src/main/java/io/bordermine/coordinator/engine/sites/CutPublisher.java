@@ -41,7 +41,7 @@ public final class CutPublisher {
   private final Set<Site> unconfirmedSites = new LinkedHashSet<>();
 
   /** The uncertain sites that every answer waits for. */
-  private final Set<Site> unheardSites = new LinkedHashSet<>();
+  private final Set<Site> unreportedSites = new LinkedHashSet<>();
 
   private Cut published = Cut.EMPTY;
   private Cut durable = Cut.EMPTY;
@@ -78,10 +78,10 @@ public final class CutPublisher {
     directory.getSites().stream()
         .filter(site -> state.uncertainSites().contains(site.getName()))
         .forEach(uncertainSites::add);
-    unheardSites.clear();
+    unreportedSites.clear();
     uncertainSites.stream()
-        .filter(site -> state.unheardSites().contains(site.getName()))
-        .forEach(unheardSites::add);
+        .filter(site -> state.unreportedSites().contains(site.getName()))
+        .forEach(unreportedSites::add);
     confirmSites(confirmed);
   }
 
@@ -129,7 +129,7 @@ public final class CutPublisher {
   /** Returns whether an answer about {@code sites} can rely on the stored cut and documents. */
   public boolean isCertain(List<Site> sites) {
     return isCertain()
-        || (unheardSites.isEmpty() && sites.stream().noneMatch(uncertainSites::contains));
+        || (unreportedSites.isEmpty() && sites.stream().noneMatch(uncertainSites::contains));
   }
 
   public boolean isUncertain(Site site) {
@@ -204,7 +204,7 @@ public final class CutPublisher {
   private void confirmSites(List<Site> sites) {
     if (!sites.isEmpty()) {
       sites.forEach(uncertainSites::remove);
-      sites.forEach(unheardSites::remove);
+      sites.forEach(unreportedSites::remove);
       unconfirmedSites.addAll(sites);
       published =
           published.merge(SiteDirectory.createCut(sites, site -> site.getVerified().getPosition()));

@@ -142,7 +142,7 @@ public final class StandbyTier {
   }
 
   /** Returns whether copying this tier's sums saves most of the work for {@code manifest}. */
-  boolean resembles(StoredManifest manifest) {
+  boolean hasSimilarSums(StoredManifest manifest) {
     long equalCount =
         manifest.getContributionsList().stream()
             .map(other -> new LoggedContribution(other, SiteVector.EMPTY))

@@ -170,7 +170,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
                 id -> new StandbyTier(runtime, replicator.getLog(), id, memoryBytes, budget, work));
         if (header.getTier().hasManifest() && !tier.hasManifest()) {
           tiers.values().stream()
-              .filter(other -> other.resembles(header.getTier().getManifest()))
+              .filter(other -> other.hasSimilarSums(header.getTier().getManifest()))
               .findFirst()
               .ifPresent(tier::copyFrom);
         }

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * At which sites one leadership knows the last published position. Confined to the event loop,
  * except for {@link #isFenced}. See journal/decisions/uncertain-sites.md.
  *
- * <p>A possibly stale leader logs its doubt, so that it binds every later leader. A witnessed one
- * keeps it in memory until the sites' echoes decide between the other two cases. A doubt is
+ * <p>A possibly stale leader logs its uncertainty, so that it binds every later leader. A witnessed
+ * one keeps it in memory until the sites' echoes decide between the other two cases. Uncertainty is
  * resolved only after the disks on former hosts are fenced, which means that none can be proven.
  */
 final class CutCertainty {
@@ -27,7 +27,6 @@ final class CutCertainty {
   private final boolean logPredatesEchoes;
   private volatile LogProof proof;
   private volatile boolean fenced;
-  private boolean provenByEchoes;
 
   CutCertainty(LogProof logProof, ClusterState state, long leadershipId, LongSupplier machineId) {
     this.leadershipId = leadershipId;
@@ -43,10 +42,6 @@ final class CutCertainty {
 
   LogProof getProof() {
     return proof;
-  }
-
-  boolean isProvenByEchoes() {
-    return provenByEchoes;
   }
 
   boolean isFenced(ClusterState state) {
@@ -73,22 +68,22 @@ final class CutCertainty {
    * Returns the uncertain members that may hold the only mark of a lost change. An earlier member
    * has the mark of each later one's addition.
    */
-  Set<String> listUnheardMembers(ClusterState state) {
-    return streamUnheardMembers(state).collect(Collectors.toCollection(TreeSet::new));
+  Set<String> listUnreportedMembers(ClusterState state) {
+    return streamUnreportedMembers(state).collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Each changed heartbeat asks this, so it stops at the first such member. */
-  boolean hasUnheardMember(ClusterState state) {
-    return streamUnheardMembers(state).findAny().isPresent();
+  /** Each changed heartbeat calls this, so it stops at the first such member. */
+  boolean hasUnreportedMember(ClusterState state) {
+    return streamUnreportedMembers(state).findAny().isPresent();
   }
 
-  private Stream<String> streamUnheardMembers(ClusterState state) {
+  private Stream<String> streamUnreportedMembers(ClusterState state) {
     LeadershipHistory history = state.getLeaderships();
     return state.getMembership().members().stream()
         .filter(member ->
             proof != LogProof.COMPLETE
                 || (history.possiblyIncomplete()
-                    && member.joinedVersion() <= history.doubtVersion()
+                    && member.joinedVersion() <= history.uncertaintyVersion()
                     && isUncertain(state, member.site())))
         .map(Membership.Member::site);
   }
@@ -102,7 +97,6 @@ final class CutCertainty {
     var echoes = new StoredLeadershipIds(state, reports);
     if (proof == LogProof.WITNESSED) {
       proof = echoes.evaluateDisk();
-      provenByEchoes = proof == LogProof.COMPLETE;
     } else if (proof == LogProof.COMPLETE && !isFenced(state)) {
       fenced = echoes.isFenced(leadershipId, machineId.getAsLong());
     }
@@ -129,8 +123,8 @@ final class CutCertainty {
     }
   }
 
-  /** Adds this leader's doubt to {@code change}, which applies to {@code state}. */
-  void describeDoubt(ClusterState state, StateChange.Builder change) {
+  /** Adds this leader's uncertainty to {@code change}, which applies to {@code state}. */
+  void addUncertainty(ClusterState state, StateChange.Builder change) {
     LeadershipHistory history = state.getLeaderships();
     if (history.awaitingEcho() != (proof == LogProof.WITNESSED)) {
       change.setAwaitingEcho(proof == LogProof.WITNESSED);
@@ -148,7 +142,7 @@ final class CutCertainty {
       next.streamKnownSites()
           .filter(site -> !next.getUncertainSites().contains(site) && !confirmed.contains(site))
           .forEach(change::addUncertainSites);
-      change.setPossiblyIncomplete(true).setDoubtVersion(next.getMembership().version());
+      change.setPossiblyIncomplete(true).setUncertaintyVersion(next.getMembership().version());
       if (!confirming && history.fencingSites().isEmpty()) {
         change.addAllFencingSites(
             StoredLeadershipIds.listQuorumSites(state.isInitialized() ? state : next));

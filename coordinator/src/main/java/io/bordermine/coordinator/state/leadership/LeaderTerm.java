@@ -160,9 +160,9 @@ public final class LeaderTerm {
   public void recordEvidence(List<CopyStatus> reports, Set<String> foundingSites) {
     ClusterState state = log.getState();
     updateCertainty(() -> certainty.recordEchoes(state, reports));
-    List<String> uncertainFounders =
+    List<String> uncertainInitialSites =
         foundingSites.stream().filter(state.getUncertainSites()::contains).sorted().toList();
-    if (!uncertainFounders.isEmpty()
+    if (!uncertainInitialSites.isEmpty()
         && !loggingFirstStart
         && FirstStart.isProven(state, foundingSites, leadershipId, reports)) {
       loggingFirstStart = true;
@@ -171,7 +171,7 @@ public final class LeaderTerm {
       submitCommand(
           _ ->
               StateChange.newBuilder()
-                  .addAllConfirmedSites(uncertainFounders)
+                  .addAllConfirmedSites(uncertainInitialSites)
                   .setPossiblyIncomplete(false),
           result);
       Tasks.addCallbacks(result, loop, _ -> {}, _ -> loggingFirstStart = false);
@@ -207,18 +207,18 @@ public final class LeaderTerm {
   /** Completes once no site can hold later settings than the log. */
   public CompletableFuture<Void> confirmSettings() {
     return conditions.waitUntil(
-        () -> log.getState().getChanges().hasSettings() && hasHeardAllMarks(),
+        () -> log.getState().getChanges().hasSettings() && hasReceivedAllMarks(),
         SETTINGS_TIMEOUT,
         () ->
             "the current settings are unknown until the uncertain sites in `bordermine status` have reported. "
                 + ClusterStateStore.UNCERTAIN_SITE_REMEDY);
   }
 
-  private boolean hasHeardAllMarks() {
+  private boolean hasReceivedAllMarks() {
     ClusterState state = log.getState();
     return state.isInitialized()
         && !witnesses.hasUnloggedLoss(state)
-        && (certainty.isCertain(state) || !certainty.hasUnheardMember(state));
+        && (certainty.isCertain(state) || !certainty.hasUnreportedMember(state));
   }
 
   private void checkConditions() {
@@ -226,7 +226,7 @@ public final class LeaderTerm {
     if (configured != null
         && !loggingSettings
         && !log.getState().getChanges().hasSettings()
-        && hasHeardAllMarks()) {
+        && hasReceivedAllMarks()) {
       loggingSettings = true;
       CompletableFuture<Void> result = new CompletableFuture<>();
       submitCommand(state -> createSettingsChange(state, configured), result);
@@ -240,7 +240,7 @@ public final class LeaderTerm {
   }
 
   private StateChange.Builder createSettingsChange(ClusterState state, SharedSettings configured) {
-    if (state.getChanges().hasSettings() || !hasHeardAllMarks()) {
+    if (state.getChanges().hasSettings() || !hasReceivedAllMarks()) {
       return StateChange.newBuilder();
     }
     List<CopyStatus> memberReports =
@@ -300,8 +300,7 @@ public final class LeaderTerm {
         state.getMembership(),
         state.getPublishedCut(),
         certainty.listUncertainMembers(state),
-        certainty.listUnheardMembers(state),
-        certainty.isProvenByEchoes(),
+        certainty.listUnreportedMembers(state),
         certainty.isFenced(state));
   }
 
@@ -404,7 +403,7 @@ public final class LeaderTerm {
 
   private void appendChange(
       StateChange.Builder builder, List<CompletableFuture<Void>> results, boolean publication) {
-    certainty.describeDoubt(log.getState(), builder);
+    certainty.addUncertainty(log.getState(), builder);
     witnesses.markChange(log.getState(), builder);
     inFlight = results;
     StateChange change = builder.setTerm(term).setVerified(true).build();

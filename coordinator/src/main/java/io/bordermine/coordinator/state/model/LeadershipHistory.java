@@ -15,7 +15,7 @@ public record LeadershipHistory(
     List<String> fencingSites,
     boolean possiblyIncomplete,
     long machineId,
-    long doubtVersion) {
+    long uncertaintyVersion) {
   static final LeadershipHistory EMPTY =
       new LeadershipHistory(List.of(), false, List.of(), List.of(), false, 0, 0);
 
@@ -40,7 +40,7 @@ public record LeadershipHistory(
             : fencingSites,
         change.hasPossiblyIncomplete() ? change.getPossiblyIncomplete() : possiblyIncomplete,
         change.hasMachineId() ? change.getMachineId() : machineId,
-        Math.max(doubtVersion, change.getDoubtVersion()));
+        Math.max(uncertaintyVersion, change.getUncertaintyVersion()));
   }
 
   StateChange.Builder toSnapshot() {
@@ -51,6 +51,6 @@ public record LeadershipHistory(
         .addAllFencingSites(fencingSites)
         .setPossiblyIncomplete(possiblyIncomplete)
         .setMachineId(machineId)
-        .setDoubtVersion(doubtVersion);
+        .setUncertaintyVersion(uncertaintyVersion);
   }
 }

@@ -155,11 +155,11 @@ public final class PlanRegistry {
       return false;
     }
     // A lagging standby keeps its best counts, from which it derives those of the later version.
-    boolean valuable = slot.isCounted() || slot.isCounting();
+    boolean hasCounts = slot.isCounted() || slot.isCounting();
     return slots.values().stream()
         .anyMatch(other ->
             other.usage.isCurrent()
-                && (valuable ? other.isCounted() : other.findPlan() != null)
+                && (hasCounts ? other.isCounted() : other.findPlan() != null)
                 && other.getPlan().getTierId() == prepared.plan().getTierId()
                 && other.getPlan().getDeltaCount() > prepared.plan().getDeltaCount());
   }

@@ -52,7 +52,7 @@ public final class ScanScheduler {
   private final NavigableSet<Entry> entriesBySize = createQueue(task -> task.itemsetCount);
 
   /** The first admissible one of {@link #entriesBySize} while all threads are busy. */
-  private volatile @Nullable Entry contender;
+  private volatile @Nullable Entry preemptingEntry;
 
   private final AtomicLong preemptionCount = new AtomicLong();
   private final Map<String, List<Task<?>>> runningTasksBySite = new HashMap<>();
@@ -215,7 +215,7 @@ public final class ScanScheduler {
   private void dispatchEntries(NodeRuntime runtime) {
     boolean saturated = isSaturated(runtime);
     Entry smallest = findAdmissible(entriesBySize);
-    contender = saturated ? smallest : null;
+    preemptingEntry = saturated ? smallest : null;
     if (!saturated && smallest != null) {
       poolSelector.apply(runtime).execute(() -> runOldestEntry(runtime));
     }
@@ -288,7 +288,7 @@ public final class ScanScheduler {
     }
 
     private void yieldThread() {
-      for (Entry next; (next = contender) != null && isOvertakenBy(next); ) {
+      for (Entry next; (next = preemptingEntry) != null && isPreemptedBy(next); ) {
         if (startEntry(next)) {
           preemptionCount.incrementAndGet();
           long startNanos = readClock();
@@ -305,7 +305,7 @@ public final class ScanScheduler {
       turnEndNanos = now + Math.min(timeSliceNanos, (now - suspensionNanos) / TURN_DIVISOR);
     }
 
-    private boolean isOvertakenBy(Entry other) {
+    private boolean isPreemptedBy(Entry other) {
       int order = other.workClass.compareTo(getWorkClass());
       return order < 0
           || (order == 0 && other.task.isMuchSmallerThan(this) && readClock() - turnEndNanos >= 0);

@@ -347,7 +347,8 @@ public final class SiteModel {
         List<String> id = version.basket.id();
         if (!expiry.isForced()
             && !id.isEmpty()
-            && getPartition(write.date).writes().stream().anyMatch(other -> other.hasBrought(id))) {
+            && getPartition(write.date).writes().stream()
+                .anyMatch(other -> other.hasSubmitted(id))) {
           refusals.add(Refusal.SHARED_RECEIPTS);
         }
       }

@@ -91,7 +91,7 @@ final class Write {
     return write != null && !write.isExpired;
   }
 
-  boolean hasBrought(List<String> id) {
+  boolean hasSubmitted(List<String> id) {
     return skippedIds.contains(id)
         || versions.stream().anyMatch(version -> version.basket.id().equals(id));
   }

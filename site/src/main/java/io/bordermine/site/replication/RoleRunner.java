@@ -5,18 +5,18 @@ import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
-import io.bordermine.site.epoch.EpochState.Duty;
+import io.bordermine.site.epoch.EpochState.ActiveRole;
 import io.bordermine.site.log.format.RecordId;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the primary, the replica or the follower that the node's duty asks for. */
-final class Duties {
+/** Runs the primary, the replica or the follower that the node's active role asks for. */
+final class RoleRunner {
   private final Copy copy;
   private final WriteQueue writes;
   private final Listener listener;
   private final Supplier<RecordId> knownRecord;
-  private volatile Duty duty = Duty.NONE;
+  private volatile ActiveRole activeRole = ActiveRole.NONE;
   private @Nullable PairRole pairRole;
 
   /** A follower, or a copy's feed for followers. */
@@ -40,7 +40,7 @@ final class Duties {
   }
 
   /** {@code knownRecord} must be in a reconciled log, and is read by the disk queue. */
-  Duties(Copy copy, WriteQueue writes, Listener listener, Supplier<RecordId> knownRecord) {
+  RoleRunner(Copy copy, WriteQueue writes, Listener listener, Supplier<RecordId> knownRecord) {
     this.copy = copy;
     this.writes = writes;
     this.listener = listener;
@@ -48,22 +48,25 @@ final class Duties {
   }
 
   /** Any thread may call it. */
-  Duty getDuty() {
-    return duty;
+  ActiveRole getActiveRole() {
+    return activeRole;
   }
 
-  /** {@code stored} is this node's epoch. A pair's role changes only through {@link Duty#NONE}. */
-  void applyDuty(Duty next, SiteEpoch stored) {
-    if (next.role() == duty.role() && next.epoch().getId() == duty.epoch().getId()) {
+  /**
+   * {@code stored} is this node's epoch. A pair's role changes only through {@link
+   * ActiveRole#NONE}.
+   */
+  void applyActiveRole(ActiveRole next, SiteEpoch stored) {
+    if (next.role() == activeRole.role() && next.epoch().getId() == activeRole.epoch().getId()) {
       return;
     }
     following.cancel();
     following = () -> {};
-    if (pairRole != null && next.role() != duty.role()) {
+    if (pairRole != null && next.role() != activeRole.role()) {
       pairRole.cancel();
       pairRole = null;
     }
-    duty = next;
+    activeRole = next;
     SiteEpoch epoch = next.epoch();
     if (next.role() == SiteRole.NO_ROLE) {
       copy.state().setStage(CopyHealth.STARTING, "the site is starting an epoch");
@@ -82,7 +85,7 @@ final class Duties {
     }
     copy.spareRecords().setRequested(false);
     pairRole =
-        duty.role() == SiteRole.PRIMARY
+        activeRole.role() == SiteRole.PRIMARY
             ? new PrimaryRole(copy, writes, epoch, knownRecord, listener)
             : new ReplicaRole(copy, epoch, knownRecord, listener);
   }
