@@ -131,3 +131,11 @@ The next steps, by the queries that they may bring below 2 s:
 3. `BulkWindow`'s minimum of 32 KB has not been measured on a lossy link.
 
 The changes after 753bae85 address the loop's stall at the dead primary, the downloads after 1.8 s and the successor's compiler. No real day has measured them.
+
+## The questions for a third run
+
+1. **Does the final engine meet R1 at 600 real sites?** The second run missed it by 12 queries, and the engine has changed since. Multiplied days cannot tell: their p99 differs by a second between runs, and they have no packet loss.
+2. **Does every acknowledged write survive a real power loss at that size, and what does R10 become?** `replay` only pauses and kills processes, which keeps the page cache. A clone has no second copy that must
+   count a tier anew.
+
+One cluster of the same 79 machines serves both: the day, and then two short runs with power losses.
