@@ -727,7 +727,7 @@ paths:
                 type: object
                 properties:
                   basketCount: {type: integer, description: The baskets that have left the window}
-                  dates: {type: array, items: {type: [string, "null"], format: date}}
+                  dates: {type: array, description: One for each erased receipt, items: {type: [string, "null"], format: date}}
                   offlineNodes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/log:

@@ -217,6 +217,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S184 | [An item group reveals the basket of a rare item](security/s184-item-group-with-a-rare-item.md) | Fixed | `TagsTest.itemGroupRevealsNoBasket` |
 | S270 | [`ingest --follow` logged baskets](security/s270-follow-logs-baskets.md) | Fixed | `DirectoryFeedTest.logHasNoBasket` |
 | S271-S273 | [`erase` left a receipt, a load restored it, and a backup kept it](security/s271-erasure-misses-ids.md) | Fixed | `ErasureTest` |
+| S400, O401 | [`erase` took the last of two equal field names, and did not say how many receipts it erased](../measurements/closing-review.md#fixes) | Fixed | `ErasureTest.repeatedFieldNameErasesNothing`, `ErasureTest.failureNamesTheDatesThatWereErased`, `EraseOutputTest` |
 | S310-S312 | [The adjusted lift and packed trees showed small counts](security/s310-s312-new-analyses.md) | Fixed | `SavedMeasuresTest`, `AdjustedLiftTest.maskedResultDependsOnNoSmallTotal`, `TreeResultTest.lowerBoundsBetweenTheExtremesAreMasked` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "erase",
     sortOptions = false,
     description =
-        "Removes a receipt from every file of a site, by default on every date that has its id. No later load restores it.")
+        "Removes a receipt from every file of a site. No later load restores it. Without --date it erases the receipt with that id on every date, so run --dry-run first if tills reuse numbers.")
 public final class EraseCommand implements Runnable {
   @Option(
       names = "--site",
@@ -48,15 +48,22 @@ public final class EraseCommand implements Runnable {
           client
               .getLoader(site)
               .eraseReceipt(receiptId, dates.getFromDate(), dates.getToDate(), dryRun);
+      int receiptCount = reply.dates().size();
       System.out.printf(
-          "%s: %s the receipt on %s; %d baskets %s the window%n",
+          "%s: %s %d %s with id '%s', on %s; %d baskets %s the window%n",
           site,
           dryRun ? "would erase" : "erased",
+          receiptCount,
+          receiptCount == 1 ? "receipt" : "receipts",
+          receiptId,
           reply.dates().stream()
               .map(date -> Objects.toString(date, "no date"))
               .collect(Collectors.joining(", ")),
           reply.basketCount(),
           dryRun ? "would leave" : "left");
+      if (dryRun && receiptCount > 1) {
+        System.out.println("To erase only one of them, pass --date");
+      }
       reply
           .offlineNodes()
           .forEach(node ->

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.cli.removal.EraseCommand;
 import io.bordermine.cli.removal.ExpireCommand;
 import io.bordermine.client.Receipt;
 import io.bordermine.client.RequestBody;
@@ -102,6 +103,7 @@ abstract class CommandFixture {
         switch (words.removeFirst()) {
           case "ingest" -> new IngestCommand();
           case "expire" -> new ExpireCommand();
+          case "erase" -> new EraseCommand();
           case "adopt" -> new AdoptCommand();
           default -> throw new IllegalArgumentException(commandLine);
         };

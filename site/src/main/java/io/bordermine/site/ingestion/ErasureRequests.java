@@ -10,6 +10,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -83,13 +84,14 @@ public final class ErasureRequests {
     if (!similarIds.isEmpty()) {
       throw new BordermineException(
           ErrorCode.PRECONDITION_FAILED,
-          ("site %s %s '%.100s' on %d dates, but keeps %d ids that differ from it only in field names"
+          ("site %s %s '%.100s' on %d dates %s, but keeps %d ids that differ from it only in field names"
                   + " or padding; erase those that are the same receipt, each as written and with its date: %s")
               .formatted(
                   site,
                   request.dryRun ? "would erase" : "has erased",
                   request.receiptId,
                   dates.size(),
+                  dates.stream().map(date -> Objects.toString(date, "no date")).toList(),
                   similarIds.size(),
                   String.join(", ", similarIds.stream().limit(MAX_LISTED_IDS).toList())));
     }

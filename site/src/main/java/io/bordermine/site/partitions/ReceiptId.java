@@ -21,7 +21,7 @@ final class ReceiptId {
 
   private final String text;
 
-  /** Empty unless every value has a name. */
+  /** Empty unless every value has its own name. */
   private final Map<String, String> valuesByName = new HashMap<>();
 
   private final LongSet permutedKeys;
@@ -32,6 +32,9 @@ final class ReceiptId {
         Stream.of(text.split(",(?=[^,=]+=)", -1)).map(pair -> pair.split("=", 2)).toList();
     if (pairs.stream().allMatch(pair -> pair.length == 2)) {
       pairs.forEach(pair -> valuesByName.put(IdFields.normalizeName(pair[0]), pair[1]));
+    }
+    if (valuesByName.size() < pairs.size()) {
+      valuesByName.clear();
     }
     List<String> values =
         new ArrayList<>(

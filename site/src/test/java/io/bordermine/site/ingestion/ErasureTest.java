@@ -170,6 +170,36 @@ class ErasureTest {
     assertEquals(List.of("jam"), StoredItems.readWindow(site.primary));
   }
 
+  /** The stated limit: without an adoption, either receipt of the load may be the erased one. */
+  @Test
+  void receiptErasedWithoutFieldNamesIsErasedAgainAfterALoadThatNamesThem() throws IOException {
+    loader.addEarlierBatch("earlier", "2026-03-02", "3,5=secret", "5,3=tea");
+    eraseReceipt("3,5", false);
+    site.waitFor(loader.submitExpiry(DayRange.ALL));
+    String load = INSERT + "&idFields=till,receipt";
+    assertEquals("inserted 2", loader.writeBatch(load, "3,5=secret", "5,3=tea"));
+    loader.assertFails("'5,3' on 2026-03-02", submitErasure("till=3,receipt=5", false));
+    assertEquals("skipped 2, voided 1", loader.writeBatch(load, "3,5=secret", "5,3=tea"));
+    assertEquals(Set.of("tea"), StoredItems.readItems(site.primary.disk));
+  }
+
+  @Test
+  void failureNamesTheDatesThatWereErased() {
+    loader.addEarlierBatch("earlier", "2026-02-01", "3,17=secret-earlier");
+    loader.writeBatch(INSERT + "&idFields=till,receipt", "3,17=secret");
+    loader.writeBatch("date=2026-03-03&idFields=till,receipt", "3,17=secret-next");
+    loader.assertFails(
+        "has erased 'till=3,receipt=17' on 2 dates [2026-03-02, 2026-03-03]",
+        submitErasure("till=3,receipt=17", false));
+  }
+
+  @Test
+  void repeatedFieldNameErasesNothing() {
+    loader.writeBatch(INSERT + "&idFields=receipt", "7=secret", "8=secret-other");
+    loader.assertFails("has no receipt", submitErasure("receipt=7,receipt=8", false));
+    assertEquals(2, loader.countBaskets());
+  }
+
   @Test
   void keepsTheReceiptsOfOtherDatesThanTheNamedOnes() throws IOException {
     loader.writeBatch("date=2026-03-01", "7=tea");

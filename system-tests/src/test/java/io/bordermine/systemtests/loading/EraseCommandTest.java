@@ -72,7 +72,7 @@ final class EraseCommandTest {
     runCommand("erase", "--site=site-000", "--receipt=7", "--date=2026-03-03")
         .assertFailure(2, "has no receipt '7' on those dates");
     assertEquals(
-        "site-000: erased the receipt on 2026-03-02; 1 baskets left the window\nsite-000-spare is offline, and removes the receipt when it returns\n",
+        "site-000: erased 1 receipt with id '7', on 2026-03-02; 1 baskets left the window\nsite-000-spare is offline, and removes the receipt when it returns\n",
         runCommand("erase", "--site=site-000", "--receipt=7").assertSuccess());
     assertFalse(containsSecret(primary));
     assertFalse(containsSecret(cluster.getDataDirectory("site-000-replica")));
