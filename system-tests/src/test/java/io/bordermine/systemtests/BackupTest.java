@@ -110,8 +110,10 @@ class BackupTest {
     }
   }
 
-  @Test
-  void backupOfAnOldDiskFailsWhileNoCopyServes(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfAnOldDiskFailsWhileNoCopyServes(boolean replicaRuns, @TempDir Path directory)
+      throws Exception {
     try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
         BordermineClient client = cluster.createClient()) {
       client.insertBatch(SITE, "first", null, TWO_BASKETS);
@@ -127,6 +129,13 @@ class BackupTest {
       ClusterFixture.waitUntil(
           "the primary has read its log",
           () -> cluster.readLog(PRIMARY).indexOf("waiting for node " + REPLICA, logLength) >= 0);
+      if (replicaRuns) {
+        int replicaLogLength = cluster.readLog(REPLICA).length();
+        cluster.launchProcess(REPLICA);
+        ClusterFixture.waitUntil(
+            "the replica has read its log",
+            () -> cluster.readLog(REPLICA).indexOf("waiting for ", replicaLogLength) >= 0);
+      }
       Commands.runBordermine(
               "backup",
               "--cluster=" + cluster.getClusterFile(),

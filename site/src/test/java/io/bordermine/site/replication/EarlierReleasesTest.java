@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Disk;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
@@ -108,6 +109,17 @@ class EarlierReleasesTest {
     site.runSeconds(1);
     nodes.forEach(node -> node.restartWith(_ -> {}));
     assertFalse(site.simulation.runUntil(site.replica::isServing, SimulatedSite.TIMEOUT));
+  }
+
+  /** C57: no coordinator speaks the protocol of an upgraded site yet. */
+  @Test
+  void spareReplacesALostPrimaryBeforeTheCoordinatorsAreUpgraded() {
+    nodes.forEach(Node::start);
+    site.waitUntilWritable();
+    site.waitUntil(() -> site.primary.getLog().getRole() == SiteRole.VOTING_SPARE);
+    site.replica.machine.losePower();
+    site.waitUntilPair(site.spare, site.primary);
+    assertEquals(3, site.insertBatch("upgraded").sequence());
   }
 
   @ParameterizedTest

@@ -81,6 +81,18 @@ class FailoverTest {
     site.waitUntil(() -> lost.getLog().getRole() == SiteRole.VOTING_SPARE);
   }
 
+  /** C56: the copy returns before, during or after its replacement. */
+  @ParameterizedTest
+  @CsvSource({"0,2400", "0,2600", "0,2800", "0,4000", "1,2400", "1,2600", "1,2800", "1,4000"})
+  void writesResumeAfterAShortPauseOfACopy(int index, int pauseMillis) {
+    nodes.get(index).machine.pause();
+    site.simulation.runUntil(() -> false, Duration.ofMillis(pauseMillis));
+    nodes.get(index).machine.resume();
+    writeWithin(Duration.ofSeconds(5));
+    site.runSeconds(20);
+    writeWithin(Duration.ofMillis(200));
+  }
+
   @Test
   void replicaNamesItsDeadPrimaryInsteadOfRedirecting() {
     SimulatedSite pair = SimulatedSite.startPair(0);
