@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Seeded receipts of two sites and three weeks, as a CSV file and for counting by brute force. */
 final class TaggedReceipts {
   static final LocalDate FIRST_DATE = LocalDate.of(2026, 3, 2);
+  private static final int MAX_BASKET_SIZE = 4;
   private static final List<String> SEGMENTS =
       List.of("loyal", "loyal", "new", "staff, retired", "");
 
@@ -39,7 +40,7 @@ final class TaggedReceipts {
       int offset = hour % 2 + segment.length() % 3 + date.getDayOfWeek().getValue() / 6;
       Set<String> items =
           random
-              .ints(random.nextInt(1, 5), 0, 6)
+              .ints(random.nextInt(1, MAX_BASKET_SIZE + 1), 0, 6)
               .mapToObj(item -> "item" + (item + offset))
               .collect(Collectors.toCollection(TreeSet::new));
       sales.add(new Sale(id % 3 == 0 ? "north" : "south", date, id, hour, segment, items));
@@ -89,6 +90,39 @@ final class TaggedReceipts {
         .filter(scope)
         .filter(sale -> sale.items.containsAll(List.of(items)))
         .count();
+  }
+
+  /**
+   * Returns the lift of a pair if items were independent among the baskets of each size, by the
+   * formula of journal/decisions/adjusted-lift.md.
+   */
+  double computeExpectedLift(Predicate<Sale> scope, String first, String second) {
+    long basketCount = countSales(scope);
+    List<String> commonItems =
+        sales.stream()
+            .flatMap(sale -> sale.items.stream())
+            .distinct()
+            .filter(item -> 20 * countSales(scope, item) >= basketCount)
+            .toList();
+    double pairCount = 0;
+    // A basket of one item has no pair.
+    for (int size = 2; size <= MAX_BASKET_SIZE; size++) {
+      int stratumSize = size;
+      Predicate<Sale> stratum = scope.and(sale -> sale.items.size() == stratumSize);
+      double stratumCount = (double) countSales(stratum);
+      double variance = size;
+      for (String item : commonItems) {
+        variance -= Math.pow(countSales(stratum, item) / stratumCount, 2);
+      }
+      double firstShare = countSales(stratum, first) / stratumCount;
+      double secondShare = countSales(stratum, second) / stratumCount;
+      pairCount +=
+          stratumCount
+              * firstShare
+              * secondShare
+              * (1 - (1 - firstShare) * (1 - secondShare) / variance);
+    }
+    return pairCount * basketCount / countSales(scope, first) / countSales(scope, second);
   }
 
   /** Returns the count of each itemset that has {@code minCount} baskets in {@code scope}. */

@@ -60,6 +60,10 @@ final class TagsTest {
   private static final String INPUT_OPTIONS = "--time-column=Sold|--tag-column=segment";
   private static final Predicate<Sale> LOYAL = sale -> sale.segment().equals("loyal");
   private static final String LOYAL_SCOPE = "'tags': {'segment': ['loyal']}";
+  private static final Set<String> BASKET = Set.of("item1", "item2", "item5");
+  private static final String RECOMMEND = "recommend|" + String.join("|", BASKET);
+  private static final String RECOMMEND_OPTIONS =
+      "|--min-count=20|--tag=segment=loyal|--sort=confidence|--format=ndjson";
 
   private final TaggedReceipts receipts = new TaggedReceipts();
   private final Path directory;
@@ -410,23 +414,26 @@ final class TagsTest {
     }
   }
 
-  @Test
-  void recommendationIsTheBestRuleOfEachConsequent() throws Exception {
-    Set<String> basket = Set.of("item1", "item2", "item5");
+  /** Returns the highest confidence of each item that could join {@link #BASKET}. */
+  private Map<String, Double> computeRecommendations() {
     Map<Set<String>, Long> counts = receipts.mineSales(LOYAL, 20);
     Map<String, Double> expected = new TreeMap<>();
     counts.forEach((items, count) -> {
-      Set<String> antecedent = items.stream().filter(basket::contains).collect(Collectors.toSet());
-      List<String> others = items.stream().filter(item -> !basket.contains(item)).toList();
+      Set<String> antecedent = items.stream().filter(BASKET::contains).collect(Collectors.toSet());
+      List<String> others = items.stream().filter(item -> !BASKET.contains(item)).toList();
       if (others.size() == 1 && !antecedent.isEmpty()) {
         expected.merge(
             others.getFirst(), (double) count / requireNonNull(counts.get(antecedent)), Math::max);
       }
     });
-    String options = "|--min-count=20|--tag=segment=loyal|--sort=confidence|--format=ndjson";
-    String lines = runCommand("recommend|item1|item2|item5" + options).assertSuccess();
+    return expected;
+  }
+
+  /** Returns the command's output. */
+  private String assertRecommendations() throws Exception {
+    String lines = runCommand(RECOMMEND + RECOMMEND_OPTIONS).assertSuccess();
     assertEquals(
-        expected,
+        computeRecommendations(),
         lines
             .lines()
             .map(JsonMapper.shared()::readTree)
@@ -434,6 +441,12 @@ final class TagsTest {
                 Collectors.toMap(
                     rule -> rule.at("/consequent/0").asString(),
                     rule -> rule.path("confidence").asDouble())));
+    return lines;
+  }
+
+  @Test
+  void recommendationIsTheBestRuleOfEachConsequent() throws Exception {
+    String lines = assertRecommendations();
     assertEquals(
         lines,
         runCommand(
@@ -442,13 +455,12 @@ final class TagsTest {
                     + "|"
                     + INPUT_OPTIONS
                     + "|--basket=item1|--basket=item2|--basket=item5"
-                    + options)
+                    + RECOMMEND_OPTIONS)
             .assertSuccess());
     runCommand("query|--min-count=20|--tag=segment=loyal|--save=loyal").assertSuccess();
     assertEquals(
         lines,
-        runCommand("recommend|item1|item2|item5|--saved=loyal|--sort=confidence|--format=ndjson")
-            .assertSuccess());
+        runCommand(RECOMMEND + "|--saved=loyal|--sort=confidence|--format=ndjson").assertSuccess());
   }
 
   @Test
@@ -647,7 +659,7 @@ final class TagsTest {
   }
 
   @Test
-  void answersFollowInsertsCorrectionsAndExpiries() {
+  void answersFollowInsertsCorrectionsAndExpiries() throws Exception {
     var sale =
         new Sale(
             "north",
@@ -668,12 +680,16 @@ final class TagsTest {
       assertEquals(
           receipts.countSales(other -> other.segment().isEmpty()),
           assertQuery(administrator, LOYAL_SCOPE, LOYAL).untaggedBasketCount());
+      assertEquals(Set.of(), assertGroups(administrator, "tag:segment", "'scope': {}", _ -> true));
+      assertRecommendations();
       receipts.sales.removeLast();
     }
     expireDate(sale.date());
     assertEquals(
         receipts.countSales(other -> other.segment().isEmpty()),
         assertQuery(administrator, LOYAL_SCOPE, LOYAL).untaggedBasketCount());
+    assertEquals(Set.of(), assertGroups(administrator, "week", "'scope': {}", _ -> true));
+    assertRecommendations();
   }
 
   private void expireDate(LocalDate date) {
@@ -772,6 +788,8 @@ final class TagsTest {
           3, assertGroups(administrator, "week", "'allowLag': 'unreachable'", _ -> true).size());
       assertEquals(
           4, assertGroups(analyst, "tag:segment", "'allowLag': 'unreachable'", _ -> true).size());
+      assertRecommendationsAreBounded();
+      assertTrendIsBounded();
       assertTrue(
           countItemsets(
                   administrator, "'allowLag': 'unreachable', 'scope': {'tags': {'other': ['x']}}")
@@ -780,6 +798,56 @@ final class TagsTest {
       cluster.startProcesses("north-primary", "north-replica");
     }
     assertQuery(administrator, LOYAL_SCOPE, LOYAL);
+  }
+
+  private void assertRecommendationsAreBounded() throws Exception {
+    List<JsonNode> rules =
+        runCommand(RECOMMEND + RECOMMEND_OPTIONS + "|--stop-when-converged")
+            .assertSuccess()
+            .lines()
+            .map(JsonMapper.shared()::readTree)
+            .toList();
+    List<String> consequents =
+        rules.stream().map(rule -> rule.at("/consequent/0").asString()).toList();
+    assertEquals(consequents.size(), Set.copyOf(consequents).size(), consequents::toString);
+    assertTrue(consequents.containsAll(computeRecommendations().keySet()), consequents::toString);
+    for (JsonNode rule : rules) {
+      assertConfidenceIsBounded(
+          rule,
+          LOYAL,
+          rule.path("antecedent").valueStream().map(JsonNode::asString).toArray(String[]::new),
+          rule.at("/consequent/0").asString());
+    }
+  }
+
+  private void assertTrendIsBounded() {
+    JsonNode rows =
+        administrator
+            .computeTrend(
+                parseFields(
+                    "{'antecedent': ['item2'], 'consequent': ['item3'], 'allowLag': 'unreachable'}"))
+            .path("groups");
+    assertEquals(3, rows.size());
+    for (JsonNode row : rows) {
+      assertConfidenceIsBounded(
+          row,
+          sale -> getKey("week", sale).equals(row.path("group").asString()),
+          new String[] {"item2"},
+          "item3");
+    }
+  }
+
+  private void assertConfidenceIsBounded(
+      JsonNode row, Predicate<Sale> scope, String[] antecedent, String consequent) {
+    double confidence =
+        (double)
+                receipts.countSales(
+                    scope.and(sale -> sale.items().contains(consequent)), antecedent)
+            / receipts.countSales(scope, antecedent);
+    assertTrue(
+        row.required("confidenceLowerBound").asDouble() <= confidence
+            && confidence <= row.required("confidenceUpperBound").asDouble(),
+        row + " lacks " + confidence);
   }
 
   private static void assertContains(CountInterval bounds, long expected) {

@@ -146,6 +146,31 @@ final class ValuesTest {
     assertValues(rows, _ -> true, item -> item, "");
   }
 
+  /** Checks rules of two items in the whole chain, whose sizes come from {@code countedSales}. */
+  private void assertAdjustedLifts(
+      List<JsonNode> rules, Predicate<Sale> countedSales, String column) {
+    assertTrue(rules.size() > 20, rules::toString);
+    for (JsonNode rule : rules) {
+      String first = rule.at("/antecedent/0").asString();
+      String second = rule.at("/consequent/0").asString();
+      double lift =
+          (double) receipts.countSales(_ -> true, first, second)
+              * receipts.sales.size()
+              / receipts.countSales(_ -> true, first)
+              / receipts.countSales(_ -> true, second);
+      assertEquals(
+          lift / receipts.computeExpectedLift(countedSales, first, second),
+          rule.path(column).asDouble(),
+          1e-9,
+          rule::toString);
+    }
+  }
+
+  private void assertAdjustedLifts() throws Exception {
+    assertAdjustedLifts(
+        readRows("rules|--min-count=20|--max-length=2|--adjusted-lift"), _ -> true, "adjustedLift");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -230,15 +255,21 @@ final class ValuesTest {
   }
 
   @Test
-  void valuesBelongToTheCutThroughCorrectionsErasuresAndExpiries() throws Exception {
+  void measuresBelongToTheCutThroughCorrectionsErasuresAndExpiries() throws Exception {
     String earlierId = runQuery(Map.of("allowLag", "none")).resultId();
     for (int id : new int[] {1, 2}) {
       var sale = new Sale("north", LATE_DATE, id, 9, "", Set.of("item2", "item3"));
       writeLateSale("late" + id, sale);
       receipts.sales.add(sale);
       assertValues(readRows("query|--min-count=20|--values"));
+      assertAdjustedLifts();
       receipts.sales.removeLast();
     }
+    assertAdjustedLifts(
+        downloadRows(
+            administrator, earlierId + "/rules", Map.of("adjustedLift", true, "maxLength", 2)),
+        _ -> true,
+        "adjustedLift");
     assertValues(downloadRows(administrator, earlierId, Map.of("values", true)));
     runCommand("erase|--site=north|--receipt=late").assertSuccess();
     assertValues(readRows("query|--min-count=20|--values"));
@@ -251,6 +282,7 @@ final class ValuesTest {
     QueryAnswer answer = runQuery(Map.of("values", true, "allowLag", "none", "limit", 1));
     assertEquals(800, answer.unvaluedBasketCount());
     assertValues(List.of(JSON.valueToTree(answer.itemsets().getFirst())));
+    assertAdjustedLifts();
   }
 
   @Test
@@ -354,6 +386,11 @@ final class ValuesTest {
           lines.getLast()::toString);
       Predicate<Sale> south = sale -> sale.site().equals("south");
       assertValues(lines.subList(1, 20), south, item -> item, "partial");
+      assertAdjustedLifts(
+          downloadRows(
+              administrator, exactId + "/rules", Map.of("adjustedLift", true, "maxLength", 2)),
+          south,
+          "adjustedLiftEstimate");
       assertValues(
           readRows("query|--min-count=20|--values|--stop-when-converged"),
           south,
