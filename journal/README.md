@@ -115,6 +115,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The independent fault check](measurements/fault-check.md)
 - [The independent check of disclosure](measurements/disclosure-check.md)
 - [The independent check of operations and loading](measurements/operator-check.md)
+- [The closing review of 0.5.0](measurements/closing-review.md)
 - [Figures of 0.1.0](measurements/figures-0.1.0.md)
 - [The full-scale runs](measurements/full-scale.md)
 - [The real day on multiplied sites](measurements/multiplied-day.md)
