@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 
@@ -30,6 +31,9 @@ final class CandidateSearch {
   private final long maxSurplus;
   private final BitSet surplusRows;
   private final long[] minSums = new long[ExcessTable.PAGE_ROWS];
+
+  /** Whether the count at a plan index keeps all joins of that itemset within the cutoff. */
+  private final IntPredicate isLow;
 
   /** Only higher bounds are of interest. */
   private long cutoff;
@@ -52,6 +56,7 @@ final class CandidateSearch {
     this.counts = counts;
     this.quotaSum = quotaSum;
     this.maxSurplus = maxSurplus;
+    isLow = index -> counts.applyAsLong(index) <= cutoff;
     surplusRows = maxSurplus == 0 ? new BitSet() : layout.absent().getSurplusRows();
   }
 
@@ -95,7 +100,7 @@ final class CandidateSearch {
                 cap
                     + itemExcesses.getOrDefault(name, 0L)
                     + layout.absent().getItemExcesses().getOrDefault(name, 0L));
-      } else if (settled.isExpanded(parent)) {
+      } else {
         cutoff = Math.max(cutoff, boundJoin(parent, item, cap + sumExcesses(parent, item)));
       }
     }
@@ -188,28 +193,61 @@ final class CandidateSearch {
    */
   void visitJoins(int parent, long minBound, JoinVisitor visitor) {
     cutoff = minBound - 1;
-    visitRows(parent, parent + 1, visitor);
+    long minSum = computeMinSum(parent);
+    if (excesses.getPageBound(parent) >= minSum && !isLow.test(parent)) {
+      Arrays.fill(minSums, Long.MAX_VALUE);
+      minSums[parent % ExcessTable.PAGE_ROWS] = minSum;
+      excesses.visitPage(
+          parent,
+          minSums,
+          (_, item, sum) -> {
+            visitJoin(parent, item, sum, visitor);
+            return Plan.ABSENT;
+          });
+    }
   }
 
-  /** The rows must be in one page, which is read once for all of them. */
-  private void visitRows(int start, int end, JoinVisitor visitor) {
-    Arrays.fill(minSums, Long.MAX_VALUE);
-    boolean hasOpenRow = false;
-    long rowBound = quotaSum + excesses.getPageBound(start);
-    for (int parent = start; parent < end && rowBound + maxSurplus > cutoff; parent++) {
-      long surplus =
-          surplusRows.get(parent) ? Math.min(maxSurplus, layout.absent().getRowSurplus(parent)) : 0;
-      if (rowBound + surplus > cutoff
-          && counts.applyAsLong(parent) > cutoff
-          && settled.isExpanded(parent)) {
-        minSums[parent % ExcessTable.PAGE_ROWS] = Math.max(1, cutoff + 1 - quotaSum - surplus);
-        hasOpenRow = true;
-      }
+  /** Returns the lowest excess sum with which a join of {@code parent} can exceed the cutoff. */
+  private long computeMinSum(int parent) {
+    long surplus =
+        surplusRows.get(parent) ? Math.min(maxSurplus, layout.absent().getRowSurplus(parent)) : 0;
+    return Math.max(1, cutoff + 1 - quotaSum - surplus);
+  }
+
+  /** Visits the page of rows that begins at {@code start}, unless the table rules it out. */
+  private void visitPage(int start, JoinVisitor visitor) {
+    if (!isPageOpen(start, cutoff + 1 - quotaSum - maxSurplus)) {
+      return;
     }
-    if (hasOpenRow) {
+    long lowestMinSum = Long.MAX_VALUE;
+    for (int row = 0; row < ExcessTable.PAGE_ROWS; row++) {
+      minSums[row] = computeMinSum(start + row);
+      lowestMinSum = Math.min(lowestMinSum, minSums[row]);
+    }
+    if (isPageOpen(start, lowestMinSum)) {
       excesses.visitPage(
-          start, minSums, (parent, item, sum) -> visitJoin(parent, item, sum, visitor));
+          start, minSums, (parent, item, sum) -> visitCandidate(parent, item, sum, visitor));
     }
+  }
+
+  private boolean isPageOpen(int start, long minSum) {
+    return excesses.findRowAbove(start, start + 1, minSum - 1, isLow) == start;
+  }
+
+  private int visitCandidate(int parent, int item, long sum, JoinVisitor visitor) {
+    // The cutoff may have risen within the page.
+    if (quotaSum + sum + maxSurplus <= cutoff) {
+      return Plan.ABSENT;
+    }
+    if (isLow.test(parent)) {
+      return parent;
+    }
+    int sibling = PlanMapping.findSibling(plan, parent, item);
+    if (sibling != Plan.ABSENT && isLow.test(sibling)) {
+      return sibling;
+    }
+    visitJoin(parent, item, sum, visitor);
+    return Plan.ABSENT;
   }
 
   boolean isLeaf(int index) {
@@ -221,9 +259,9 @@ final class CandidateSearch {
     int end = settled.size();
     nextSurplusRow = 0;
     for (int index = 1; (index = findOpenRow(index, end)) < end; ) {
-      int pageEnd = Math.min(end, (index / ExcessTable.PAGE_ROWS + 1) * ExcessTable.PAGE_ROWS);
-      visitRows(index, pageEnd, visitor);
-      index = pageEnd;
+      int start = index - index % ExcessTable.PAGE_ROWS;
+      visitPage(start, visitor);
+      index = start + ExcessTable.PAGE_ROWS;
     }
     SparseVector borrowed = layout.absent().getExcesses();
     for (int offset = 0; offset < borrowed.size(); offset++) {
@@ -242,7 +280,7 @@ final class CandidateSearch {
       int found = surplusRows.nextSetBit(start);
       nextSurplusRow = found < 0 ? end : Math.min(found, end);
     }
-    return excesses.findRowAbove(start, nextSurplusRow, cutoff - quotaSum);
+    return excesses.findRowAbove(start, nextSurplusRow, cutoff - quotaSum, isLow);
   }
 
   private void visitJoin(int parent, int item, long excessSum, JoinVisitor visitor) {
@@ -262,7 +300,9 @@ final class CandidateSearch {
   /** Returns 0 if the bound is of no interest, or if the settled version has no such join. */
   private long boundJoin(int parent, int item, long capSum) {
     int sibling =
-        capSum + maxSurplus > cutoff ? PlanMapping.findSibling(plan, parent, item) : Plan.ABSENT;
+        capSum + maxSurplus > cutoff && settled.isExpanded(parent)
+            ? PlanMapping.findSibling(plan, parent, item)
+            : Plan.ABSENT;
     if (!settled.isExpanded(sibling)) {
       return 0;
     }

@@ -8,9 +8,13 @@ import static io.bordermine.coordinator.engine.counts.ExcessTable.PAGE_BITS;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The excess sums of consecutive parents, as a log-structured merge tree. Changes are appended to a
@@ -25,6 +29,9 @@ final class ExcessPartition {
   /** A larger change can only be malformed, and would take very many entries. */
   private static final long MAX_CHANGE = 1L << 40;
 
+  /** Limits the heap of the {@link LowOperands} of one page. */
+  private static final int MAX_OPERAND_COUNT = 64;
+
   final int firstParent;
   final int endParent;
   private final ExcessRun base;
@@ -38,6 +45,28 @@ final class ExcessPartition {
   /** For each page, a value that none of its sums exceeds. Concurrent readers only lower it. */
   private final long[] pageBounds;
 
+  /** For each page, the sum of all increases that {@link #pageBounds} has ever included. */
+  private final long[] increaseSums;
+
+  /** Any element that a concurrent reader stores stays true. */
+  private final @Nullable LowOperands[] lowOperands;
+
+  /**
+   * Most candidates with a high sum stay unpolled because an operand has a low count. Each
+   * candidate of the page has an operand in {@code indexes}, or a sum of at most {@code
+   * boundOffset} plus the page's increase sum. See journal/decisions/candidate-search.md.
+   */
+  private record LowOperands(int[] indexes, long boundOffset) {
+    boolean areAllLow(IntPredicate isLow) {
+      for (int index : indexes) {
+        if (!isLow.test(index)) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
   /** Receives the sum of one candidate, and the part of it that is in the base. */
   private interface EntryVisitor {
     void accept(long key, long sum, long baseSum);
@@ -47,6 +76,8 @@ final class ExcessPartition {
     this.firstParent = firstParent;
     endParent = firstParent + parentCount;
     pageBounds = new long[parentCount >> PAGE_BITS];
+    increaseSums = new long[pageBounds.length];
+    lowOperands = new LowOperands[pageBounds.length];
     base = new ExcessRun(pageBounds.length);
     recent = new ExcessRun(pageBounds.length);
   }
@@ -60,6 +91,8 @@ final class ExcessPartition {
     tailSize = original.tailSize;
     boundedCount = original.boundedCount;
     pageBounds = original.pageBounds.clone();
+    increaseSums = original.increaseSums.clone();
+    lowOperands = original.lowOperands.clone();
   }
 
   synchronized ExcessPartition copy() {
@@ -100,6 +133,7 @@ final class ExcessPartition {
   }
 
   private void mergeIntoBase() {
+    boundTail();
     if (recent.size == 0) {
       moveTail(base);
     } else {
@@ -123,7 +157,10 @@ final class ExcessPartition {
       synchronized (this) {
         int size = tailSize;
         for (int offset = boundedCount; offset < size; offset++) {
-          pageBounds[getPage(getKey(tail[offset]))] += Math.max(0, getValue(tail[offset]));
+          int page = getPage(getKey(tail[offset]));
+          long increase = Math.max(0, getValue(tail[offset]));
+          pageBounds[page] += increase;
+          increaseSums[page] += increase;
         }
         boundedCount = size;
       }
@@ -153,11 +190,11 @@ final class ExcessPartition {
   }
 
   /** See {@link ExcessTable#findRowAbove}. The range must be within this partition. */
-  int findRowAbove(int start, int end, long minSum) {
+  int findRowAbove(int start, int end, long minSum, IntPredicate isLow) {
     boundTail();
     int lastPage = (end - 1 - firstParent) >> PAGE_BITS;
     for (int page = (start - firstParent) >> PAGE_BITS; page <= lastPage; page++) {
-      if (pageBounds[page] > minSum) {
+      if (pageBounds[page] > minSum && !isLimitedByOperands(page, minSum, isLow)) {
         sortTail();
         if (pageBounds[page] > minSum) {
           return Math.max(start, firstParent + (page << PAGE_BITS));
@@ -165,6 +202,13 @@ final class ExcessPartition {
       }
     }
     return end;
+  }
+
+  private boolean isLimitedByOperands(int page, long minSum, IntPredicate isLow) {
+    LowOperands operands = lowOperands[page];
+    return operands != null
+        && operands.boundOffset() + increaseSums[page] <= minSum
+        && operands.areAllLow(isLow);
   }
 
   long getSum(int parent, int item) {
@@ -175,21 +219,32 @@ final class ExcessPartition {
   }
 
   /** See {@link ExcessTable#visitPage}. */
-  void visitPage(int parent, long[] minSums, ExcessTable.PageVisitor visitor) {
+  void visitPage(int parent, long[] minSums, ExcessTable.SearchVisitor visitor) {
     int page = (parent - firstParent) >> PAGE_BITS;
-    long[] maxima = {0, 0};
+    // Of all sums, of their parts in the base, and of the sums without a low operand.
+    long[] maxima = {0, 0, 0};
+    IntSet operands = new IntOpenHashSet(0);
     visitKeys(
         (long) page << ExcessRun.PAGE_SHIFT,
         (page + 1L) << ExcessRun.PAGE_SHIFT,
         (key, sum, baseSum) -> {
           maxima[0] = Math.max(maxima[0], sum);
           maxima[1] = Math.max(maxima[1], baseSum);
-          if (sum >= minSums[getParent(key) % ExcessTable.PAGE_ROWS]) {
-            visitor.accept(getParent(key), getItem(key), sum);
+          int operand =
+              sum >= minSums[getParent(key) % ExcessTable.PAGE_ROWS]
+                  ? visitor.visitCandidate(getParent(key), getItem(key), sum)
+                  : Plan.ABSENT;
+          if (operand != Plan.ABSENT && operands.size() < MAX_OPERAND_COUNT) {
+            operands.add(operand);
+          } else {
+            maxima[2] = Math.max(maxima[2], sum);
           }
         });
     pageBounds[page] = maxima[0];
     base.pageBounds[page] = maxima[1];
+    if (maxima[2] < maxima[0]) {
+      lowOperands[page] = new LowOperands(operands.toIntArray(), maxima[2] - increaseSums[page]);
+    }
   }
 
   /** Visits the sums that are not 0, in the order of parents and items. */
@@ -245,6 +300,6 @@ final class ExcessPartition {
 
   /** The recent run counts as large as the tail, because reads change it. */
   long getByteSize() {
-    return Long.BYTES * (base.entries.length + 2L * tail.length + 3L * pageBounds.length);
+    return Long.BYTES * (base.entries.length + 2L * tail.length + 5L * pageBounds.length);
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * The sum over all sites of each candidate's excess. Tiny sites report 100 million candidates, so
@@ -44,6 +45,15 @@ public final class ExcessTable {
   /** Receives one candidate of any row. */
   interface PageVisitor {
     void accept(int parent, int item, long sum);
+  }
+
+  /** Receives one candidate in a search. */
+  interface SearchVisitor {
+    /**
+     * Returns the plan index of an operand whose count is too low for the search, whatever the
+     * candidate's sum is, or {@link Plan#ABSENT}.
+     */
+    int visitCandidate(int parent, int item, long sum);
   }
 
   private static int getPartitionBits(int parent) {
@@ -115,13 +125,14 @@ public final class ExcessTable {
 
   /**
    * Returns the first parent in a range whose page may have a positive sum above {@code minSum}, or
-   * {@code end}.
+   * {@code end}. It may ignore a candidate for which a {@link SearchVisitor} has returned an
+   * operand that still {@code isLow}.
    */
-  int findRowAbove(int start, int end, long minSum) {
+  int findRowAbove(int start, int end, long minSum, IntPredicate isLow) {
     for (int parent = start; parent < end; ) {
       ExcessPartition partition = getPartition(parent);
       int rangeEnd = Math.min(end, partition.endParent);
-      parent = partition.findRowAbove(parent, rangeEnd, Math.max(0, minSum));
+      parent = partition.findRowAbove(parent, rangeEnd, Math.max(0, minSum), isLow);
       if (parent < rangeEnd) {
         return parent;
       }
@@ -133,7 +144,7 @@ public final class ExcessTable {
    * Visits the sums in the page of {@code parent} that reach their row's element of {@code
    * minSums}. That has a positive value for each of the {@link #PAGE_ROWS}.
    */
-  void visitPage(int parent, long[] minSums, PageVisitor visitor) {
+  void visitPage(int parent, long[] minSums, SearchVisitor visitor) {
     getPartition(parent).visitPage(parent, minSums, visitor);
   }
 

@@ -73,9 +73,14 @@ class ExcessTableTest {
     Map<Long, Long> found = new TreeMap<>();
     long[] minSums = new long[ExcessTable.PAGE_ROWS];
     Arrays.fill(minSums, limit + 1);
-    for (int row = 0; (row = table.findRowAbove(row, end, limit)) < end; ) {
+    for (int row = 0; (row = table.findRowAbove(row, end, limit, _ -> false)) < end; ) {
       table.visitPage(
-          row, minSums, (parent, item, sum) -> found.put(Plan.createKey(parent, item), sum));
+          row,
+          minSums,
+          (parent, item, sum) -> {
+            found.put(Plan.createKey(parent, item), sum);
+            return Plan.ABSENT;
+          });
       row = (row / ExcessTable.PAGE_ROWS + 1) * ExcessTable.PAGE_ROWS;
     }
     return found;
@@ -117,22 +122,32 @@ class ExcessTableTest {
     table.ensureCapacity(5000);
     var change = new SparseVector(new long[] {Plan.createKey(4000, 1)}, new long[] {100});
     table.add(change, 1);
-    assertEquals(4000, table.findRowAbove(0, 5000, 99));
+    assertEquals(4000, table.findRowAbove(0, 5000, 99, _ -> false));
     table.add(change, -1);
     assertEquals(Map.of(), findSumsAbove(table, 5000, 0));
-    assertEquals(5000, table.findRowAbove(0, 5000, 0));
+    assertEquals(5000, table.findRowAbove(0, 5000, 0, _ -> false));
+  }
+
+  @Test
+  void searchSkipsAPageWhileTheOperandsOfItsHighSumsAreLow() {
+    ExcessTable table = new ExcessTable();
+    table.ensureCapacity(5000);
+    long[] keys = {Plan.createKey(4000, 1), Plan.createKey(4001, 1)};
+    table.add(new SparseVector(keys, new long[] {500, 90}), 1);
+    long[] minSums = new long[ExcessTable.PAGE_ROWS];
+    Arrays.fill(minSums, 101);
+    table.visitPage(4000, minSums, (_, _, _) -> 7);
+
+    assertEquals(5000, table.findRowAbove(0, 5000, 100, index -> index == 7));
+    assertEquals(4000, table.findRowAbove(0, 5000, 100, index -> index != 7));
+    assertEquals(4000, table.findRowAbove(0, 5000, 89, index -> index == 7));
+    table.add(new SparseVector(new long[] {keys[1]}, new long[] {11}), 1);
+    assertEquals(4000, table.findRowAbove(0, 5000, 100, index -> index == 7));
   }
 
   private static void assertSums(Map<Long, Long> expected, ExcessTable table) {
     expected.forEach((key, sum) -> assertTrue(sum <= table.getPageBound(Plan.getKeyParent(key))));
-    Map<Long, Long> visited = new TreeMap<>();
-    long[] minSums = new long[ExcessTable.PAGE_ROWS];
-    Arrays.fill(minSums, 1);
-    for (int first = 0; first < PARENT_COUNT; first += ExcessTable.PAGE_ROWS) {
-      table.visitPage(
-          first, minSums, (parent, item, sum) -> visited.put(Plan.createKey(parent, item), sum));
-    }
-    assertEquals(expected, visited);
+    assertEquals(expected, findSumsAbove(table, PARENT_COUNT, 0));
     List<Map.Entry<Long, Long>> exported = new ArrayList<>();
     table.exportParts(
         50,
