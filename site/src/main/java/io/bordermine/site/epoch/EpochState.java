@@ -219,6 +219,7 @@ public final class EpochState {
     requirePhase(Phase.STORING);
     own.setEpoch(epoch).setPhase(Phase.STORED);
     needsConfirmation = epoch.getSpareProcess() != 0;
+    successions.onEpochStored(epoch);
     advance();
   }
 

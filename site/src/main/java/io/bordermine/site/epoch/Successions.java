@@ -19,7 +19,7 @@ final class Successions {
   private final Directives directives;
 
   /** For how long each member has been unable to answer a survey, by its id. */
-  private Map<Long, Long> absentMillis = Map.of();
+  private Map<Long, Long> absentMillis = new HashMap<>();
 
   Successions(Peers peers, Directives directives) {
     this.peers = peers;
@@ -41,6 +41,16 @@ final class Successions {
         .filter(peer -> peer.getDisk() != DiskCondition.FAILED)
         .forEach(peer -> next.remove(peer.getMember().getId()));
     absentMillis = next;
+  }
+
+  /**
+   * Ends the absence of the spare of {@code epoch}, which no tick may have seen since its return.
+   * The pair would otherwise leave that epoch just when the spare reports that it is ready.
+   */
+  void onEpochStored(SiteEpoch epoch) {
+    if (epoch.getSpareProcess() != 0) {
+      absentMillis.remove(epoch.getMembers(Epochs.PAIR_SIZE).getId());
+    }
   }
 
   /** Returns the process, if it is connected and works toward or in the epoch of {@code own}. */
