@@ -15,16 +15,17 @@ import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.WriteResult;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AutomaticWindowTest {
   private static final LocalDate DAY_ZERO =
@@ -459,25 +460,27 @@ class AutomaticWindowTest {
 
   @Test
   void wrongReadingOfAnEarlierReleaseMisdatesNoBatch() throws IOException {
-    restartWithEarlierReleaseReading(Duration.ofDays(300), 0);
+    restartWithEarlierReleaseReading(Duration.ofDays(300), 0, "00");
     assertDatedToday("undated");
   }
 
-  @Test
-  void readingOfAnEarlierReleaseStillDetectsAJump() throws IOException {
+  /** The bytes after the reading are those of 0.1.0, of 0.2.0 and 0.3.0, and of 0.4.0. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "00", "000300", "000301"})
+  void readingOfAnEarlierReleaseStillDetectsAJump(String suffixHex) throws IOException {
     site.waitFor(insertBatch("oldest", -90));
-    restartWithEarlierReleaseReading(Duration.ZERO, 300 * 24);
+    restartWithEarlierReleaseReading(Duration.ZERO, 300 * 24, suffixHex);
     assertEquals(List.of(), getExpiredIds());
     assertTrue(site.primary.getProblem().contains("300 days"), site.primary.getProblem());
   }
 
-  private void restartWithEarlierReleaseReading(Duration readingSkew, int clockSkewHours)
-      throws IOException {
+  private void restartWithEarlierReleaseReading(
+      Duration readingSkew, int clockSkewHours, String suffixHex) throws IOException {
     site.primary.machine.crash();
     site.replica.machine.crash();
     long millis = SimulatedNode.START_TIME.plus(readingSkew).toEpochMilli();
     new StateFile(site.primary.disk.mount(), "clock")
-        .writeContent(ByteBuffer.allocate(Long.BYTES + 1).putLong(millis).array());
+        .writeContent(HexFormat.of().parseHex("%016x%s".formatted(millis, suffixHex)));
     restartSiteAfterHours(clockSkewHours);
     setClocks(clockSkewHours, clockSkewHours);
   }
