@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 
 /**
  * A local cluster of real processes, with faults. Process ids are {@code coordinator-N}, {@code
@@ -85,6 +86,12 @@ public final class ClusterFixture implements AutoCloseable {
       fixture.close();
       throw failure;
     }
+  }
+
+  /** Runs the command line with {@code arguments} and the option that names this cluster. */
+  public Commands.Result runCommand(String... arguments) throws IOException, InterruptedException {
+    return Commands.runBordermine(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + getClusterFile())).toArray());
   }
 
   /** Polls {@code condition} until it holds, and fails after a timeout. */

@@ -8,10 +8,8 @@ import io.bordermine.client.QueryAnswer;
 import io.bordermine.client.RequestBody;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,10 +27,7 @@ final class OutageCommandsTest {
   }
 
   private Commands.Result runCommand(String line) throws Exception {
-    return Commands.runBordermine(
-        Stream.concat(
-                Arrays.stream(line.split(" ")), Stream.of("--cluster=" + cluster.getClusterFile()))
-            .toArray());
+    return cluster.runCommand(line.split(" "));
   }
 
   private static RequestBody encodeBaskets(String text) {

@@ -8,8 +8,6 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,10 +41,7 @@ final class SaveCommandTest {
   }
 
   private Commands.Result runCommand(String line) throws Exception {
-    return Commands.runBordermine(
-        Stream.concat(
-                Arrays.stream(line.split(" ")), Stream.of("--cluster=" + cluster.getClusterFile()))
-            .toArray());
+    return cluster.runCommand(line.split(" "));
   }
 
   @Test

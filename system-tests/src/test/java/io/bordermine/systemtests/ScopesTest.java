@@ -65,7 +65,7 @@ final class ScopesTest {
     sendRequest("PUT", "/v1/catalog", CATALOG);
     assertEquals(
         "the north: site-000 site-001\n",
-        runCommand("site-group", "the north", "site-001,site-000").assertSuccess());
+        cluster.runCommand("site-group", "the north", "site-001,site-000").assertSuccess());
   }
 
   private void insertBaskets(String site, String date, String text) {
@@ -83,12 +83,6 @@ final class ScopesTest {
   private JsonNode sendRequest(String method, String path, String body) {
     return client.callCoordinator(
         new ApiRequest(method, path, RequestBody.ofJson(parseFields(body))));
-  }
-
-  private Commands.Result runCommand(String... arguments) throws Exception {
-    return Commands.runBordermine(
-        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + cluster.getClusterFile()))
-            .toArray());
   }
 
   private QueryAnswer runQuery(String scope) {
@@ -140,7 +134,7 @@ final class ScopesTest {
         List.of("site-001"),
         runQuery("'siteGroup': 'the north', 'toDate': '2026-03-02'").sitesWithoutBaskets());
     assertEquals(List.of(), runQuery("'toDate': '2026-03-09'").sitesWithoutBaskets());
-    String status = runCommand("status").assertSuccess();
+    String status = cluster.runCommand("status").assertSuccess();
     assertTrue(status.contains("1 with problems"), status);
     assertTrue(
         status.matches(
@@ -170,7 +164,9 @@ final class ScopesTest {
 
   @Test
   void refusesAnUnknownValueOfALevel() throws Exception {
-    runCommand("count", "--level=category", "Drinks").assertFailure(2, "include [drinks, spreads]");
+    cluster
+        .runCommand("count", "--level=category", "Drinks")
+        .assertFailure(2, "include [drinks, spreads]");
     var query = parseFields("{'topK': 1, 'exclude': 'tea', 'scope': {'level': 'category'}}");
     assertEquals(
         ErrorCode.INVALID_ARGUMENT,
@@ -224,7 +220,8 @@ final class ScopesTest {
             .map(String::strip)
             .sorted()
             .toList(),
-        runCommand(
+        cluster
+            .runCommand(
                 "compare",
                 "--min-count=2",
                 "--sites=site-000",
@@ -246,7 +243,8 @@ final class ScopesTest {
         "[""rye""]",2,0,1.0,0.0,0.22222222222222
         """;
     String output =
-        runCommand(
+        cluster
+            .runCommand(
                 "substitutes",
                 "tea",
                 "--min-count=2",
@@ -259,7 +257,8 @@ final class ScopesTest {
     assertEquals(expected, output.replaceAll("(\\.\\d{14})\\d+", "$1"));
     assertEquals(
         output,
-        runCommand(
+        cluster
+            .runCommand(
                 "substitutes",
                 "--saved=Valentine's week, 50% off?",
                 "--max-p-value=0.5",
@@ -271,7 +270,8 @@ final class ScopesTest {
   @Test
   void exportHasMetadataAndTheNamesOfItsLevel() throws Exception {
     List<String> lines =
-        runCommand(
+        cluster
+            .runCommand(
                 "query",
                 "--top-k=1",
                 "--sites=site-001",
@@ -295,7 +295,8 @@ final class ScopesTest {
   void rulesTakeFiltersThatExceedAUrl() throws Exception {
     Stream<String> exclusions = IntStream.range(0, 400).mapToObj("--exclude=%030d"::formatted);
     String output =
-        runCommand(
+        cluster
+            .runCommand(
                 Stream.concat(
                         Stream.of(
                             "rules",
@@ -326,7 +327,8 @@ final class ScopesTest {
   @Test
   void savedRulesKeepTheirConditionsAndOrder() throws Exception {
     String expected =
-        runCommand(
+        cluster
+            .runCommand(
                 "rules",
                 "--min-count=1",
                 "--consequent=tea",
@@ -335,10 +337,13 @@ final class ScopesTest {
                 "--format=csv",
                 "--save=view")
             .assertSuccess();
-    assertEquals(expected, runCommand("rules", "--saved=view", "--format=csv").assertSuccess());
+    assertEquals(
+        expected, cluster.runCommand("rules", "--saved=view", "--format=csv").assertSuccess());
     assertNotEquals(
         expected,
-        runCommand("rules", "--saved=view", "--consequent=jam", "--format=csv").assertSuccess());
+        cluster
+            .runCommand("rules", "--saved=view", "--consequent=jam", "--format=csv")
+            .assertSuccess());
     assertTrue(client.getSavedResults().deleteEntry("view"));
   }
 
@@ -381,9 +386,10 @@ final class ScopesTest {
     expectedByPath.forEach((path, expected) -> assertEquals(expected, downloadText(path)));
     assertEquals(
         expectedByPath.get(savedId + "/rules"),
-        runCommand("rules", "--saved=week 5", "--format=ndjson").assertSuccess());
+        cluster.runCommand("rules", "--saved=week 5", "--format=ndjson").assertSuccess());
 
-    assertEquals("change: deleted\n", runCommand("saved", "change", "--delete").assertSuccess());
+    assertEquals(
+        "change: deleted\n", cluster.runCommand("saved", "change", "--delete").assertSuccess());
     assertTrue(client.getSavedResults().deleteEntry("week 5"));
     assertEquals(List.of(), client.getSavedResults().listEntries());
     assertEquals(

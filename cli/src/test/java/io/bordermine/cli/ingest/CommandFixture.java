@@ -154,7 +154,7 @@ abstract class CommandFixture {
   }
 
   /** Runs {@code first}, and all of {@code second} just before its write {@code writeNumber}. */
-  void runOvertaken(String first, int writeNumber, Runnable second) throws IOException {
+  void runWithInterveningWrite(String first, int writeNumber, Runnable second) throws IOException {
     Runnable task =
         () -> {
           connectTo(sites.getUrl());

@@ -237,7 +237,7 @@ final class ReceiptLoadingTest extends CommandFixture {
   void concurrentLoadOfTheSameReceiptsCountsOnce() throws IOException {
     writeFile("1.csv", HEADER + formatReceipts(0, 20));
     writeFile("2.csv", HEADER + formatRows("a,2024-03-01,%1$03d,%1$d\n", 10, 30));
-    runOvertaken("ingest 1.csv", 1, () -> runCommand("ingest 2.csv"));
+    runWithInterveningWrite("ingest 1.csv", 1, () -> runCommand("ingest 2.csv"));
     assertContains("10 baskets inserted, 10 already present", lastOutput);
     assertBaskets(formatBaskets(0, 30));
   }

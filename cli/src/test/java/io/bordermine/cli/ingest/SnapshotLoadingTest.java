@@ -181,7 +181,8 @@ final class SnapshotLoadingTest extends CommandFixture {
   void loadThatAnEqualOneOvertakesCountsOnce(int basketCount, int writeNumber) throws IOException {
     writeFile("x.dat", formatBaskets(0, basketCount));
     writeFile("copy.dat", formatBaskets(0, basketCount));
-    runOvertaken("ingest x.dat" + DATED, writeNumber, () -> runCommand("ingest copy.dat" + DATED));
+    runWithInterveningWrite(
+        "ingest x.dat" + DATED, writeNumber, () -> runCommand("ingest copy.dat" + DATED));
     assertContains("0 baskets inserted, " + basketCount + " already present", lastOutput);
     assertBaskets(formatBaskets(0, basketCount));
   }
@@ -194,7 +195,8 @@ final class SnapshotLoadingTest extends CommandFixture {
         assertThrows(
             BordermineException.class,
             () ->
-                runOvertaken("ingest y.dat" + DATED, 1, () -> runCommand("ingest x.dat" + DATED)));
+                runWithInterveningWrite(
+                    "ingest y.dat" + DATED, 1, () -> runCommand("ingest x.dat" + DATED)));
     assertEquals(ErrorCode.BATCH_CONFLICT, failure.getCode());
     assertBaskets(formatBaskets(0, 300));
   }

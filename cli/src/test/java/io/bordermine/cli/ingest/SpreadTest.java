@@ -102,9 +102,10 @@ final class SpreadTest extends CommandFixture {
     if (writeNumber == 1) {
       assertThrows(
           BordermineException.class,
-          () -> runOvertaken("ingest 1.dat" + SPREAD, 1, () -> runCommand(second)));
+          () -> runWithInterveningWrite("ingest 1.dat" + SPREAD, 1, () -> runCommand(second)));
     } else {
-      runOvertaken("ingest 1.dat" + SPREAD, writeNumber, () -> assertRefused("site a", second));
+      runWithInterveningWrite(
+          "ingest 1.dat" + SPREAD, writeNumber, () -> assertRefused("site a", second));
     }
     assertBaskets(formatBaskets(0, writeNumber == 1 ? 900 : 600));
   }
@@ -116,7 +117,7 @@ final class SpreadTest extends CommandFixture {
     assertThrows(
         BordermineException.class,
         () ->
-            runOvertaken(
+            runWithInterveningWrite(
                 "ingest x.dat" + SPREAD, 2, () -> runCommand("ingest x.dat --site=c" + FIMI)));
     assertBaskets(formatBaskets(0, 30));
   }

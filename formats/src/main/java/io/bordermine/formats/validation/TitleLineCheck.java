@@ -1,5 +1,6 @@
 package io.bordermine.formats.validation;
 
+import static io.bordermine.core.DisjointSets.findRoot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.counting.BasketBatch;
@@ -132,7 +133,7 @@ public final class TitleLineCheck {
         joinItems(batch.offsets()[basket], batch.offsets()[basket + 1]);
       }
       for (int item = 0; item < parents.length; item++) {
-        int root = findRoot(item);
+        int root = findRoot(parents, item);
         parents[item] = root;
         sizes[root] += itemCounts[item];
         main = sizes[root] > sizes[main] ? root : main;
@@ -187,25 +188,16 @@ public final class TitleLineCheck {
     }
 
     void joinItems(int start, int end) {
-      int root = findRoot(batch.items()[start]);
+      int root = findRoot(parents, batch.items()[start]);
       for (int index = start; index < end; index++) {
         int item = batch.items()[index];
         itemCounts[item]++;
         if (parents[item] != root) {
-          int other = findRoot(item);
+          int other = findRoot(parents, item);
           parents[Math.max(root, other)] = Math.min(root, other);
           root = Math.min(root, other);
         }
       }
-    }
-
-    int findRoot(int item) {
-      int root = item;
-      while (parents[root] != root) {
-        parents[root] = parents[parents[root]];
-        root = parents[root];
-      }
-      return root;
     }
   }
 }

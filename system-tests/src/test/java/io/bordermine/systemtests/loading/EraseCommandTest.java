@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.systemtests.ClusterFixture;
-import io.bordermine.systemtests.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -51,7 +50,7 @@ final class EraseCommandTest {
             "date,receipt,item\n2026-03-02,1,tea\n2026-03-02,1,jam\n2026-03-02,7,tea\n2026-03-02,7,"
                 + SECRET
                 + "\n");
-    runCommand("ingest", sales.toString()).assertSuccess();
+    cluster.runCommand("ingest", sales.toString()).assertSuccess();
     // A site writes checkpoints from this many baskets on.
     client.insertBatch(
         "site-000",
@@ -68,12 +67,15 @@ final class EraseCommandTest {
         () -> containsSecret(cluster.getDataDirectory("site-000-spare")));
     cluster.killProcess("site-000-spare");
 
-    runCommand("erase", "--site=site-000", "--receipt=8").assertFailure(2, "has no receipt '8'");
-    runCommand("erase", "--site=site-000", "--receipt=7", "--date=2026-03-03")
+    cluster
+        .runCommand("erase", "--site=site-000", "--receipt=8")
+        .assertFailure(2, "has no receipt '8'");
+    cluster
+        .runCommand("erase", "--site=site-000", "--receipt=7", "--date=2026-03-03")
         .assertFailure(2, "has no receipt '7' on those dates");
     assertEquals(
         "site-000: erased 1 receipt with id '7', on 2026-03-02; 1 baskets left the window\nsite-000-spare is offline, and removes the receipt when it returns\n",
-        runCommand("erase", "--site=site-000", "--receipt=7").assertSuccess());
+        cluster.runCommand("erase", "--site=site-000", "--receipt=7").assertSuccess());
     assertFalse(containsSecret(primary));
     assertFalse(containsSecret(cluster.getDataDirectory("site-000-replica")));
     assertEquals(List.of(), listEarlierCheckpoints(primary));
@@ -83,7 +85,8 @@ final class EraseCommandTest {
     cluster.startProcesses("site-000-spare");
     assertFalse(containsSecret(cluster.getDataDirectory("site-000-spare")));
     String output =
-        runCommand("ingest", sales.toString(), "--replace-dates", "--date=2026-03-02")
+        cluster
+            .runCommand("ingest", sales.toString(), "--replace-dates", "--date=2026-03-02")
             .assertSuccess();
     assertTrue(
         output.contains(
@@ -91,16 +94,16 @@ final class EraseCommandTest {
         output);
 
     Path backup = directory.resolve("backup");
-    runCommand("backup", "--id=site-000-primary", backup.toString()).assertSuccess();
+    cluster.runCommand("backup", "--id=site-000-primary", backup.toString()).assertSuccess();
     assertFalse(containsSecret(backup));
     List<String> nodes = List.of("site-000-primary", "site-000-replica", "site-000-spare");
     for (String node : nodes) {
       cluster.killProcess(node);
       cluster.wipeDisk(node);
     }
-    runCommand("restore", "--id=site-000-primary", backup.toString()).assertSuccess();
+    cluster.runCommand("restore", "--id=site-000-primary", backup.toString()).assertSuccess();
     cluster.startProcesses();
-    runCommand("ingest", sales.toString(), "--replace").assertSuccess();
+    cluster.runCommand("ingest", sales.toString(), "--replace").assertSuccess();
     assertEquals(REMAINING, queryCounts(Map.of()));
   }
 
@@ -134,11 +137,5 @@ final class EraseCommandTest {
       }
       return false;
     }
-  }
-
-  private Commands.Result runCommand(String... arguments) throws Exception {
-    return Commands.runBordermine(
-        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + cluster.getClusterFile()))
-            .toArray());
   }
 }

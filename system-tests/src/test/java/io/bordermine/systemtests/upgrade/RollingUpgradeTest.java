@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.cli.cluster.LocalCluster;
 import io.bordermine.runtime.Release;
 import io.bordermine.systemtests.ClusterFixture;
-import io.bordermine.systemtests.Commands;
 import io.bordermine.systemtests.membership.BackgroundLoad;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -17,7 +16,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -62,19 +60,20 @@ final class RollingUpgradeTest {
 
   @Test
   void upgradeRollbackAndFinalizationLoseNoRequest() throws Exception {
-    runCommand("cluster", "finalize-upgrade").assertSuccess();
+    cluster.runCommand("cluster", "finalize-upgrade").assertSuccess();
     measureRestarts("upgrade", PROCESS_IDS, next);
-    assertTrue(runCommand("status").assertSuccess().contains("finalize-upgrade"));
+    assertTrue(cluster.runCommand("status").assertSuccess().contains("finalize-upgrade"));
     assertTrue(readMetrics("sites-0").contains("bordermine_build_info{version=\"next\"} 1"));
     assertTrue(cluster.readLog("sites-0").contains(NextRelease.LOG_LINE));
     measureRestarts("rollback", PROCESS_IDS.reversed(), CURRENT);
     assertEquals(0, countEpochFilesOfNextVersion());
 
     measureRestarts("half of the second upgrade", PROCESS_IDS.subList(0, 4), next);
-    String status = runCommand("status").assertSuccess();
+    String status = cluster.runCommand("status").assertSuccess();
     assertTrue(
         status.contains("next on 4 nodes: aggregator-0, coordinator-0, sites-0, sites-1"), status);
-    runCommand("cluster", "finalize-upgrade", "--ignore-offline")
+    cluster
+        .runCommand("cluster", "finalize-upgrade", "--ignore-offline")
         .assertFailure(
             1, "upgrade them first: aggregator-1, coordinator-1, coordinator-2, sites-2");
     injectFaults();
@@ -86,14 +85,15 @@ final class RollingUpgradeTest {
     cluster.killProcess("sites-2");
     ClusterFixture.waitUntil(
         "the stopped node prevents the finalization",
-        () -> runCommand("cluster", "finalize-upgrade").stderr().contains("return: sites-2"));
+        () ->
+            cluster.runCommand("cluster", "finalize-upgrade").stderr().contains("return: sites-2"));
     assertEquals(0, countEpochFilesOfNextVersion());
-    runCommand("cluster", "finalize-upgrade", "--ignore-offline").assertSuccess();
-    runCommand("cluster", "finalize-upgrade").assertSuccess();
+    cluster.runCommand("cluster", "finalize-upgrade", "--ignore-offline").assertSuccess();
+    cluster.runCommand("cluster", "finalize-upgrade").assertSuccess();
     assertPreviousReleaseIsRefused();
 
     assertEquals(6, countEpochFilesOfNextVersion());
-    assertFalse(runCommand("status").assertSuccess().contains("finalize-upgrade"));
+    assertFalse(cluster.runCommand("status").assertSuccess().contains("finalize-upgrade"));
     load.checkHistory();
   }
 
@@ -180,11 +180,5 @@ final class RollingUpgradeTest {
     return http.send(
         HttpRequest.newBuilder(cluster.getUrl(id).resolve(path)).build(),
         HttpResponse.BodyHandlers.ofString());
-  }
-
-  private Commands.Result runCommand(String... words) throws Exception {
-    List<Object> arguments = new ArrayList<>(List.of(words));
-    arguments.add("--cluster=" + cluster.getClusterFile());
-    return Commands.runBordermine(arguments.toArray());
   }
 }

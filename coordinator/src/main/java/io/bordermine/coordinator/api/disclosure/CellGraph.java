@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api.disclosure;
 
+import static io.bordermine.core.DisjointSets.findRoot;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -71,11 +73,11 @@ final class CellGraph {
   /** Returns the cells in the component of each of {@code sites}, once no tie remains. */
   List<List<List<String>>> listComponents(IntStream sites) {
     return sites
-        .map(site -> findRoot(cells.size() + site))
+        .map(site -> findRoot(parents, cells.size() + site))
         .distinct()
         .mapToObj(root ->
             IntStream.range(0, cells.size())
-                .filter(cell -> cellCounts[cell] > 0 && findRoot(cell) == root)
+                .filter(cell -> cellCounts[cell] > 0 && findRoot(parents, cell) == root)
                 .mapToObj(cells::get)
                 .toList())
         .filter(component -> !component.isEmpty())
@@ -93,8 +95,8 @@ final class CellGraph {
     for (boolean changed = true; changed; ) {
       Map<List<Integer>, Long> counts = new LinkedHashMap<>();
       for (Edge edge : edges) {
-        int first = findRoot(edge.site);
-        int second = findRoot(edge.cell);
+        int first = findRoot(parents, edge.site);
+        int second = findRoot(parents, edge.cell);
         if (first != second) {
           counts.merge(
               List.of(Math.max(first, second), Math.min(first, second)), edge.count, Long::sum);
@@ -116,8 +118,8 @@ final class CellGraph {
   }
 
   private void mergeComponents(int firstNode, int secondNode) {
-    int first = findRoot(firstNode);
-    int second = findRoot(secondNode);
+    int first = findRoot(parents, firstNode);
+    int second = findRoot(parents, secondNode);
     if (first != second) {
       int order = Long.compare(getCellCount(first), getCellCount(second));
       int root = order < 0 || (order == 0 && first < second) ? first : second;
@@ -129,14 +131,5 @@ final class CellGraph {
 
   private long getCellCount(int node) {
     return node < cells.size() ? cellCounts[node] : Long.MAX_VALUE;
-  }
-
-  private int findRoot(int node) {
-    int root = node;
-    while (parents[root] != root) {
-      parents[root] = parents[parents[root]];
-      root = parents[root];
-    }
-    return root;
   }
 }
