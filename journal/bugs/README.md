@@ -158,7 +158,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W91 | [A dated load counted twice beside a concurrent undated one](loading/w91-overtaken-dated-load.md) | Gone | `SpreadTest.spreadLoadThatACopyOvertakesSendsNoBasket` |
 | W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
-| W102 | [One wrong clock misdated Python's undated receipts after a takeover](clocks/w102-lookup-date-after-takeover.md) | Fixed | `LookupDateTest` |
+| W102 | [One wrong clock misdated Python's undated receipts after a takeover](clocks/w102-lookup-date-after-takeover.md) | Gone with the lookup | None |
 | W104 | [An old disk and bundle gave answers without an added site](membership/w104-old-configuration-omits-site.md) | Fixed | `LostChangesTest.oldConfigurationWithoutAnAddedSiteStopsAnswers`, `LostChangesTest.oldConfigurationStopsAnswersAfterMoreRetirementsThanAdditions` |
 | W105 | [A waiting query answered from the lost catalog](coordinators/w105-request-keeps-lost-catalog.md) | Fixed | `RepeatedChangeTest` |
 | W92 | [A dated reload counted twice if either load used Python](loading/w92-python-dated-reload.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |

@@ -61,6 +61,19 @@ The first version of the L65 scenario passed on 0.4.0: its two dates had equal r
 
 The first generator reached the refusal of an expiry with shared receipts once in 384 seeds. It now expires the sources that a seed has used, and often stays on one partition: 53 times in 2,000.
 
+## The three rules that followed the site
+
+Each was judged again from the contract alone, by a model that had written neither side. The contract does not say what an expiry of a part of a date leaves. All three follow from one rule, which
+[the manual](../../docs/loading.md#keys) now states: the remaining batches alone decide, and what an expired batch had replaced stays removed. Invariant 2 asks for that, because a site forgets expired batches.
+
+| Seed | History | The site | Verdict |
+|---|---|---|---|
+| 477 | Insert, correction, expiry of the correction, overwrite without that receipt, the insert again | Skips it | Right. The model's first rule let a repeated command undo a part of the overwrite, against invariant 1. |
+| 490 | A source without ids, additional receipts, a second source without ids, expiry of the first source, new receipts | Takes them without `--additional` | Right. The same writes without the first source are a partition of receipts with one addition, which takes new receipts. The second source has stated that it repeats none. |
+| 1639 | Overwrite, a till's overwrite, expiry of that, a till's append | Takes it | Right. The refusal exists because the overwrite's file may hold the append, and no basket of that file counts any more. Refusing would widen the one exception to invariant 6. |
+
+So the site did not change. The default run has these three seeds in a cluster of their own. With the model's earlier rules restored, each of them fails.
+
 ## Measured
 
 All on a shared machine at a load average of 50 to 180.

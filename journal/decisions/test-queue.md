@@ -45,6 +45,14 @@ The table has the CPU seconds of one cluster of one site, with `cluster start`, 
 `bin/test` now uses the launcher's archive and the first compiler for the processes of system tests. Classes with the tag `large-data`, and since the seventh fault check those of the package `faults`, keep the optimizing compiler, so its code is still tested in real nodes.
 The archive needs its jars at the start of the class path, and child processes inherit both.
 
+## Static analysis beside the tests
+
+In a whole run on 32 cores, the classes without the tag `slow` took about 3,030 s in all, and the longest 62 s. That is 190 s in 16 slots. But no test started before the build, which took 114 to 147 s in three runs, so `--fast` needed
+over five minutes. Error Prone was most of that, and it follows the chain of modules: on two cores the same build took only 168 s.
+
+The build now compiles without the analysis. A job of the queue compiles everything again with it, in `target/lint`, and another checks the format. On nine busy cores, once each, the build took 64 s and that job 277 s.
+It costs one more plain compilation, about 40 CPU seconds, and a finding of the analysis no longer stops the tests. Tagging the 13 classes of 40 s and more as slow would have saved only 40 s, and taken them out of the loop.
+
 ## A failure whose output is lost
 
 Only the last lines of that run survived, and they were the process logs of one of its two failures. `bin/test` now ends with each failed test's name, exception and innermost test frame.
