@@ -55,6 +55,37 @@ In `BulkGrowthTest.tierGrowsBeforeASiteWithLargeExcessesJoins` the step precedes
 
 The same log showed a second, needless step. The site's own items looked like a launch, and the 0.005% tier polled 3,901 itemsets early and the deep one 15,583. Two samples with different numbers of sites now have no rate.
 
+## A join at the start of a launch
+
+At 9ad6a60e, two of three [multiplied days of 130 s](../measurements/multiplied-day.md) had a deep query that timed out in `counting`, after it was sent in the phase of the added site. The suspect was the growth before the entry (60e9165f).
+Those runs kept no logs. Two days with another seed had no timeout, but their logs show a cause:
+
+| Seconds after `add-site` | First day | Second day |
+|---|---|---|
+| The deep tier's step for the site, 117 and 116 itemsets | 7.0 to 13.1 | 7.5 to 15.6 |
+| The launch's first commits | about 13.5 | about 13.5 |
+| The site joins | 13.6 | 19.9 |
+| The deep tier's next steps, in itemsets | 1, 1, 138, 489 | 63, 207, 186, 428 |
+| The longest wait in `counting` | 12.2 | 3.2 |
+
+Two samples with different numbers of sites have no rate, and `ItemTrend` kept its old baseline for another 5 to 10 s. So a site that joined just as the launch began disabled the [early polls](polling-by-rate.md) and the
+[prediction](launch-prediction.md), and the tier followed the launch one itemset at a time, in steps of 3 to 6 s. The growth before the entry only moved the join to that moment. In the full day, 46 s lie between the two events.
+
+A change of the number of sites now starts the baseline again, so the next sample has a rate.
+
+A temporary simulation had 24 sites, steps of several seconds, a launch whose first item reaches the threshold in 2 s, and a query every 3 s. The table has the slowest query in whole simulated seconds, as the mean and the worst of six seeds.
+
+| `add-site` before the launch, s | 2 | 5 | 8 | 10 | 13 | 40 |
+|---|---|---|---|---|---|---|
+| Before | 4.2; 6 | 3.7; 10 | 7.5; 9 | 5.3; 9 | 5.3; 8 | 2.7; 3 |
+| Without the growth before the entry | 8.0; 10 | 4.0; 5 | 3.5; 6 | 2.2; 3 | 2.5; 3 | 2.7; 4 |
+| Holding the cut after one repeated level instead of two | | | | 5.0; 9 | | 2.7; 3 |
+| **With the new baseline** | 4.2; 6 | 2.8; 5 | 3.0; 5 | 2.5; 4 | 2.3; 3 | 2.2; 3 |
+
+Removing 60e9165f would have hidden the fault at the benchmark's 10 s, and exposed it at 2 s. It stays, because in both days it took a step of 6 to 8 s before the entry, for which queries would otherwise wait.
+`LaunchTest.newItemIsPolledEarlyAlthoughASiteHasJustJoined` failed before the change. **No run has reproduced the timeout of 30 s itself**, so that this was its whole cause is an inference.
+A join also restarts the waiting queries with a new cut, which they need in order to name the new member.
+
 ## Not done
 
 A new site joins empty, and its first bulk load is then a large refresh like any other file load. To keep that from queries: add it, retire it, load it, and add it again.

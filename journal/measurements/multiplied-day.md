@@ -29,8 +29,8 @@ A short day has more of its queries in the events, so this is a comparison and n
 
 None of 65,209 and 50,818 recounted rows was wrong.
 
-**Both timeouts of the new build were sent in the phase of the added site, and ended in `counting`.** The old build's were in the launch and the file load. They are not traced. 60e9165f, which grows the tiers
-before a site joins, is the first thing to check: it is later than the second real day, and was tested only in the simulation.
+**Both timeouts of the new build were sent in the phase of the added site, and ended in `counting`.** The old build's were in the launch and the file load. They were not traced.
+[The probable cause](../decisions/joining-sites.md#a-join-at-the-start-of-a-launch) is a join that disabled the launch's prediction.
 
 ## The full day at 3c3bf3f2
 

@@ -67,6 +67,34 @@ class LaunchTest extends SimulatedClusterTest {
         steps.stream().map(AdvanceTask::getPrepareOnly).toList());
   }
 
+  /** The item would reach the margin's trigger two seconds later, and the threshold with it. */
+  @Test
+  void newItemIsPolledEarlyAlthoughASiteHasJustJoined() {
+    startCluster(9);
+    insertAtEverySite("4000x tea");
+    var site = cluster.sites.get(8);
+    var membership = cluster.getLeader().getMembership();
+    client.history.startAbsence(site);
+    cluster.simulation.waitFor(membership.retireSite(site.id()), SimulatedCluster.TIMEOUT);
+    client.queryCounts("2%");
+    long pollCount = cluster.sumCounter(POLLS);
+
+    for (int second = 0; second < 12; second++) {
+      if (second == 8) {
+        cluster.simulation.waitFor(
+            membership.addSite(site.toSiteNodes()), SimulatedCluster.TIMEOUT);
+        client.history.endAbsence(site);
+        assertEquals(pollCount, cluster.sumCounter(POLLS));
+      }
+      for (int index = 0; index < 8; index++) {
+        client.insertBatch(index, "6x oil");
+      }
+      runSeconds(1);
+    }
+
+    assertEquals(pollCount + 1, cluster.sumCounter(POLLS));
+  }
+
   @Test
   void stepForWhichAQueryWaitsTakesOneRoundTrip() {
     startCluster(3);

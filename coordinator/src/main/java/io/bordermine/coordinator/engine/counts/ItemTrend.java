@@ -111,6 +111,10 @@ public final class ItemTrend {
             layout.quotaSum() / basketCount);
     int firstCount = current == null ? itemCount : firstItemCount;
     Arrivals latest = measureArrivals(sample, plan.getItemNames());
+    if (current != null && current.siteCount() != sample.siteCount()) {
+      // The earlier baselines give no rate, and a launch cannot wait until they are replaced.
+      return new ItemTrend(null, sample, sample, latest, firstCount);
+    }
     if (nextBaseline == null || timeNanos - nextBaseline.timeNanos() > SAMPLE_PERIOD.toNanos()) {
       return new ItemTrend(nextBaseline, sample, sample, latest, firstCount);
     }
