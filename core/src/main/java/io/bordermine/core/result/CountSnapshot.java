@@ -44,6 +44,12 @@ public final class CountSnapshot {
   /** Counting, packing and encoding a result then take one pass over the estimates together. */
   private volatile @Nullable RecentSelection recentSelection;
 
+  /**
+   * For every {@link #FLAG_COUNT} estimates, an unsigned value that none exceeds. A selection
+   * lowers them. High counts have low plan indexes, so a first page then reads few blocks.
+   */
+  private volatile long[] blockBounds;
+
   private record RecentSelection(long minEstimate, PlanSelection selection) {}
 
   /**
@@ -68,6 +74,9 @@ public final class CountSnapshot {
     hasBounds =
         firstBoundedIndex < plan.size() && (lowerBounds != estimates || upperBounds != estimates);
     this.firstBoundedIndex = hasBounds ? firstBoundedIndex : plan.size();
+    long[] bounds = new long[Math.ceilDiv(plan.size(), FLAG_COUNT)];
+    Arrays.fill(bounds, -1);
+    blockBounds = bounds;
   }
 
   /** Creates a snapshot in which every interval has width 0. */
@@ -170,15 +179,15 @@ public final class CountSnapshot {
     }
     long[] words = new long[Math.ceilDiv(plan.size(), Long.SIZE)];
     byte[] flags = new byte[FLAG_COUNT];
-    for (int start = 0; start < plan.size(); start += flags.length) {
-      selectBits(
-          start,
-          Math.min(plan.size(), start + flags.length),
-          minEstimate,
-          maxEstimate,
-          flags,
-          words);
+    long[] bounds = blockBounds.clone();
+    for (int block = 0; block < bounds.length; block++) {
+      int start = block * FLAG_COUNT;
+      int end = Math.min(plan.size(), start + FLAG_COUNT);
+      if (Long.compareUnsigned(bounds[block], minEstimate) >= 0) {
+        bounds[block] = selectBits(start, end, minEstimate, maxEstimate, flags, words);
+      }
     }
+    blockBounds = bounds;
     words[0] &= ~(1L << Plan.ROOT);
     var selection = new PlanSelection(words);
     // A first page must not displace the whole result.
@@ -190,10 +199,13 @@ public final class CountSnapshot {
 
   /**
    * Takes a byte for each estimate first. A loop that shifts bits into a word is 4 times slower.
+   * Returns the bitwise OR of the estimates, which is far cheaper than their maximum.
    */
-  private void selectBits(
+  private long selectBits(
       int start, int end, long minEstimate, long maxEstimate, byte[] flags, long[] words) {
+    long bits = 0;
     for (int index = start; index < end; index++) {
+      bits |= estimates[index];
       flags[index - start] = (byte) isOutside(estimates[index], minEstimate, maxEstimate);
     }
     Arrays.fill(flags, end - start, flags.length, (byte) 1);
@@ -204,6 +216,7 @@ public final class CountSnapshot {
       }
       words[(start + offset) / Long.SIZE] = ~outside;
     }
+    return bits;
   }
 
   /** Returns 1 or 0, because a branch would be unpredictable. */
