@@ -126,9 +126,14 @@ final class CandidateSearch {
   /** Returns the untracked items that some site names, with their bounds. */
   Map<String, Long> sumItemCaps() {
     Map<String, Long> caps = new HashMap<>();
-    cutoff = Long.MIN_VALUE;
-    visitItems(caps::put);
+    visitItemCaps(caps::put);
     return caps;
+  }
+
+  /** Visits the same items. One may come twice, the second time with its full cap. */
+  void visitItemCaps(ObjLongConsumer<String> visitor) {
+    cutoff = Long.MIN_VALUE;
+    visitItems(visitor);
   }
 
   /**

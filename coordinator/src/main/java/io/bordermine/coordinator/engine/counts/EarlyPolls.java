@@ -57,8 +57,7 @@ final class EarlyPolls {
     }
     CandidateSearch search = CandidateSearch.createWithoutWidths(sums, snapshot);
     search
-        .sumItemCaps()
-        .forEach((name, cap) -> {
+        .visitItemCaps((name, cap) -> {
           double rate = trend.computeRate(name);
           if (rate >= MIN_RATE) {
             minItemCaps.put(name, computeTarget(rate));

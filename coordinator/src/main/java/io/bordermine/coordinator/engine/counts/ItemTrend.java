@@ -92,12 +92,11 @@ public final class ItemTrend {
     for (int item = 0; item < itemCount; item++) {
       tracked[item] = snapshot.getLowerBound(plan.findChild(Plan.ROOT, item)) / basketCount;
     }
-    Map<String, Double> named = new HashMap<>();
+    Map<String, Double> named = HashMap.newHashMap(sums.getItemExcesses().size());
     // Without the absent sites' quotas, every cap would seem to rise when those sites arrive.
     long absentQuotaSum = layout.quotaSum() - layout.getPresentQuotaSum();
     CandidateSearch.createWithoutWidths(sums, snapshot)
-        .sumItemCaps()
-        .forEach((name, cap) -> named.put(name, (cap + absentQuotaSum) / basketCount));
+        .visitItemCaps((name, cap) -> named.put(name, (cap + absentQuotaSum) / basketCount));
     Sample sample =
         new Sample(
             timeNanos,
@@ -144,8 +143,12 @@ public final class ItemTrend {
                     / insertedCount);
     Map<String, Double> shares = new HashMap<>();
     to.named()
-        .forEach(
-            (name, cap) -> shares.put(name, computeShare.applyAsDouble(from.getCap(name), cap)));
+        .forEach((name, cap) -> {
+          double share = computeShare.applyAsDouble(from.getCap(name), cap);
+          if (share >= MIN_SHARE) {
+            shares.put(name, share);
+          }
+        });
     for (int item = 0; item < to.tracked().length; item++) {
       String name = itemNames.get(item);
       double share =
