@@ -21,8 +21,7 @@ class CountSnapshotTest {
     long[] estimates = new long[plan.size()];
     Arrays.setAll(
         estimates,
-        index ->
-            index % 7001 == 7000 ? -1 : random.nextInt(2) * rangeEstimates[index / 5000]);
+        index -> index % 7001 == 7000 ? -1 : random.nextInt(2) * rangeEstimates[index / 5000]);
     var snapshot = new CountSnapshot(plan, estimates);
     for (int round = 0; round < 200; round++) {
       long minEstimate = random.nextInt(22);

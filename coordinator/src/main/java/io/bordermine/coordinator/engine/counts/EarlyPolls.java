@@ -56,14 +56,13 @@ final class EarlyPolls {
       return;
     }
     CandidateSearch search = CandidateSearch.createWithoutWidths(sums, snapshot);
-    search
-        .visitItemCaps((name, cap) -> {
-          double rate = trend.computeRate(name);
-          if (rate >= MIN_RATE) {
-            minItemCaps.put(name, computeTarget(rate));
-            due |= cap >= computeTrigger(rate);
-          }
-        });
+    search.visitItemCaps((name, cap) -> {
+      double rate = trend.computeRate(name);
+      if (rate >= MIN_RATE) {
+        minItemCaps.put(name, computeTarget(rate));
+        due |= cap >= computeTrigger(rate);
+      }
+    });
     for (int item = 0; item < trend.getItemCount(); item++) {
       double rate = trend.computeRate(item, layout.plan().getItemNames().get(item));
       if (rate >= MIN_RATE) {
