@@ -30,12 +30,14 @@ final class ProgressPrinter implements Consumer<QueryProgress> {
     if (nowNanos - printNanos >= INTERVAL_NANOS && !progress.equals(printed)) {
       printNanos = nowNanos;
       printed = progress;
+      String sites =
+          progress.siteCount() == 0
+              ? ""
+              : ", %d of %d sites done"
+                  .formatted(progress.completedSiteCount(), progress.siteCount());
       output.printf(
-          "%d s: %s, %d of %d sites done%n",
-          Duration.ofNanos(nowNanos - startNanos).toSeconds(),
-          progress.stage(),
-          progress.completedSiteCount(),
-          progress.siteCount());
+          "%d s: %s%s%n",
+          Duration.ofNanos(nowNanos - startNanos).toSeconds(), progress.stage(), sites);
     }
   }
 }

@@ -21,8 +21,13 @@ class ProgressPrinterTest {
       nanos.addAndGet(500_000_000);
       printer.accept(new QueryProgress("counting", completedCount, 600));
     }
+    nanos.addAndGet(500_000_000);
+    printer.accept(new QueryProgress("checking", 0, 0));
     assertEquals(
-        List.of("1 s: counting, 2 of 600 sites done", "2 s: counting, 4 of 600 sites done"),
+        List.of(
+            "1 s: counting, 2 of 600 sites done",
+            "2 s: counting, 4 of 600 sites done",
+            "4 s: checking"),
         text.toString(StandardCharsets.UTF_8).lines().toList());
   }
 }
