@@ -53,3 +53,35 @@ No request failed in any run. The longest request, with its retries, in each pas
 The target for the write pause is 5 s. A paused site process, which is no step of an upgrade, delayed the requests by 2.8 and 5.1 s in run 2.
 
 Its first run changed no format, because the next build computed its version as one above its own. The check of the epoch files caught that, and the test now also requires a new message.
+
+## Long pauses
+
+One pass of the [operator's check](../measurements/operator-check.md#rolling-upgrade) paused a site's writes for 9.9 s. Its logs are gone, so the cause was sought in the code and in `SimulatedSite`.
+
+| Guess | Result |
+|---|---|
+| A node is ready before the site can lose the next one, so the pause is that node's restart | True in 7% of the simulated seeds with restarts near 10 s, and fixed: [O380](../bugs/membership/o380-spare-admitted-twice.md). But it is probably not that pass, whose takeover began at once. |
+| The client's backoff, or the timeout of a silent peer | Too short: at most 0.4 s in the Java client, and 2.5 s |
+| Slow syncs, one after the other | Fits its steps of 1 to 4 s. Syncs of 0.27 s give 9.9 s. They were not measured in that pass, so this remains an inference. |
+
+The longest simulated gap between acknowledgements, with a write every 0.1 s and equal disks, as the worst of five seeds:
+
+| Each sync, ms | 0 | 10 | 100 | 200 | 400 |
+|---|---|---|---|---|---|
+| The primary stops, s | 0.2 | 0.5 | 3.8 | 7.3 | 15.4 |
+| The replica stops, s | 0.2 | 0.5 | 3.7 | 7.0 | 15.8 |
+| The spare stops, s | 0.1 | 0.1 | 0.5 | 0.9 | 1.7 |
+
+So a takeover lasts about 36 syncs, and an ordinary write 4. The target of 5 s holds up to about 130 ms a sync. Each of the two voters stores the epoch in turn with 6 syncs: two before it reads the slots, and
+a file and a directory sync for each slot. The rest are the spare's last records, both generations and the writes on either side.
+
+Omitting the syncs of unchanged files and directories would save 8 of the 36. That was not built: they make an earlier, failed attempt durable, a real disk has little to write for them, and that pass would still have taken 7.7 s.
+
+After the fix, eight passes restarted the three nodes of a site in random order, with `SIGTERM`, each as soon as all three were ready. They ran the release archive with TLS and 400 MB heaps; eight processes shared 3 cores
+of a machine with a load average of 55. A restart took 9 to 11 s, and no sync of a probe on that disk over 0.08 s. No request failed.
+
+| Pass | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Longest gap between acknowledgements, with a write to each node every 0.1 s | 1.5 | 1.1 | 1.2 | 1.3 | 1.3 | 0.8 | 1.1 | 1.1 |
+| Longest write of the Python client, with its retries | 2.1 | 1.8 | 2.2 | 1.7 | 1.8 | 1.5 | 1.8 | 1.8 |
+| Longest of about 40 exact queries | 1.0 | 0.3 | 0.8 | 1.2 | 1.3 | 0.5 | 1.0 | 0.6 |

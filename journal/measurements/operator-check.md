@@ -30,7 +30,7 @@ It upgraded, rolled back, upgraded again with five kills and two emptied disks, 
 | 1, from an empty window | 1,144, each counted once | 93 exact and right, 1 `UNAVAILABLE`, 1 `RESULT_TOO_LARGE`, 47 refused for a threshold below 5 baskets | 1.8, **9.9** and 1.0 s | 8 to 10 s |
 | 2, from 4,090 receipts | 1,157, each counted once | 142 of 142 exact and right | 1.7, 1.1 and 1.2 s | 7 to 10 s |
 
-In the slow pass the spare's takeover began at once, but each of its steps took 1 to 4 s instead of 0.05 s. Other jobs were writing to that disk; its syncs were measured only in run 2, where none took over 0.3 s during those passes. The cause is not proven.
+In the slow pass the spare's takeover began at once, but each of its steps took 1 to 4 s instead of 0.05 s. Other jobs were writing to that disk; its syncs were measured only in run 2, where none took over 0.3 s during those passes. The cause is not proven; see [long pauses](../decisions/rolling-upgrades.md#long-pauses).
 
 `finalize-upgrade` refused while a node was old or off. Afterwards the old release exited, except on the node that had been off, where its peers refused it.
 
@@ -65,3 +65,36 @@ No count was wrong, and no load lost or doubled a receipt. The check and the rev
 The jars of ASM and snappy-java hold no copyright line. ASM's manifest confirms BSD-3-Clause, and public copies of its sources and Snappy's `COPYING` confirm both lines of `THIRD-PARTY.md`. snappy-java also contains Bitshuffle, which was missing.
 That page now has the attributions for the jars without a notice file whose projects have one, written from other versions of those files; it does not reproduce them. None was found for aircompressor or Hardwood.
 A notice of Brotli4j from 2020 names GPL-3.0, but the POM of the shipped version and its later sources name Apache-2.0.
+
+The build copies all 47 NOTICE files of the shipped jars unchanged, and `system-tests/test-release` compares them. The source jars of Jetty, Kotlin, snappy-java and Brotli4j have none either. Netty's source jar and
+Jetty's distribution could not be downloaded. So those five projects' own NOTICE files, which are in no jar, remain attributions.
+
+## The second check
+
+Another tester (a model) followed the docs alone with the archive of ede646eb: three coordinators, a site with a spare and one without, on loopback with TLS, without systemd.
+
+| Job | Result |
+|---|---|
+| `ingest --follow` of 121 files, with two kills of the feeder, one of the primary, and one of two site nodes and a coordinator at once | All 6,001 receipts counted once; the items and pairs equal those of `mine` on the files |
+| `erase` | Its marker item has the count 0. The name stays in the input file and, since a query had counted it, in the reply log. |
+| DuckDB 1.5.1 | Parquet from `query` and `to_arrow()` gave equal rows. conda-forge's `httpfs` was refused as unsigned again, so the docs describe a download, which was run afterwards. |
+| An upgrade to a copy of the same archive, beside two tills and an analyst | No request failed. The longest write took 2.1 s with a spare, and the longest query 7.5 s. Without a spare, one write waited through both restarts, 37 s. |
+
+| What misled | Now |
+|---|---|
+| The guide's `curl` printed `Redirected` at a follower, and with `-L` got 401 | It has `--location-trusted` |
+| The feed used a node's bundle, with its keys, and refused a file with a till column; `erase` and DuckDB were missing | One path with a client directory and the same id fields, whose feed, `erase` and download commands were run from the page |
+| No step put `bordermine` on the `PATH`, and the first example site had no spare | Both added |
+| A refused file's message stays after its successful retry | The docs say to delete it |
+| Progress read `checking, 0 of 0 sites done` | It omits the counts |
+
+## Earlier releases
+
+| Check | Result |
+|---|---|
+| The format versions in the files of `UpgradeTest` | Every version that a release wrote, except those of `clock`, which needs a window. `AutomaticWindowTest` now has each release's bytes; 0.4.0 wrote version 3. |
+| A cluster of 0.4.0 with a window, started with 0.5.0 | Equal itemsets, saved result and settings |
+| The tutorial of 0.4.0 on both releases | Equal output, except that `ingest` prints a line for each site |
+| Its HTTP, Python and further command-line examples | They run, except `--replace-dates` without dates and an undated load into a window, whose steps the changelog has. Its own clients still query, and cannot load. |
+| Options, Python signatures, public Java methods, HTTP fields and metrics of both releases | Only `--midnight` and the lookups and conditional inserts are gone, and three result records have further fields |
+| A fresh clone | `demo`, the quick start and `system-tests/test-release` pass, on other ports |
