@@ -3,6 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.simulation.SimulatedNode;
@@ -21,13 +22,16 @@ class WideOutageTest extends SimulatedClusterTest {
   private static final String DECODED_VECTORS = "bordermine.decoded.vectors";
 
   private void startSites() {
+    startSites(Shape.createFlat(SITE_COUNT));
+  }
+
+  private void startSites(Shape shape) {
     startCluster(
-        Shape.createFlat(SITE_COUNT)
-            .withEngine(
-                EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-                    .withUsualThreshold(Threshold.parseSupport("10%"))
-                    .withTuning(
-                        SimulatedTuning.createEngineTuning(MEMORY_BYTES, 1000, 20_000, 1 << 20))));
+        shape.withEngine(
+            EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+                .withUsualThreshold(Threshold.parseSupport("10%"))
+                .withTuning(
+                    SimulatedTuning.createEngineTuning(MEMORY_BYTES, 1000, 20_000, 1 << 20))));
     insertAtEverySite("1000x tea jam rye / 20x " + createBundle(13));
   }
 
@@ -70,6 +74,27 @@ class WideOutageTest extends SimulatedClusterTest {
 
     long decodedCount = cluster.sumCounter(DECODED_VECTORS);
     assertTrue(decodedCount > ABSENT_COUNT, decodedCount + " decoded vectors");
+  }
+
+  /** The successor decodes only what it has not kept as a follower. */
+  @Test
+  void followerKeepsOnlyTheDeepVectorsThatFitItsBudget() {
+    startSites(Shape.createFlat(SITE_COUNT).withThreeCoordinators());
+    client.queryCounts("1%");
+    runSeconds(1);
+    restartLeaderWithout(ABSENT_COUNT);
+    for (int second = 0; second < 15; second++) {
+      client.insertBatch(0, "tea");
+      client.runUntilConverged(
+          Threshold.parseSupport("10%"), QueryEngine.Scope.ALL, SimulatedCluster.TIMEOUT);
+      runSeconds(1);
+    }
+    long decodedCount = cluster.sumCounter(DECODED_VECTORS);
+
+    cluster.getLeader().machine.losePower();
+    runSeconds(20);
+
+    assertTrue(cluster.sumCounter(DECODED_VECTORS) > decodedCount);
   }
 
   @Test

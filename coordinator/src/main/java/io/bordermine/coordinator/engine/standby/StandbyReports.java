@@ -56,8 +56,13 @@ final class StandbyReports {
     }
     reports.keySet().retainAll(absent.keySet());
     reports.values().removeIf(CompletableFuture::isCompletedExceptionally);
-    long maxCount =
-        AbsentSites.computeMaxDecodedItemsets(memoryBytes) / sums.getPlan().getPlan().size();
+    // A borrowed vector may be far larger than the tier's own plan.
+    int maxSize =
+        absent.keySet().stream()
+            .filter(state -> state.getOtherChain() != 0)
+            .mapToInt(state -> sums.getVersion(state.getPlanVersion()).size())
+            .reduce(sums.getPlan().getPlan().size(), Math::max);
+    long maxCount = AbsentSites.computeMaxDecodedItemsets(memoryBytes) / maxSize;
     // In a step, most sites lack the newest version.
     if (2 * absent.size() <= contributions.size()) {
       absent.forEach((state, contribution) -> {
