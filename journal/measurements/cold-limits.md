@@ -179,6 +179,29 @@ R5 was not measured again.
 A group changes no count of the itemsets without it. A site now starts a plan of up to 100,000 itemsets from a tier with at most half its quota, after one pass for the items, and scans only for the itemsets with a group.
 `TierBenchmark`, 7.5M baskets, thread CPU time: 2.4 and 3.1 s before, and 1.5 and 1.4 s after, side by side, for replies of equal size. The whole query, which also takes a sample, was not timed again. A tag's first query is unchanged; its 3.35 s were one run on three shared cores, with an uncompiled scan.
 
+## The waits in `counting` outside the launch
+
+Two multiplied days of 130 s at ede646eb, with seed 1, and the second real day. The multiplied days had lost one follower to [C330](../bugs/coordinators/c330-borrowed-vectors-fill-the-heap.md). The waits at the day's start and in the file load had been taken for deep queries.
+They are first scoped queries, and one query at 0.005%. All times are in seconds, and the steps are from the leader's log.
+
+| Query | `counting`: multiplied; real | Waits for | Limit, and the next step |
+|---|---|---|---|
+| Category pairs | 3.1, 3.4; 3.4 | One step of 45,000 itemsets: 0.3 to 0.45 for its plan, 1.0 to 1.8 until half of the sites have scanned their windows, and 1.0 to 1.8 for the last | The plan and the median scan are 1.4 on real sites. R12's 3 s for the whole query need the slowest site's 1.8 halved, or a tier that is counted ahead when a catalog is uploaded. |
+| A week | 5.7, 4.2 beside the file load; 2.9 | A predicted step of 2.1 to 2.3, a repair of 1,700 to 1,800 itemsets, and in both multiplied days a third step of 5 or 7. Each repair takes 0.8 to 1.7. | One step, 2.1. The template is the tier of the same support, which lacks what only a week's noisier caps reach. Try the next deeper tier, for an estimated three times the plan. |
+| A rare item's top 20 | 1.6 in one day, and under 2 in all in the other; 1.6 | Its tier is built in 0.65 to 0.9. It then waited for the item counts of the sites that were off, until 1.8 had passed. | The build. Changed, see below. |
+| 0.005% in the file load | 2.7, 1.9; none | No step was logged. [As before](../decisions/slow-site-work.md), it is probably a wait for sites whose file another tier's answer has published. | Those sites' upload. It is the case of [C6](../bugs/queries/c6-blocked-exact-answers.md#what-remains). |
+
+**The rare item's query ended exactly at its 1.8 s in two runs.** `AbsentItemBounds` decoded one deep vector at a time, at the workers' lowest priority. By the leader's profile that took about 1.2 CPU seconds in nearly 3 s.
+The sites that it had not reached could also add their whole windows to the answer's bounds. It now decodes as many at once as a step does, which is half of the workers.
+
+| Simulated: six of ten sites off, eight workers | Tasks of up to 60 ms | 100 ms | 150 ms |
+|---|---|---|---|
+| One at a time | 0.70 | 1.11 | 1.52 |
+| Four at a time | 0.28 | 0.36 | 0.54 |
+
+With 250 ms, the bound on unlisted itemsets was 6,070 before, and is below 360 now (`ColdQueryTest.busyLeaderReadsTheItemBoundsOfSeveralAbsentSitesInTime`). Simulated workers do not compete for cores, so a saturated leader gains less.
+It was not measured at 600 sites. Reading a smaller tier's vectors first would be quicker still, but its bound on a rare item is the quota, which is about 25 times higher.
+
 ## Warm queries beside abandoned ones
 
 Forty clients lower to distinct cold thresholds and disconnect, on four sites with 3.6M baskets and heaps of 2.5 GB. Two runs of 30 s on an otherwise idle machine of 32 virtual cores.

@@ -24,4 +24,7 @@ A wait is better than an answer that omits the writes of healthy sites.
 
 One of its tests also depended on timing: a fault that ended within a round of repeats left one site slow for 2.8 s more, which was rightly listed.
 
+**Limit and next step.** The query waits until at most half of its sites are late. If a silent one reaches its 10 s first, it gets bounds, and then `SITE_UNREACHABLE` at its timeout. The leader alone cannot do better. The next step is a second observer:
+sites would send heartbeats to a follower too, and a query would hold the silent majority only if that follower has not heard from them either. With one coordinator the wait would stay.
+
 **Test.** `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` is expected to fail.

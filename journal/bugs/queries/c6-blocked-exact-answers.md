@@ -43,6 +43,9 @@ In that test no count of the published sequence ever reaches the tier, so every 
 | Hold the other answer at the counted sequence | It lacks an acknowledged write, although it allowed no lag |
 | Delay the other answer until every tier has counted | One slow site, or the deepest tier, delays answers that do not need its counts |
 
+With a site that is slow and not silent, the wait is that tier's one refresh. In a file load at 600 sites, that is the probable cause of [1.9 to 2.7 s](../../measurements/cold-limits.md#the-waits-in-counting-outside-the-launch) for one query of each short day.
+No option keeps all promises, so the next step is a decision and no fix: state it as a limit in the guarantees, or let a query opt into an exact answer below the published cut.
+
 Cost: after an idle period the first approximate answer is older. Each change of a watched set costs a refresh. An oversized tier keeps
 its memory until it is rebuilt or evicted.
 

@@ -25,6 +25,7 @@ public final class SimulatedNode {
   private Duration uptimeSkew = Duration.ZERO;
   private Duration syncDuration = Duration.ZERO;
   private Duration maxWorkerDelay = Duration.ofMillis(10);
+  private int parallelism = 1;
 
   SimulatedNode(Simulation simulation, String host) {
     this.simulation = simulation;
@@ -76,7 +77,7 @@ public final class SimulatedNode {
         task -> started.executeWithin(MAX_DISK_DELAY, () -> started.runDiskTask(task)),
         workers,
         workers,
-        1,
+        parallelism,
         new SplittableRandom(simulation.getRandom().nextLong()));
   }
 
@@ -134,6 +135,11 @@ public final class SimulatedNode {
   /** Sets the longest delay before a task on either worker pool runs. */
   public void setMaxWorkerDelay(Duration delay) {
     maxWorkerDelay = delay;
+  }
+
+  /** Sets the number of workers that the next process reports. Their delays then overlap. */
+  public void setParallelism(int workerCount) {
+    parallelism = workerCount;
   }
 
   /** Sets how long each sync blocks a task of the disk executor. */

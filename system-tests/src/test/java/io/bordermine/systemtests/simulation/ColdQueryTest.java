@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.Restriction;
 import io.bordermine.coordinator.QueryEngine.Scope;
@@ -12,8 +13,10 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,10 +146,32 @@ class ColdQueryTest extends SimulatedClusterTest {
   @Test
   void partnersOfARareItemHaveNarrowBoundsWhileASiteIsOff() {
     startChain(10, 2000, false);
+    // The absent site has about 20 baskets with that item.
+    assertTrue(queryPartnersWithout(1, Duration.ZERO).unlistedUpperBound() < 60);
+  }
+
+  /** One after another, the vectors would take longer than a query waits for them. */
+  @Test
+  void busyLeaderReadsTheItemBoundsOfSeveralAbsentSitesInTime() {
+    startChain(10, 2000, false);
+    SimulatedNode leader = cluster.getLeader().machine;
+    leader.setParallelism(8);
+    leader.crash();
+    cluster.startIfStopped(leader);
+    cluster.waitUntilHealthy();
+    long bound = queryPartnersWithout(6, Duration.ofMillis(250)).unlistedUpperBound();
+    assertTrue(bound < 6 * 60, "unlistedUpperBound " + bound);
+  }
+
+  private Answer queryPartnersWithout(int absentCount, Duration maxWorkerDelay) {
     runQuery(Threshold.parseSupport("0.5%"), Scope.ALL, Restriction.NONE);
     FaultInjector faults = new FaultInjector(cluster);
-    cluster.sites.getLast().nodes().forEach(node -> faults.stopMachine(node.machine));
+    cluster.sites.reversed().stream()
+        .limit(absentCount)
+        .flatMap(site -> site.nodes().stream())
+        .forEach(node -> faults.stopMachine(node.machine));
     runSeconds(15);
+    cluster.getLeader().machine.setMaxWorkerDelay(maxWorkerDelay);
     var stream =
         client.sendQuery(
             cluster.getLeader().getEngine(),
@@ -161,8 +186,7 @@ class ColdQueryTest extends SimulatedClusterTest {
                 true,
                 false));
     cluster.simulation.waitUntil(stream::hasEnded, SimulatedCluster.TIMEOUT);
-    // The absent site has about 20 baskets with that item.
-    assertTrue(stream.answers.getLast().unlistedUpperBound() < 60);
+    return stream.answers.getLast();
   }
 
   @Test

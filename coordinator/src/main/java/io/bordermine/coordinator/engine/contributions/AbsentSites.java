@@ -186,7 +186,7 @@ public final class AbsentSites {
             .thenCompose(_ ->
                 Futures.runForEach(
                     sources,
-                    Math.ceilDiv(context.runtime().parallelism(), 2),
+                    computeDecodingConcurrency(context),
                     source -> decodeSite(source).thenAcceptAsync(bounds::addSite, workers)))
             .thenApply(_ -> bounds);
     absent.values().forEach(contribution -> vectors.retainUntil(contribution.vector(), result));
@@ -206,6 +206,11 @@ public final class AbsentSites {
   /** Decodes no further vector for a discarded tier. */
   private CompletableFuture<AbsentSite> decodeSite(Supplier<CompletableFuture<AbsentSite>> source) {
     return counts.getFailure().map(CompletableFuture::<AbsentSite>failedFuture).orElseGet(source);
+  }
+
+  /** Returns how many vectors are decoded at once, which bounds their heap and their workers. */
+  public static int computeDecodingConcurrency(EngineContext context) {
+    return Math.ceilDiv(context.runtime().parallelism(), 2);
   }
 
   /** Returns the total size of the decoded vectors that one tier may keep. */

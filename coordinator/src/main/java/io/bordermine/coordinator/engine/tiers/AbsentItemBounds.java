@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.tiers;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.contributions.AbsentSites;
 import io.bordermine.coordinator.engine.contributions.Contribution;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
@@ -10,9 +11,11 @@ import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.LruMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -30,8 +33,8 @@ public final class AbsentItemBounds {
   private final EngineContext context;
   private final Function<Site, Optional<Tier>> sources;
   private final Map<Site, Bounds> boundsBySite = new HashMap<>();
+  private final Set<Site> readingSites = new HashSet<>();
   private List<Site> sites = List.of();
-  private boolean reading;
 
   /** {@code namedItems} are those whose bounds exceed that of an unknown item. */
   private record Bounds(
@@ -57,12 +60,15 @@ public final class AbsentItemBounds {
     this.sources = sources;
   }
 
-  /** Reads the vectors of the {@code unreachable} sites one at a time, and forgets all others. */
+  /** Reads the vectors of the {@code unreachable} sites a few at a time, and forgets all others. */
   void updateSites(List<Site> unreachable) {
     sites = unreachable;
     boundsBySite.keySet().retainAll(unreachable);
     for (Site site : unreachable) {
-      if (!reading && unreachable.size() <= MAX_SITE_COUNT && !boundsBySite.containsKey(site)) {
+      if (readingSites.size() < AbsentSites.computeDecodingConcurrency(context)
+          && unreachable.size() <= MAX_SITE_COUNT
+          && !boundsBySite.containsKey(site)
+          && !readingSites.contains(site)) {
         sources.apply(site).ifPresent(tier -> readBounds(site, tier.getCounts()));
       }
     }
@@ -71,7 +77,7 @@ public final class AbsentItemBounds {
   private void readBounds(Site site, TierCounts counts) {
     Contribution contribution = counts.getContribution(site);
     SitePosition position = contribution.state().position();
-    reading = true;
+    readingSites.add(site);
     context.continueWith(
         counts
             .createReportReader(contribution)
@@ -81,11 +87,11 @@ public final class AbsentItemBounds {
             .exceptionally(
                 _ -> createBounds(position, _ -> contribution.state().basketCount(), List.of())),
         bounds -> {
-          reading = false;
+          readingSites.remove(site);
           boundsBySite.put(site, bounds);
           updateSites(sites);
         },
-        _ -> reading = false);
+        _ -> readingSites.remove(site));
   }
 
   private static Bounds createBounds(
@@ -102,7 +108,7 @@ public final class AbsentItemBounds {
    * Returns whether bounds that are still being read will narrow the answers from {@code counts}.
    */
   public boolean isReadingFor(TierCounts counts) {
-    return reading
+    return !readingSites.isEmpty()
         && appliesTo(counts.getSpace().scope())
         && sites.stream()
             .filter(site -> !boundsBySite.containsKey(site))
