@@ -11,6 +11,7 @@ import io.bordermine.runtime.transport.LinkLimit;
 import io.bordermine.runtime.transport.TcpNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,17 +52,19 @@ public final class TransportBenchmark implements Connection.Handler {
   }
 
   public static void main(String[] arguments) throws Exception {
-    Credentials credentials = null;
-    if (arguments.length > 0) {
-      Path directory = Path.of(arguments[0]);
-      CertificateAuthority.create(directory.resolve("authority"), "benchmark")
-          .issueCertificate(directory, "node", "127.0.0.1", new NodeIdentity("site", Set.of()));
-      credentials = new Credentials(directory, "node");
-    }
+    Credentials credentials =
+        arguments.length > 0 ? createCredentials(Path.of(arguments[0]), "127.0.0.1") : null;
     try (var server = new TcpNetwork("benchmark", credentials, 2);
         var client = new TcpNetwork("benchmark", credentials, 2)) {
       new TransportBenchmark(server, client).measureAll();
     }
+  }
+
+  static Credentials createCredentials(Path directory, String host)
+      throws IOException, GeneralSecurityException {
+    CertificateAuthority.create(directory.resolve("authority"), "benchmark")
+        .issueCertificate(directory, "node", host, new NodeIdentity("site", Set.of()));
+    return new Credentials(directory, "node");
   }
 
   @Override
