@@ -8,7 +8,9 @@ import java.util.ArrayDeque;
  * small message waits. See journal/decisions/transport.md.
  */
 final class BulkWindow {
-  private static final long MIN_WINDOW_BYTES = 32 << 10;
+  /** The round trip of two chunks on a slow link is too long for the estimate to reach three. */
+  private static final long MIN_WINDOW_BYTES = 3L * FrameType.MAX_PAYLOAD_BYTES;
+
   private static final long INITIAL_WINDOW_BYTES = 64 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
   private static final long MIN_QUEUE_NANOS = 50_000_000;

@@ -26,8 +26,11 @@ final class FrameType {
 
   static final int HEADER_BYTES = 3;
 
-  /** A full frame fills one TLS record. */
-  static final int MAX_PAYLOAD_BYTES = 16384 - HEADER_BYTES;
+  /** The JDK's TLS 1.3 takes 17 of a record's 16,384 bytes for its type and padding. */
+  private static final int MAX_RECORD_BYTES = 16384 - 17;
+
+  /** A longer frame would be complete only with the record of the next one. */
+  static final int MAX_PAYLOAD_BYTES = MAX_RECORD_BYTES - HEADER_BYTES;
 
   private FrameType() {}
 }

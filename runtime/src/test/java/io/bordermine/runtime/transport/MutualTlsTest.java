@@ -66,6 +66,24 @@ final class MutualTlsTest {
     assertFalse(accepted.getPeer().hasRole("coordinator"));
   }
 
+  /** O350. With two records, a chunk was complete only when the next one had arrived. */
+  @Test
+  void fullChunkTakesOneRecord() throws Exception {
+    var withoutKeepalives = new TcpNetwork(TransportFixture.CLUSTER_ID, site, 1, Duration.ofHours(1));
+    Connection client =
+        fixture.openConnection(fixture.addNetwork(withoutKeepalives), address).connection();
+    Endpoint server = fixture.takeAccepted();
+    long[] overheadBytes = new long[3];
+    int[] lengths = {1, 1, FrameType.MAX_PAYLOAD_BYTES};
+    for (int index = 0; index < lengths.length; index++) {
+      long startBytes = client.getSentBytes();
+      client.sendBulk(new byte[lengths[index]]);
+      server.takeMessage();
+      overheadBytes[index] = client.getSentBytes() - startBytes - lengths[index];
+    }
+    assertEquals(overheadBytes[1], overheadBytes[2]);
+  }
+
   @Test
   void refusesPlaintextOtherAuthorityAndOtherHostName() throws Exception {
     var otherAuthority = CertificateAuthority.create(directory.resolve("other"), "test");
