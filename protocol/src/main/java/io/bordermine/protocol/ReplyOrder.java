@@ -19,7 +19,7 @@ public final class ReplyOrder {
   public static void sendReply(Uplink.Link link, Request request, UpstreamMessage reply) {
     int byteCount = reply.getSerializedSize();
     if (byteCount >= MIN_BULK_BYTES || (request.getBackground() && !request.hasProbe())) {
-      link.sendBulk(reply, selectPriority(request, byteCount));
+      link.sendBulk(request.getId(), reply, selectPriority(request, byteCount));
     } else {
       link.send(reply);
     }

@@ -213,13 +213,9 @@ public final class Uplink {
       connection.send(message.toByteArray());
     }
 
-    public void sendBulk(UpstreamMessage message) {
-      connection.sendBulk(message.toByteArray());
-    }
-
-    /** See {@link Connection#sendBulk(byte[], int)}. */
-    public void sendBulk(UpstreamMessage message, int priority) {
-      connection.sendBulk(message.toByteArray(), priority);
+    /** Sends {@code reply} in bulk, until the parent cancels {@code requestId}. */
+    void sendBulk(long requestId, UpstreamMessage reply, int priority) {
+      connection.sendBulk(reply.toByteArray(), priority, requestId);
     }
 
     /** Tells the parent that {@code site} cannot answer {@code requestId} through this link now. */
@@ -271,6 +267,9 @@ public final class Uplink {
                 .setRequest(message.getRequest().toBuilder().setSlowLink(true))
                 .build());
       } else {
+        if (message.hasCancelledRequestId()) {
+          connection.cancelBulk(message.getCancelledRequestId());
+        }
         listener.onMessage(this, message);
       }
     }

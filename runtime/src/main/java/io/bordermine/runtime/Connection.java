@@ -24,6 +24,14 @@ public interface Connection {
     sendBulk(message);
   }
 
+  /** Sends a bulk message that {@link #cancelBulk} with the same {@code tag} can withdraw. */
+  default void sendBulk(byte[] message, int priority, long tag) {
+    sendBulk(message, priority);
+  }
+
+  /** Stops sending the messages with {@code tag} soon. Each arrives whole or not at all. */
+  default void cancelBulk(long tag) {}
+
   /** Returns the authenticated peer. Valid from the first received message on. */
   Peer getPeer();
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -238,18 +239,30 @@ public final class SimulatedNetwork {
         + (drawFault(path.packetLossRate()) ? timeout.toNanos() : 0);
   }
 
+  /** A bulk message on its way. */
+  private static final class Transfer {
+    final @Nullable Long tag;
+    final long arrivalTime;
+    boolean isCancelled;
+
+    Transfer(@Nullable Long tag, long arrivalTime) {
+      this.tag = tag;
+      this.arrivalTime = arrivalTime;
+    }
+  }
+
   /** One side of a connection. */
   private final class Endpoint implements Connection {
     final SimulatedProcess process;
     final String remoteHost;
     final String service;
     final EventLoop loop;
+    final List<Transfer> transfers = new ArrayList<>();
     @Nullable Handler handler;
     @Nullable Endpoint remote;
     boolean closed;
     long acceptTime;
     long lastArrivalTime;
-    long lastBulkArrivalTime;
     long lastKeepaliveTime = simulation.getNanoTime();
     long sentBytes;
 
@@ -264,17 +277,47 @@ public final class SimulatedNetwork {
     @Override
     public void send(byte[] message) {
       lastArrivalTime = drawOrderedArrivalTime() + getTransferNanos(message);
-      transmitMessage(message, lastArrivalTime);
+      transmitMessage(message, lastArrivalTime, () -> false);
     }
 
     @Override
     public void sendBulk(byte[] message) {
-      long startTime = Math.max(lastBulkArrivalTime, drawLateArrivalTime(2));
-      lastBulkArrivalTime = startTime + getTransferNanos(message);
-      for (long time = startTime; time < lastBulkArrivalTime; time += PROGRESS_INTERVAL.toNanos()) {
-        deliverAt(time, target -> List.of(this, target).forEach(Endpoint::receiveProgress));
+      startTransfer(message, null);
+    }
+
+    @Override
+    public void sendBulk(byte[] message, int priority, long tag) {
+      startTransfer(message, tag);
+    }
+
+    /** Only later messages gain the link's time, because earlier ones are already scheduled. */
+    @Override
+    public void cancelBulk(long tag) {
+      for (Transfer transfer : transfers) {
+        transfer.isCancelled |= transfer.tag != null && transfer.tag == tag;
       }
-      transmitMessage(message, lastBulkArrivalTime);
+    }
+
+    private void startTransfer(byte[] message, @Nullable Long tag) {
+      transfers.removeIf(
+          transfer -> transfer.isCancelled || transfer.arrivalTime < simulation.getNanoTime());
+      long startTime =
+          Math.max(
+              transfers.isEmpty() ? 0 : transfers.getLast().arrivalTime, drawLateArrivalTime(2));
+      var transfer = new Transfer(tag, startTime + getTransferNanos(message));
+      transfers.add(transfer);
+      for (long time = startTime;
+          time < transfer.arrivalTime;
+          time += PROGRESS_INTERVAL.toNanos()) {
+        deliverAt(
+            time,
+            target -> {
+              if (!transfer.isCancelled) {
+                List.of(this, target).forEach(Endpoint::receiveProgress);
+              }
+            });
+      }
+      transmitMessage(message, transfer.arrivalTime, () -> transfer.isCancelled);
     }
 
     /** Half of the hosts claim it, which changes no transfer time. */
@@ -300,7 +343,7 @@ public final class SimulatedNetwork {
       }
     }
 
-    private void transmitMessage(byte[] payload, long arrivalTime) {
+    private void transmitMessage(byte[] payload, long arrivalTime, BooleanSupplier isCancelled) {
       if (closed || !process.isRunning()) {
         return;
       }
@@ -310,7 +353,12 @@ public final class SimulatedNetwork {
       if (dropFilter.test(message) || drawFault(lossRate)) {
         return;
       }
-      Consumer<Endpoint> delivery = target -> target.receiveMessage(payload);
+      Consumer<Endpoint> delivery =
+          target -> {
+            if (!isCancelled.getAsBoolean()) {
+              target.receiveMessage(payload);
+            }
+          };
       deliverAt(drawFault(reorderRate) ? drawLateArrivalTime(50) : arrivalTime, delivery);
       if (drawFault(repeatRate)) {
         deliverAt(drawLateArrivalTime(50), delivery);

@@ -32,6 +32,7 @@ public final class LossyLinkBenchmark {
   private static final int COMMIT_COUNT = 24;
   private static final int COMMIT_INTERVAL_MILLIS = 2000;
   private static final int PROBE_INTERVAL_MILLIS = 200;
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
   private final ThreadEventLoop loop = new ThreadEventLoop("benchmark");
   private final List<Connection> uplinks = new ArrayList<>();
@@ -58,7 +59,7 @@ public final class LossyLinkBenchmark {
 
     byte[] createMessage(double scale, long startNanos) {
       return ByteBuffer.allocate((int) (scale * byteCount))
-          .putInt(ordinal())
+          .putInt(KINDS.indexOf(this))
           .putLong(startNanos)
           .array();
     }
@@ -78,7 +79,7 @@ public final class LossyLinkBenchmark {
     @Override
     public void onMessage(byte[] message) {
       ByteBuffer fields = ByteBuffer.wrap(message);
-      Kind kind = Kind.values()[fields.getInt()];
+      Kind kind = KINDS.get(fields.getInt());
       long startNanos = fields.getLong();
       if (kind == Kind.PROBE) {
         uplinks.get(siteIndex).send(Kind.PROBE_REPLY.createMessage(1, startNanos));
@@ -123,7 +124,8 @@ public final class LossyLinkBenchmark {
 
   private void measureAll() throws InterruptedException {
     // A short bulk message gives the window its least round trip, as in a cluster.
-    for (List<Connection> links : List.of(uplinks, downlinks, uplinks, downlinks)) {
+    for (int round = 0; round < 20; round++) {
+      List<Connection> links = round % 2 == 0 ? uplinks : downlinks;
       links.forEach(link -> link.sendBulk(Kind.FIRST_REPLY.createMessage(1)));
       awaitArrivals(SITE_COUNT);
     }

@@ -18,6 +18,9 @@ final class FrameType {
   /** Holds the reason in UTF-8. */
   static final int CLOSE = 6;
 
+  /** Holds the type of a bulk lane whose incomplete message has been cancelled. */
+  static final int CANCELLATION = 7;
+
   /** Plus the priority: the lanes of {@code Connection.sendBulk}. */
   static final int BULK = 8;
 

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -14,18 +15,37 @@ import org.jspecify.annotations.Nullable;
 /** One ordered message stream of a connection: splits messages into chunks and joins them. */
 final class Lane {
   final int frameType;
-  private final Queue<byte[]> sendQueue = new ConcurrentLinkedQueue<>();
+  private final Queue<Message> sendQueue = new ConcurrentLinkedQueue<>();
   private int sendOffset;
   private final List<byte[]> receivedChunks = new ArrayList<>();
   private int receivedBytes;
+
+  private record Message(byte[] bytes, @Nullable Long tag) {}
 
   Lane(int frameType) {
     this.frameType = frameType;
   }
 
   /** The only method that any thread may call. */
-  void addMessage(byte[] message) {
-    sendQueue.add(message);
+  void addMessage(byte[] message, @Nullable Long tag) {
+    sendQueue.add(new Message(message, tag));
+  }
+
+  /** Removes the messages with {@code tag}, and returns what they still held of the queue. */
+  long removeMessages(Long tag) {
+    long removedBytes = 0;
+    if (isContinued() && tag.equals(sendQueue.element().tag())) {
+      removedBytes -= sendOffset;
+      sendOffset = 0;
+    }
+    for (Iterator<Message> messages = sendQueue.iterator(); messages.hasNext(); ) {
+      Message message = messages.next();
+      if (tag.equals(message.tag())) {
+        messages.remove();
+        removedBytes += TcpConnection.getQueuedSize(message.bytes());
+      }
+    }
+    return removedBytes;
   }
 
   boolean hasChunk() {
@@ -33,7 +53,7 @@ final class Lane {
   }
 
   ByteBuf takeChunk() {
-    byte[] message = sendQueue.element();
+    byte[] message = sendQueue.element().bytes();
     int length = Math.min(message.length - sendOffset, FrameType.MAX_PAYLOAD_BYTES);
     ByteBuf chunk = Unpooled.wrappedBuffer(message, sendOffset, length);
     sendOffset += length;
@@ -69,13 +89,18 @@ final class Lane {
     }
     byte[] message = new byte[receivedBytes];
     receivedChunks.forEach(ByteBuffer.wrap(message)::put);
+    discardReceivedChunks();
+    return message;
+  }
+
+  void discardReceivedChunks() {
     receivedChunks.clear();
     receivedBytes = 0;
-    return message;
   }
 
   void clear() {
     sendQueue.clear();
-    receivedChunks.clear();
+    sendOffset = 0;
+    discardReceivedChunks();
   }
 }

@@ -105,7 +105,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void send(byte[] message) {
-    enqueueMessage(messageLane, message);
+    enqueueMessage(messageLane, message, null);
   }
 
   @Override
@@ -115,7 +115,26 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void sendBulk(byte[] message, int priority) {
-    enqueueMessage(bulkLanes.get(priority), message);
+    enqueueMessage(bulkLanes.get(priority), message, null);
+  }
+
+  @Override
+  public void sendBulk(byte[] message, int priority, long tag) {
+    enqueueMessage(bulkLanes.get(priority), message, tag);
+  }
+
+  @Override
+  public void cancelBulk(long tag) {
+    runOnChannelThread(() -> {
+      for (Lane lane : bulkLanes) {
+        boolean wasContinued = lane.isContinued();
+        queuedBytes.addAndGet(-lane.removeMessages(tag));
+        if (wasContinued && !lane.isContinued()) {
+          writeFrame(FrameType.CANCELLATION, Unpooled.copyInt(lane.frameType));
+        }
+      }
+      flushLanes();
+    });
   }
 
   @Override
@@ -197,16 +216,21 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       }
       case FrameType.KEEPALIVE -> {}
       case FrameType.CLOSE -> closeWithReason("peer: " + payload.toString(UTF_8));
+      case FrameType.CANCELLATION -> getBulkLane(payload.readInt()).discardReceivedChunks();
       default -> {
-        int priority = type - FrameType.BULK;
-        if (priority < 0 || priority >= PRIORITY_COUNT) {
-          throw new ProtocolException("unknown frame type " + type);
-        }
+        Lane lane = getBulkLane(type);
         unacknowledgedChunkCount++;
         reportProgress();
-        deliverMessage(bulkLanes.get(priority).receiveChunk(payload, continued));
+        deliverMessage(lane.receiveChunk(payload, continued));
       }
     }
+  }
+
+  private Lane getBulkLane(int frameType) throws ProtocolException {
+    if (frameType < FrameType.BULK || frameType >= FrameType.BULK + PRIORITY_COUNT) {
+      throw new ProtocolException("unknown frame type " + frameType);
+    }
+    return bulkLanes.get(frameType - FrameType.BULK);
   }
 
   @Override
@@ -347,13 +371,13 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
   }
 
-  private void enqueueMessage(Lane lane, byte[] message) {
+  private void enqueueMessage(Lane lane, byte[] message, @Nullable Long tag) {
     if (message.length > TcpNetwork.MAX_MESSAGE_BYTES) {
       closeOverLimit("message", message.length, TcpNetwork.MAX_MESSAGE_BYTES);
     } else if (queuedBytes.addAndGet(getQueuedSize(message)) > MAX_QUEUED_BYTES) {
       closeOverLimit("send queue", queuedBytes.get(), MAX_QUEUED_BYTES);
     } else if (!closed) {
-      lane.addMessage(message);
+      lane.addMessage(message, tag);
       scheduleFlush();
     }
   }
@@ -415,7 +439,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   /** A revoked node still serves its own clients, so it needs the list to refuse their tokens. */
   private void closeRevokedPeer() {
-    security.takeNewerRevocations().ifPresent(revocationLane::addMessage);
+    security.takeNewerRevocations().ifPresent(list -> revocationLane.addMessage(list, null));
     while (revocationLane.hasChunk()) {
       writeChunk(revocationLane, revocationLane.takeChunk());
     }
@@ -444,7 +468,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       long millis = network.getTickInterval().toMillis() * SILENCE_TIMEOUT_TICKS;
       closeWithReason("peer was silent for " + millis + " ms");
     } else if (helloReceived) {
-      security.takeNewerRevocations().ifPresent(list -> enqueueMessage(revocationLane, list));
+      security.takeNewerRevocations().ifPresent(list -> enqueueMessage(revocationLane, list, null));
       if (++ticksSinceWrite >= KEEPALIVE_TICKS) {
         writeFrame(FrameType.KEEPALIVE, Unpooled.EMPTY_BUFFER);
         flushLanes();

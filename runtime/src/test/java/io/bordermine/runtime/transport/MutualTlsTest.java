@@ -69,7 +69,8 @@ final class MutualTlsTest {
   /** O350. With two records, a chunk was complete only when the next one had arrived. */
   @Test
   void fullChunkTakesOneRecord() throws Exception {
-    var withoutKeepalives = new TcpNetwork(TransportFixture.CLUSTER_ID, site, 1, Duration.ofHours(1));
+    var withoutKeepalives =
+        new TcpNetwork(TransportFixture.CLUSTER_ID, site, 1, Duration.ofHours(1));
     Connection client =
         fixture.openConnection(fixture.addNetwork(withoutKeepalives), address).connection();
     Endpoint server = fixture.takeAccepted();

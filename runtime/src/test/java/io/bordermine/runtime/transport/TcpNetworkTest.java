@@ -86,6 +86,41 @@ final class TcpNetworkTest {
   }
 
   @Test
+  void cancellationDropsOnlyTheMessagesWithItsTag() throws Exception {
+    Endpoint client =
+        fixture.openConnection(network.withLinkLimit(new LinkLimit(20, 10), _ -> true), address);
+    Endpoint server = fixture.takeAccepted();
+    Connection sender = client.connection();
+    List<byte[]> expected = List.of(createBytes(40_000), createBytes(50_000), createBytes(60_000));
+    byte[] large = new byte[20 << 20];
+    sender.sendBulk(large, 3, 1);
+    sender.sendBulk(expected.get(0), 3, 2);
+    IntStream.range(0, 20).forEach(_ -> sender.sendBulk(large, 5, 1));
+    sender.sendBulk(expected.get(1), 5);
+    assertTrue(server.events().progress().tryAcquire(2, 60, TimeUnit.SECONDS));
+    sender.cancelBulk(1);
+    assertArrayEquals(expected.get(0), server.takeMessage());
+    assertArrayEquals(expected.get(1), server.takeMessage());
+    // The queue would overflow if it still counted the cancelled messages.
+    sender.sendBulk(expected.get(2), 5, 1);
+    IntStream.range(0, 20).forEach(_ -> sender.sendBulk(large, 5, 1));
+    assertArrayEquals(expected.get(2), server.takeMessage());
+  }
+
+  @Test
+  void cancellationKeepsAnotherMessageInTransit() throws Exception {
+    Endpoint client =
+        fixture.openConnection(network.withLinkLimit(new LinkLimit(20, 10), _ -> true), address);
+    Endpoint server = fixture.takeAccepted();
+    byte[] expected = createBytes(1 << 20);
+    client.connection().sendBulk(expected, 3, 2);
+    client.connection().sendBulk(new byte[1], 3, 1);
+    assertTrue(server.events().progress().tryAcquire(60, TimeUnit.SECONDS));
+    client.connection().cancelBulk(1);
+    assertArrayEquals(expected, server.takeMessage());
+  }
+
+  @Test
   void bothSidesSeeTheProgressOfABulkMessage() throws Exception {
     Endpoint client =
         fixture.openConnection(network.withLinkLimit(new LinkLimit(120, 2), _ -> true), address);

@@ -187,6 +187,30 @@ class BorderServiceTest {
     assertEquals(0, coordinator.getScanCount());
   }
 
+  /** O352. An unused sample of 7 MB delayed a slow site's step by 41 s. */
+  @Test
+  void cancelledReplyFreesTheUplink() {
+    Set<String> longBasket =
+        IntStream.range(0, 20_000).mapToObj(item -> "i" + item).collect(toSet());
+    SitePosition position = log.insertBatch(nCopies(2, longBasket));
+    coordinator.simulation.getNetwork().limitBandwidth("site", "coordinator", 20_000);
+    long startNanos = coordinator.simulation.getNanoTime();
+    coordinator.requestReply(coordinator.createExpansion(step, position));
+    Duration transferTime = Duration.ofNanos(coordinator.simulation.getNanoTime() - startNanos);
+
+    Request.Builder cancelled = coordinator.createExpansion(step, position);
+    coordinator.sendRequest(cancelled);
+    coordinator.simulation.runFor(transferTime.dividedBy(4));
+    coordinator.sendMessage(
+        DownstreamMessage.newBuilder().setCancelledRequestId(cancelled.getId()));
+    Request.Builder next = coordinator.createExpansion(step, position);
+    coordinator.sendRequest(next);
+    coordinator.simulation.runFor(transferTime.plus(transferTime.dividedBy(4)));
+    assertEquals(
+        List.of(next.getId()),
+        coordinator.outcomes.stream().map(outcome -> outcome.getReply().getRequestId()).toList());
+  }
+
   @Test
   void repeatIsDroppedWhileInProgressOrInTransit() {
     Set<String> longBasket =
