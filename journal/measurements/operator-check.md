@@ -95,6 +95,6 @@ Another tester (a model) followed the docs alone with the archive of ede646eb: t
 | The format versions in the files of `UpgradeTest` | Every version that a release wrote, except those of `clock`, which needs a window. `AutomaticWindowTest` now has each release's bytes; 0.4.0 wrote version 3. |
 | A cluster of 0.4.0 with a window, started with 0.5.0 | Equal itemsets, saved result and settings |
 | The tutorial of 0.4.0 on both releases | Equal output, except that `ingest` prints a line for each site |
-| Its HTTP, Python and further command-line examples | They run, except `--replace-dates` without dates and an undated load into a window, whose steps the changelog has. Its own clients still query, and cannot load. |
+| Its examples of queries and loads over HTTP, in Python and on the command line, with the tutorial's data and without mlxtend | They run, except `--replace-dates` without dates and an undated load into a window, whose steps the changelog has. Its own clients still query, and cannot load. |
 | Options, Python signatures, public Java methods, HTTP fields and metrics of both releases | Only `--midnight` and the lookups and conditional inserts are gone, and three result records have further fields |
-| A fresh clone | `demo`, the quick start and `system-tests/test-release` pass, on other ports |
+| A fresh clone | `demo`, the quick start and `system-tests/test-release` pass, on other ports. `bin/test` builds and starts its jobs. |
