@@ -101,6 +101,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Heap limits for a step and for the replay of stored tiers](decisions/tier-memory-limits.md)
 - [Independent tiers, and freshness apart from counting](decisions/tiers-and-probes.md)
 - [The node transport](decisions/transport.md)
+- [Filling a slow link with packet loss](decisions/lossy-links.md)
 - [Probing both copies of a distant site](decisions/probe-hedging.md)
 - [Counts by group, and trends](decisions/trends.md)
 - [Answering after a coordinator restart while a site is off](decisions/uncertain-sites.md)

@@ -395,3 +395,5 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O290 | [A converged result's ties had another order in NDJSON than in its tree](results/o290-order-of-ties.md) | Fixed | `ItemsetListingTest.treeAndTableOrderExtraRowsOfOneEstimateAlike` |
 | O320 | The console dropped a filter that was being typed when a saved view arrived. A browser test failed by that race once. | Fixed | `saved-views.test.js` |
 | O380 | [A spare was ready in an epoch that the pair was leaving, so a rolling restart paused writes](membership/o380-spare-admitted-twice.md) | Fixed | `RollingRestartTest` |
+| O350, O351 | [Slow links carried half their rate](../decisions/lossy-links.md#causes) | Fixed | `MutualTlsTest.fullChunkTakesOneRecord`, `BulkWindowTest.fillsLinkAgainAfterARetransmission` |
+| O352 | [A cancelled reply still took its time on the uplink](../decisions/lossy-links.md#causes) | Fixed | `BorderServiceTest.cancelledReplyFreesTheUplink` |

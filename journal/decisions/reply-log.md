@@ -243,6 +243,33 @@ Compression takes the forecasts from 3.5 to about 2.2 GB. The peak of a multipli
 **12 GB remains out of reach at 150 commits a second.** The clones' live bytes are 10.1 GB, and the 1.9 GB left would need a cycle of about 160 s: 50 MB/s of rewritten vectors beside 24 MB/s of refreshes, on a link of 60 MB/s. Each
 rewritten byte also costs the leader about 6 ns, as it is received, stored and sent twice, so the present 40 MB/s take 0.25 cores. Storing each vector on two of the three coordinators is the only design that I found which lowers both.
 
+## What the level consists of
+
+Multiplied sites ran at 150 commits a second, with an expiry every ten minutes. The files were summed every 5 s for three of those periods, and their frames were read twice.
+**The log levels at 14 to 15 GB,** with a peak of 15.6 GB. It falls to 12.5 GB after each, presumably because the used forecasts then count as garbage and force a faster cycle.
+
+| Content | GB |
+|---|---|
+| Deep vectors, of which excesses are 34 to 53% | 7.1 |
+| The other tiers' vectors | 1.3 |
+| Forecasts | 1.9 |
+| Checkpoints and plans | 0.1 to 0.3 |
+| Headers | 0.1 |
+| Refreshes that wait for their merge: 26 MB/s for half a cycle of 290 s | 3.5 to 4.0 |
+| The group that is being merged | Up to 0.3 |
+
+The 32 groups' oldest files were spread evenly over one cycle, so nothing is deleted late. In the second real day each coordinator wrote about 53 MB/s, near the limit of their links: 22 of refreshes, 5 of forecasts and 23 of merged vectors.
+Its cycle took about 400 s, judging by the forecasts' return, and it ended at 14,180 MiB.
+
+**12 GB leaves 1 GB for refreshes, which needs 3.5 times the merges:** 110 MB/s on each link, and 0.5 more cores at the leader, computed. Nothing was changed.
+
+| Option | Gain | Verdict |
+|---|---|---|
+| Encode merged vectors for size | Ten vectors of that log shrank by 3 to 10%, so about 0.8 GB | Encoding took 1.5 times as long and decoding twice, which queries with absent sites pay |
+| A cycle for each tier, with files of its own | 7% of the refreshes, or 0.3 GB; computed from the real day's bytes | Too little for a new layout |
+| Rewrite the excesses only daily | About 1.3 GB at equal cost; computed | Still a miss. It needs a vector of two records. |
+| A higher `alpha` for deep tiers | About 2 GB if it halves the excesses; an estimate | The next step, together with the previous one. It shortens a launch's warning, so it needs a day's measurement. |
+
 ## Not done
 
 - A merged vector crosses the network three times. The follower that computed it need not fetch it, which would save a quarter of each link.

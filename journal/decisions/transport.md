@@ -56,7 +56,7 @@ The broadcast of 1.8 GB ran with direct memory limited to 256 MiB. A real coordi
 
 `sites[].link` delays bytes inside the transport, because packed sites share a process and an address,
 which `tc` cannot tell apart. It omits loss and TCP's slow start, so it is optimistic after idle
-periods. The window has not been measured on a lossy link. It never forgets its minimum round trip, so
+periods. [Lossy links](lossy-links.md) were measured with real TCP. The window never forgets its minimum round trip, so
 after a route becomes much longer, bulk transfers are slow until the connection is reopened.
 
 ## The cost of a message and of a byte

@@ -158,8 +158,7 @@ One run of the real day, with packet loss and an MTU of 60,000. The stages are f
 | A week | 0.16 | 0.4 | 1.5 | 0.8 | 2.8 | R12: 3; its query took 3.3 |
 
 **The last slow link decides all four, and it runs far below its rate.** That site sent 1.82 MB in 15 s and 9.56 MB in 120 s, where 2 Mbit/s allow 7.3 and 38 s. The deep plan of 2.1 MB took 24 s to reach it.
-Its link has a round trip of 120 ms and loses 1%. By our reading, which no measurement confirms, each retransmission shrinks `BulkWindow` to its minimum of two chunks, with which the next loss costs a timeout.
-A larger minimum would queue another 130 ms before that site's probes, so it must be measured against R1 on a link with loss. That is the next step.
+Its link has a round trip of 120 ms and loses 1%. We blamed retransmission timeouts, wrongly; [lossy-links.md](../decisions/lossy-links.md) has the three causes and their fixes.
 
 Overlapping the scan and the upload would save at most the scan: 4 of those 42 s, and 11 of 163. It was not built. Even at the link's full rate, R6 needs 3 s of samples, 2 s for the plan and 7 s for the reply, and then a repair.
 
