@@ -5,31 +5,30 @@ import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 
 /**
- * Runs the tiers' computations on the worker pool, those of the smallest plan first. The pool's own
- * queue holds at most one task for each thread, so no backlog delays its other users. A task is not
- * suspended, so those of large plans leave one thread free. Thread-safe.
+ * Runs tasks on a pool, the smallest first. The size of a tier's computation is that of its plan.
+ * The pool's own queue holds at most one task for each thread, so no backlog delays its other
+ * users. A task is not suspended, so large ones leave one thread free. Thread-safe.
  */
 public final class WorkQueue {
   private final Executor workers;
   private final int threadCount;
-  private final int largePlanSize;
+  private final int largeSize;
   private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingInt(Task::planSize).thenComparingLong(Task::number));
+      new PriorityQueue<>(Comparator.comparingInt(Task::size).thenComparingLong(Task::number));
   private long submittedCount;
   private int dispatchedCount;
   private int largeCount;
 
-  private record Task(int planSize, long number, Runnable action) {}
+  private record Task(int size, long number, Runnable action) {}
 
-  public WorkQueue(Executor workers, int threadCount, int largePlanSize) {
+  public WorkQueue(Executor workers, int threadCount, int largeSize) {
     this.workers = workers;
     this.threadCount = threadCount;
-    this.largePlanSize = largePlanSize;
+    this.largeSize = largeSize;
   }
 
-  /** Queues work on a plan with {@code planSize} itemsets. */
-  public synchronized void submitTask(int planSize, Runnable action) {
-    tasks.add(new Task(planSize, submittedCount++, action));
+  public synchronized void submitTask(int size, Runnable action) {
+    tasks.add(new Task(size, submittedCount++, action));
     dispatchTask();
   }
 
@@ -43,7 +42,7 @@ public final class WorkQueue {
     if (dispatchedCount == threadCount || tasks.isEmpty()) {
       return;
     }
-    boolean isLarge = tasks.element().planSize() > largePlanSize;
+    boolean isLarge = tasks.element().size() > largeSize;
     if (isLarge && largeCount >= Math.max(1, threadCount - 1)) {
       return;
     }

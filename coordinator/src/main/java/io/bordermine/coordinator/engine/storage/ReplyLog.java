@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.context.WorkQueue;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.coordinator.routing.ReplySum;
 import io.bordermine.coordinator.state.io.SerialQueue;
@@ -27,9 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,8 +61,7 @@ public final class ReplyLog {
   private final Counter readBytes;
   private final Counter writeFailures;
   private final SerialQueue writer;
-  private final List<SerialQueue> readers;
-  private final AtomicInteger readCount = new AtomicInteger();
+  private final WorkQueue reads;
   private final Map<Long, MessageLite> unwrittenPayloads = new ConcurrentHashMap<>();
   private final NavigableSet<Long> corruptOffsets = new ConcurrentSkipListSet<>();
   private volatile Function<Chunk, CompletableFuture<Void>> repairer =
@@ -117,8 +115,7 @@ public final class ReplyLog {
     writeFailures = registry.counter("bordermine.reply.log.write.failures");
     registry.gauge("bordermine.reply.log.bytes", files, SegmentFiles::getByteCount);
     writer = new SerialQueue(runtime.diskExecutor());
-    readers =
-        Stream.generate(() -> new SerialQueue(runtime.diskExecutor())).limit(READER_COUNT).toList();
+    reads = new WorkQueue(runtime.diskExecutor(), READER_COUNT, Integer.MAX_VALUE);
   }
 
   void setListeners(Runnable writeListener, Function<Chunk, CompletableFuture<Void>> repairTask) {
@@ -249,10 +246,10 @@ public final class ReplyLog {
         .exceptionally(_ -> null);
   }
 
-  <T> CompletableFuture<T> submitRead(Tasks.IoTask<T> read) {
-    return readers
-        .get(Math.floorMod(readCount.getAndIncrement(), READER_COUNT))
-        .submitOperation(() -> Tasks.supplyAsync(Runnable::run, read));
+  /** The smallest read goes first, because a tier's snapshots wait for its forecasts. */
+  private <T> CompletableFuture<T> submitRead(long byteCount, Tasks.IoTask<T> read) {
+    return Tasks.supplyAsync(
+        task -> reads.submitTask(Math.clamp(byteCount, 0, Integer.MAX_VALUE), task), read);
   }
 
   /** Completes when all earlier writes have failed or can be read from the files. */
@@ -302,7 +299,7 @@ public final class ReplyLog {
 
   /** Returns the headers from {@code offset} on, at most {@code maxCount}. */
   public CompletableFuture<List<LogEntry>> readEntries(long offset, int maxCount) {
-    return submitRead(() -> files.readEntries(offset, maxCount));
+    return submitRead(0, () -> files.readEntries(offset, maxCount));
   }
 
   /** Parses a payload on {@code executor}. Fails if no responsive coordinator has it intact. */
@@ -351,7 +348,8 @@ public final class ReplyLog {
   }
 
   CompletableFuture<Optional<byte[]>> findPayload(Chunk chunk) {
-    return submitRead(() -> files.readPayload(chunk)).exceptionally(_ -> Optional.empty());
+    return submitRead(chunk.countBytes(), () -> files.readPayload(chunk))
+        .exceptionally(_ -> Optional.empty());
   }
 
   /** Returns one reply that equals the sum of those of {@code vector}. */

@@ -117,6 +117,31 @@ class ReplyLogTest {
     return LongStream.rangeClosed(first, last).boxed().toList();
   }
 
+  @Test
+  void smallReadPassesQueuedLargeReads() throws IOException {
+    Fixture fixture = new Fixture(1);
+    Reply largePayload = Reply.newBuilder().setCounts(ByteString.copyFrom(new byte[9000])).build();
+    Chunk large = fixture.log.appendRecord(LogRecord.newBuilder(), largePayload, LogParts.MAIN);
+    Chunk small = fixture.appendRecords(1, 1).getFirst();
+    fixture.syncWrites();
+
+    List<Chunk> completed = new ArrayList<>();
+    List<Chunk> requested = new ArrayList<>(Collections.nCopies(60, large));
+    requested.add(small);
+    fixture.simulation.waitFor(
+        CompletableFuture.allOf(
+            requested.stream()
+                .map(chunk ->
+                    fixture
+                        .log
+                        .readPayload(chunk, Reply.parser(), Runnable::run)
+                        .thenRun(() -> completed.add(chunk)))
+                .toArray(CompletableFuture<?>[]::new)),
+        TIMEOUT);
+
+    assertTrue(completed.indexOf(small) < 20, "read number " + completed.indexOf(small));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {SEGMENT_BYTES, SPLIT_SEGMENT_BYTES})
   void powerLossAtAnyDiskOperationLeavesAPrefixWithAllSyncedRecords(int segmentBytes)
