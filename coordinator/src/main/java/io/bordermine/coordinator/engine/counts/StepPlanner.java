@@ -290,7 +290,11 @@ public final class StepPlanner {
 
   /** Both bounds leave out the absent sites' widths. */
   private Decision planPolls(long marginBound, long requiredBound, EarlyPolls early) {
-    Selection selection = selectJoins(marginBound, requiredBound);
+    double maxSizeWithMargin =
+        Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity());
+    // A full plan is planned again every second, and selecting a margin would delay its snapshots.
+    Selection selection =
+        selectJoins(plan.size() > maxSizeWithMargin ? requiredBound : marginBound, requiredBound);
     SparseVector joins = selection.joins();
     // An excess never exceeds its count, so a candidate whose excesses reach minCount is frequent.
     long frequentCount =
@@ -325,8 +329,7 @@ public final class StepPlanner {
     boolean marginOmitted =
         selection.minBound() > marginBound
             || marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
-            || plan.size() + joins.size()
-                > Math.min(0.9 * computeMaxPlanSize(settings), (double) goal.siteCapacity())
+            || plan.size() + joins.size() > maxSizeWithMargin
             || goal.maxExpansions() == 0;
     long minBound =
         marginOmitted ? requiredBound : Math.min(requiredBound, limitMargin(joins, marginBound));

@@ -53,6 +53,25 @@ class BoundsPropertyTest {
   }
 
   @Test
+  void planAboveTheSitesCapacityPollsOnlyWhatTheThresholdRequires() {
+    // The empty itemset, four items and ab; the margin adds cd.
+    assertEquals(7, growWithCapacity(7));
+    assertEquals(6, growWithCapacity(6));
+    assertEquals(6, growWithCapacity(1));
+  }
+
+  /** Returns the size of the plan, whose answer must be complete. */
+  private static int growWithCapacity(long siteCapacity) {
+    ModelSite site = new ModelSite("site").insertBaskets(100, "ab").insertBaskets(99, "cd");
+    var tier = new TierModel(List.of(site.insertBaskets(10, "c").insertBaskets(10, "d")));
+    tier.siteCapacity = siteCapacity;
+    tier.growTo(100);
+    assertEquals(
+        Set.of("a", "b", "c", "d", "ab"), TierModel.listIntervals(tier.approximate(100)).keySet());
+    return tier.plan.getPlan().size();
+  }
+
+  @Test
   void cohortsOfDifferentVersionsAddOneResidualOnce() {
     List<ModelSite> sites =
         IntStream.range(0, 4)

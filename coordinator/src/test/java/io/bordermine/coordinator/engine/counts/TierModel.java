@@ -44,6 +44,7 @@ final class TierModel {
   PlanVersion settled = PlanVersion.EMPTY;
   Map<String, Integer> itemRanks = Map.of();
   int maxExpansions = 1000;
+  long siteCapacity = Long.MAX_VALUE;
 
   /** Selects the absent sites that are bounded from the sums, unless their vectors are borrowed. */
   Predicate<ModelSite> usesSums = _ -> false;
@@ -293,7 +294,7 @@ final class TierModel {
             sizes,
             Integer.MAX_VALUE,
             maxExpansions,
-            Long.MAX_VALUE,
+            siteCapacity,
             itemRanks,
             0);
     if (new StepPlanner(sums, takeSnapshot(), goal, SETTINGS).planStep(ItemTrend.UNKNOWN)
