@@ -27,6 +27,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Deferred excess changes](decisions/deferred-excesses.md)
 - [The excess table](decisions/excess-table.md)
 - [The candidate search](decisions/candidate-search.md)
+- [From the last site to the last byte](decisions/answer-path.md)
 - [Dense bundles](decisions/dense-bundles.md)
 - [The counting kernel](decisions/counting-kernel.md)
 - [Credentials](decisions/credentials.md)
