@@ -91,6 +91,31 @@ No method has more than a tenth of the profile. The leader's 2.1 s are on one th
 
 At 0.05%, the last two took 6.1 and 4.5 s. They share 32 cores among 1,200 copies, so they are bound by CPU time, and separate machines would not be.
 For 16 sites, a tenth is the growth of the heaps. What stands in the way of the rest is uncompiled code on a chain of five steps. The next steps are to plan on several threads, and to compile the steps' code before the first query.
+
+## The leader's serial path
+
+Temporary marks logged the thread CPU time of each stage of deciding and planning, in a real cluster of 16 sites on four cores of a loaded machine. The table sums the five steps of the query at 0.005%
+in `replay --scale small --seed 9313 --duration 1 --analysts 1`, before and after, alternated three times with new processes. The changes were made with another seed.
+
+| Stage, CPU ms | dd599e62 | After | Change |
+|---|---|---|---|
+| Predicting supersets | 350, 425, 307 | 153, 149, 152 | A level is five arrays that one sort groups by parent. Each itemset was an object in a list in two maps, and so was each expanded sibling in the base. |
+| The bound on the result's size | 126, 159, 143 | 102, 103, 91 | Only a child whose loss fits the slack is stored, and only two such children need a sort and a power |
+| Sorting the selected joins | 33, 50, 30 | 13, 8, 11 | They ascend already, unless an absent site names some |
+| Visiting the joins | 151, 171, 150 | 146, 172, 131 | None |
+| The snapshot's untracked bound | 119, 101, 77 | 103, 109, 97 | None |
+| Retracting the polled excesses | 108, 109, 89 | 103, 93, 76 | None |
+| Building the delta | 92, 107, 78 | 108, 78, 78 | None |
+| Extending, hashing and encoding the plan | 229, 228, 174 | 208, 199, 201 | None |
+| All else: items, trends, early polls and statistics | 264, 281, 254 | 259, 263, 256 | None |
+| Total | 1,472, 1,631, 1,302 | 1,195, 1,174, 1,093 | |
+
+The gain is 0.21 s in the worst pair and 0.46 s in the best, so **2.5 s is still missed**. The wall time on 32 cores was not measured here. All six runs had the same hashes of each step's keys and
+expansions, and no violation. In the simulations, a temporary copy of the old classes ran beside the new, under several budgets and limits. All 77,485 predictions, of which the budget shortened 8,066, and all 12,157 size checks were equal.
+
+No remaining stage has more than 0.17 s. A site's first large step took 0.08 s of CPU time to decode and hash
+the plan, in one run, and is unchanged.
+
 ## Rejected
 
 | Option | Result |
@@ -101,6 +126,8 @@ For 16 sites, a tenth is the growth of the heaps. What stands in the way of the 
 | A quota for each row, in proportion to the parent's local count | By reasoning: a parent near the threshold occurs two or three times at a site, so rounding down leaves less than the quota of 1 |
 | Sums of candidates by hash bucket, which need no quota | By estimate: 3M buckets to prune at 20M baskets, of which a site fills half. That is more than it names now. |
 | Predicting more supersets: an eighth of the plan as the least budget, and estimates from 70% of the threshold | Still five steps on two data sets, for 7% more plan. From 55% on there are four, for 14% more. |
+| Visiting the joins, the untracked bound and the retraction on several workers | Not built. They are 0.30 to 0.37 s together. The untracked bound prunes by a rising cutoff, and a task of the `WorkQueue` is not suspended, so the parts would delay warm queries unless they ran only on idle workers. |
+| Encoding a delta while the plan is extended | Not built: at most 0.1 s, for a second worker in every step |
 | Count-ahead below 12 baskets a site | It hides the build instead of shortening it, and costs every trial 450 bytes a basket |
 
 ## Wrong guesses
@@ -109,3 +136,4 @@ For 16 sites, a tenth is the growth of the heaps. What stands in the way of the 
 - That less inlining saved 40%: three runs took 8.1 to 8.6 s, against 13.5 and 15.7 s. The machine's load had changed. Side by side it saves a tenth.
 - That the build had too many steps. The first log showed nine, but four belonged to a rung of count-ahead for which the query waited.
 - That the warm queries of the medium scale were the slow ones. Their p99 was 3.5 s; only the first query at a low threshold took about a minute.
+- That the small steps repeat much work on the whole plan. The last one decides and plans in about 0.06 s of CPU time, and the largest single cost was the two large steps' prediction.

@@ -1,5 +1,6 @@
 package io.bordermine.core.plan;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 
@@ -21,6 +22,16 @@ public record SparseVector(long[] keys, long[] values) {
       next += dense[index] != 0 ? 1 : 0;
     }
     return new SparseVector(keys, values);
+  }
+
+  /** Sorts both arrays by key and then by value. Keys that already ascend take only one pass. */
+  public static void sortPairs(long[] keys, long[] values) {
+    for (int index = 1; index < keys.length; index++) {
+      if (keys[index - 1] >= keys[index]) {
+        LongArrays.radixSort(keys, values);
+        return;
+      }
+    }
   }
 
   public int size() {

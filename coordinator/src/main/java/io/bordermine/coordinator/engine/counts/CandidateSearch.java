@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.counts;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -172,7 +171,7 @@ final class CandidateSearch {
     // Of a join that has come twice, this keeps the full bound.
     long[] sortedKeys = keys.toLongArray();
     long[] sortedBounds = bounds.toLongArray();
-    LongArrays.radixSort(sortedKeys, sortedBounds);
+    SparseVector.sortPairs(sortedKeys, sortedBounds);
     int size = 0;
     for (int offset = 0; offset < sortedKeys.length; offset++) {
       sortedKeys[size] = sortedKeys[offset];

@@ -7,7 +7,6 @@ import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -140,15 +139,9 @@ public final class CountSums {
   }
 
   static SparseVector createVector(LongArrayList keys, LongArrayList values) {
-    long[] elements = keys.elements();
-    int sortedSize = 1;
-    while (sortedSize < keys.size() && elements[sortedSize - 1] < elements[sortedSize]) {
-      sortedSize++;
-    }
-    if (sortedSize < keys.size()) {
-      LongArrays.quickSort(elements, values.elements(), 0, keys.size());
-    }
-    return new SparseVector(keys.toLongArray(), values.toLongArray());
+    SparseVector vector = new SparseVector(keys.toLongArray(), values.toLongArray());
+    SparseVector.sortPairs(vector.keys(), vector.values());
+    return vector;
   }
 
   /** Returns encoded parts that add up to these sums, and can be decoded in parallel. */

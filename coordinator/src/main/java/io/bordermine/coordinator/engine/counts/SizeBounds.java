@@ -21,6 +21,9 @@ final class SizeBounds {
   private final int maxDepth;
   private final double maxSize;
 
+  /** A stack: for each call of {@link #computeMinSize}, the baskets that its children lack. */
+  private final LongArrayList losses = new LongArrayList();
+
   /** Sizes above {@code maxSize} are not told apart. */
   SizeBounds(TierSnapshot snapshot, long maxSize) {
     this.snapshot = snapshot;
@@ -81,26 +84,38 @@ final class SizeBounds {
       return 1;
     }
     double size = 1;
-    LongArrayList losses = new LongArrayList();
-    for (int offset = plan.getChildStart(index);
-        offset < plan.getChildEnd(index) && size <= maxSize;
+    int firstLoss = losses.size();
+    long slack = lower - minCount;
+    for (int offset = plan.getChildStart(index), end = plan.getChildEnd(index);
+        offset < end && size <= maxSize;
         offset++) {
       int child = plan.getChild(offset);
       long count = snapshot.getLowerBound(child);
       if (count >= minCount && (depth > 0 || !isRequired(plan.getItem(child)))) {
         size += computeMinSize(child, count, snapshot.getUpperBound(child), depth + 1, minCount);
-        losses.add(upper - count);
+        if (upper - count <= slack) {
+          losses.add(upper - count);
+        }
       }
     }
-    losses.unstableSort(null);
-    int itemCount = 0;
-    for (long slack = lower - minCount; itemCount < losses.size(); itemCount++) {
-      slack -= losses.getLong(itemCount);
-      if (slack < 0) {
-        break;
-      }
+    // The subsets of a single item are in the size already.
+    if (losses.size() - firstLoss > 1) {
+      size =
+          Math.max(
+              size, SizeCurve.countSubsets(countFittingLosses(firstLoss, slack), maxDepth - depth));
     }
-    return Math.max(size, SizeCurve.countSubsets(itemCount, maxDepth - depth));
+    losses.size(firstLoss);
+    return size;
+  }
+
+  /** Returns the most {@link #losses} from {@code start} on whose sum is within {@code slack}. */
+  private int countFittingLosses(int start, long slack) {
+    Arrays.sort(losses.elements(), start, losses.size());
+    int end = start;
+    for (; end < losses.size() && losses.getLong(end) <= slack; end++) {
+      slack -= losses.getLong(end);
+    }
+    return end - start;
   }
 
   /**

@@ -2,9 +2,9 @@ package io.bordermine.coordinator.engine.prediction;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.SparseVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -71,16 +71,12 @@ final class DeltaBuilder {
     for (LongArrayList generation : nodesByGeneration) {
       long[] nodes = generation.toLongArray();
       long[] generationKeys = new long[nodes.length];
-      boolean ascending = true;
       for (int offset = 0; offset < nodes.length; offset++) {
         long key = joinKeys.getLong((int) nodes[offset] - firstJoinNode);
         generationKeys[offset] =
             Plan.createKey(getIndex(Plan.getKeyParent(key)), Plan.getKeyItem(key));
-        ascending &= offset == 0 || generationKeys[offset - 1] < generationKeys[offset];
       }
-      if (!ascending) {
-        LongArrays.radixSort(generationKeys, nodes);
-      }
+      SparseVector.sortPairs(generationKeys, nodes);
       for (int offset = 0; offset < nodes.length; offset++) {
         joinIndexes[(int) nodes[offset] - firstJoinNode] = firstJoinNode + keys.size() + offset;
       }

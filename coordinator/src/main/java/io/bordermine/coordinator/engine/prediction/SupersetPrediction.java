@@ -5,14 +5,9 @@ import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Adds to a step the supersets that the following steps would probably poll. When a bundle of ten
@@ -33,14 +28,43 @@ public final class SupersetPrediction {
   private final DeltaBuilder builder;
   private final double minEstimate;
 
-  /** By the length of their parent, and by its node, the itemsets that the step expands. */
-  private final NavigableMap<Integer, Int2ObjectMap<Family>> families = new TreeMap<>();
+  /** By the length of their parent, the itemsets that the step expands. */
+  private final List<Level> levels = new ArrayList<>();
+
+  /** The siblings that {@link #selectMembers} has found, by descending count. */
+  private final List<Member> members = new ArrayList<>();
 
   private long budget;
 
   private record Member(int node, int item, double count, boolean isNew) {}
 
-  private record Family(int parent, double parentCount, List<Member> members) {}
+  /** Itemsets of one length. A step has up to millions, so they are columns and not objects. */
+  private static final class Level {
+    /** The parent's node above an offset in the other arrays. Sorting them groups the siblings. */
+    long[] entries = {};
+
+    int[] nodes = {};
+    int[] items = {};
+    double[] counts = {};
+    double[] parentCounts = {};
+    int size;
+
+    void addItemset(int parent, double parentCount, int node, int item, double count) {
+      if (size == entries.length) {
+        int capacity = 2 * size + 1;
+        entries = Arrays.copyOf(entries, capacity);
+        nodes = Arrays.copyOf(nodes, capacity);
+        items = Arrays.copyOf(items, capacity);
+        counts = Arrays.copyOf(counts, capacity);
+        parentCounts = Arrays.copyOf(parentCounts, capacity);
+      }
+      entries[size] = Plan.createKey(parent, size);
+      nodes[size] = node;
+      items[size] = item;
+      counts[size] = count;
+      parentCounts[size++] = parentCount;
+    }
+  }
 
   private SupersetPrediction(TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
     this.snapshot = snapshot;
@@ -60,13 +84,8 @@ public final class SupersetPrediction {
       TierSnapshot snapshot, StepPlanner.Step step, long maxPlanSize) {
     SupersetPrediction prediction = new SupersetPrediction(snapshot, step, maxPlanSize);
     prediction.addStep(step);
-    while (!prediction.families.isEmpty() && prediction.budget > 0) {
-      var level = prediction.families.pollFirstEntry();
-      int[] parents = level.getValue().keySet().toIntArray();
-      Arrays.sort(parents);
-      for (int offset = 0; offset < parents.length && prediction.budget > 0; offset++) {
-        prediction.joinSiblings(level.getValue().get(parents[offset]), level.getKey() + 1);
-      }
+    for (int length = 1; length < prediction.levels.size() && prediction.budget > 0; length++) {
+      prediction.joinLevel(prediction.levels.set(length, new Level()), length + 1);
     }
     return prediction.builder.build(step.delta());
   }
@@ -76,26 +95,27 @@ public final class SupersetPrediction {
     for (long key : delta.candidateKeys()) {
       builder.addJoin(Plan.getKeyParent(key), Plan.getKeyItem(key));
     }
-    Family family = null;
     for (int node : delta.expandedIndexes()) {
-      int offset = node - base.size();
-      long key =
-          offset < 0
-              ? Plan.createKey(base.getParent(node), base.getItem(node))
-              : offset < delta.itemNames().size()
-                  ? Plan.createKey(Plan.ROOT, base.getItemNames().size() + offset)
-                  : delta.candidateKeys()[offset - delta.itemNames().size()];
-      int parent = Plan.getKeyParent(key);
-      builder.expandNode(node);
-      // Items are too rarely independent, and their pairs come with the step's excesses.
-      if (parent == Plan.ROOT) {
-        continue;
-      }
-      if (family == null || family.parent() != parent) {
-        family = getFamily(parent, getCount(parent), PlanMapping.getLength(base, parent));
-      }
+      addExpansion(step, node);
+    }
+  }
+
+  private void addExpansion(StepPlanner.Step step, int node) {
+    int offset = node - base.size();
+    int itemCount = step.delta().itemNames().size();
+    long key =
+        offset < 0
+            ? Plan.createKey(base.getParent(node), base.getItem(node))
+            : offset < itemCount
+                ? Plan.createKey(Plan.ROOT, base.getItemNames().size() + offset)
+                : step.delta().candidateKeys()[offset - itemCount];
+    int parent = Plan.getKeyParent(key);
+    builder.expandNode(node);
+    // Items are too rarely independent, and their pairs come with the step's excesses.
+    if (parent != Plan.ROOT) {
       double count = offset < 0 ? getCount(node) : (double) step.polledBounds()[offset];
-      family.members().add(new Member(node, Plan.getKeyItem(key), count, true));
+      getLevel(PlanMapping.getLength(base, parent))
+          .addItemset(parent, getCount(parent), node, Plan.getKeyItem(key), count);
     }
   }
 
@@ -103,35 +123,72 @@ public final class SupersetPrediction {
     return (double) snapshot.getLowerBound(index);
   }
 
-  private Family getFamily(int parent, double parentCount, int parentLength) {
-    return families
-        .computeIfAbsent(parentLength, _ -> new Int2ObjectOpenHashMap<>())
-        .computeIfAbsent(parent, _ -> new Family(parent, parentCount, new ArrayList<>()));
+  private Level getLevel(int parentLength) {
+    while (levels.size() <= parentLength) {
+      levels.add(new Level());
+    }
+    return levels.get(parentLength);
   }
 
-  private void joinSiblings(Family family, int length) {
-    int parent = family.parent();
-    List<Member> members = family.members();
-    if (parent < base.size()) {
-      for (int offset = base.getChildStart(parent); offset < base.getChildEnd(parent); offset++) {
-        int child = base.getChild(offset);
-        if (base.isExpanded(child)) {
-          members.add(new Member(child, base.getItem(child), getCount(child), false));
-        }
+  /** Joins the itemsets of {@code level}, which have {@code length} items, with their siblings. */
+  private void joinLevel(Level level, int length) {
+    long[] entries = level.entries;
+    Arrays.sort(entries, 0, level.size);
+    for (int start = 0, end = 0; start < level.size && budget > 0; start = end) {
+      int parent = Plan.getKeyParent(entries[start]);
+      while (end < level.size && Plan.getKeyParent(entries[end]) == parent) {
+        end++;
+      }
+      double parentCount = level.parentCounts[(int) entries[start]];
+      selectMembers(level, start, end, parentCount);
+      joinMembers(parentCount, length);
+    }
+  }
+
+  /**
+   * Fills {@link #members} from a range of entries with one parent, and from their siblings that
+   * the base expands. Most are left out, because they cannot reach the estimate even with the most
+   * frequent one.
+   */
+  private void selectMembers(Level level, int start, int end, double parentCount) {
+    int parent = Plan.getKeyParent(level.entries[start]);
+    int childStart = parent < base.size() ? base.getChildStart(parent) : 0;
+    int childEnd = parent < base.size() ? base.getChildEnd(parent) : 0;
+    double maxCount = 0;
+    for (int entry = start; entry < end; entry++) {
+      maxCount = Math.max(maxCount, level.counts[(int) level.entries[entry]]);
+    }
+    for (int offset = childStart; offset < childEnd; offset++) {
+      int child = base.getChild(offset);
+      maxCount = base.isExpanded(child) ? Math.max(maxCount, getCount(child)) : maxCount;
+    }
+    members.clear();
+    for (int entry = start; entry < end; entry++) {
+      int offset = (int) level.entries[entry];
+      if (estimateJoin(level.counts[offset], maxCount, parentCount) >= minEstimate) {
+        members.add(
+            new Member(level.nodes[offset], level.items[offset], level.counts[offset], true));
       }
     }
-    // Most members cannot reach the estimate even with the most frequent one.
-    double maxCount = 0;
-    for (Member member : members) {
-      maxCount = Math.max(maxCount, member.count());
+    // Each join needs a new member.
+    if (members.isEmpty()) {
+      return;
     }
-    double partnerCount = maxCount;
-    members.removeIf(member -> estimateJoin(member.count(), partnerCount, family) < minEstimate);
-    members.sort(Comparator.comparingDouble(member -> -member.count()));
+    for (int offset = childStart; offset < childEnd; offset++) {
+      int child = base.getChild(offset);
+      if (base.isExpanded(child)
+          && estimateJoin(getCount(child), maxCount, parentCount) >= minEstimate) {
+        members.add(new Member(child, base.getChildItem(offset), getCount(child), false));
+      }
+    }
+    members.sort((first, second) -> Double.compare(second.count(), first.count()));
+  }
+
+  private void joinMembers(double parentCount, int length) {
     for (Member first : members) {
       for (int rank = 0; first.isNew() && rank < members.size() && budget > 0; rank++) {
         Member second = members.get(rank);
-        double estimate = estimateJoin(first.count(), second.count(), family);
+        double estimate = estimateJoin(first.count(), second.count(), parentCount);
         if (estimate < minEstimate) {
           break;
         }
@@ -144,8 +201,8 @@ public final class SupersetPrediction {
     }
   }
 
-  private static double estimateJoin(double firstCount, double secondCount, Family family) {
-    return firstCount * secondCount / Math.max(1, family.parentCount());
+  private static double estimateJoin(double firstCount, double secondCount, double parentCount) {
+    return firstCount * secondCount / Math.max(1, parentCount);
   }
 
   private void addJoin(Member parent, int item, double estimate, int parentLength) {
@@ -153,9 +210,7 @@ public final class SupersetPrediction {
     budget--;
     if (!snapshot.getLayout().space().isLeaf(parentLength + 1, builder.getItemName(item))) {
       builder.expandNode(node);
-      getFamily(parent.node(), parent.count(), parentLength)
-          .members()
-          .add(new Member(node, item, estimate, true));
+      getLevel(parentLength).addItemset(parent.node(), parent.count(), node, item, estimate);
     }
   }
 }
