@@ -64,7 +64,7 @@ The first generator reached the refusal of an expiry with shared receipts once i
 ## The three rules that followed the site
 
 Each was judged again from the contract alone, by a model that had written neither side. The contract does not say what an expiry of a part of a date leaves. All three follow from one rule, which
-[the manual](../../docs/loading.md#keys) now states: the remaining batches alone decide, and what an expired batch had replaced stays removed. Invariant 2 asks for that, because a site forgets expired batches.
+[the manual](../../docs/loading.md#keys) now states: the remaining batches alone decide, and what an expired batch had replaced stays removed. A site could not do otherwise, because it drops expired batches from its log.
 
 | Seed | History | The site | Verdict |
 |---|---|---|---|
