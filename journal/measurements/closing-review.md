@@ -8,8 +8,8 @@ It read the tests that replace fault scripts, `TagsTest`, `ValuesTest` and those
 | Condition | Evidence | Verdict |
 |---|---|---|
 | Each listed bug is gone, or a limit with a proof | The [index](../bugs/README.md) names a test for each of the 25 ids of the design, and for C55, C57 to C59 and O131. L12 stays expected to fail, outside the fault model. O11, early hiding and the recovery from L14 are stated limits. | Holds |
-| 20,000 seeds pass | The [recorded run](../decisions/site-epochs.md#evidence) was at 141c88dd, and f60f7a70 changed `EpochState` and `SurveyPlan` afterwards. Run again at ede646eb: all pass, in 157 CPU-seconds. | Holds |
-| Weakening any of rules 3 to 6 fails the simulation | `WeakenedRulesTest`, run again: all nine are detected. Rule 3 has two, rule 4 three, rule 5 one and rule 6 three. | Holds |
+| 20,000 seeds pass | The [recorded run](../decisions/site-epochs.md#evidence) was at 141c88dd, and f60f7a70 changed `EpochState` and `SurveyPlan` afterwards. Run again at ede646eb, and at 876cf1df after O380, the last change of that package: all pass, in 157 CPU-seconds. | Holds |
+| Weakening any of rules 3 to 6 fails the simulation | `WeakenedRulesTest`, at the same two commits: all nine are detected. Rule 3 has two, rule 4 three, rule 5 one and rule 6 three. | Holds |
 | Writes within 5 s of losing a machine, and through a rolling restart, without a coordinator | `FailoverTest` has 15 faults and the restarts in simulated time, and `MembershipCommandsTest` real processes without a time limit. Measured gaps are at most 2.7 s. | Holds. One rolling upgrade on a busy disk [paused for 9.9 s](operator-check.md#rolling-upgrade), unexplained. |
 | Each wait names its machine and command; the procedures work; the page is shorter | Each case of `WaitMessages` has a command, and each but the wait for a coordinator a machine. `machineThatDoesNotReturnIsReplacedAsStatusSays` runs the printed one. docs/membership.md fell from 2,089 to 1,225 words. | Holds by tests. The procedures that change hosts have simulations (`NodeMoveTest`, `ReplacedMachineTest`) and `ClusterInitTest`; no test types them on separate machines. |
 | The fault scripts | [Below](#the-fault-scripts) | Not literally: two open scripts and 15 others fail as written |
@@ -73,6 +73,22 @@ The speed targets R12 and R18 are in the [scorecard](scorecard.md).
 | S272 | Holds only while the date has its adoption. After an expiry, or an overwrite without one, a load with named fields inserts the erased receipt. That is a [limit](../decisions/erasure.md#limits), which the guarantees now state and `ErasureTest` asserts. |
 | S273 | Sound. The sweep runs on the copy, after the check against the nodes. |
 | L274 | **O401:** three customers' receipts with one number were reported as "the receipt", and the error about similar ids gave only the number of erased dates. The output now counts the receipts, both name the dates, and the help and a dry run point to `--date`. |
+
+## The last changes
+
+The reviewer read the others' product commits from ede646eb to bfbadaee, apart from a benchmark and a formatting; of the renames in e4e234c9 it read a sample and the message definitions.
+It found no wrong answer, lost data or hang, and no test that got easier. Reading is no test under faults.
+
+| Suspicion | Why it does not hold |
+|---|---|
+| A page's remembered operands hide a candidate whose sum has risen | Every addition passes the tail, and each merge first adds the tail's increases to the page. The operands' counts are read again in each search. |
+| A remembered operand is outside a later plan | A tier's plan only grows |
+| A block's bound skips rows of a snapshot | The bitwise OR is at least the maximum, and no caller passes a negative threshold |
+| A cancellation drops another site's reply on an aggregator's link, or a repeat's | A call cancels only when it has ended, and no id is used again |
+| The size bound changes when it skips single losses | One item has two subsets, which the sum already has |
+
+**The smaller frame** does not affect an upgrade. With real processes of 0.4.0 and 876cf1df, without TLS, each side logged its message about versions, whichever was upgraded.
+An upgraded site beside the old coordinator took a write in four runs that allowed retries. In one earlier run without retries, the primary still waited for its replica about 5 s after its start, on two busy cores; that log was not kept.
 
 ## Finding a change's package
 
