@@ -133,6 +133,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [600 small sites for 30 minutes](measurements/soak-600-sites.md)
 - [Traffic baselines: Count Distribution and FDM](measurements/traffic-baselines.md)
 - [Where the time goes in the real day](measurements/waits.md)
+- [Real power losses at 600 sites](measurements/power-loss.md)
 - [Why the system needs several machines](measurements/why-a-cluster.md)
 
 [measurements/data](measurements/data) holds the reports of the runs.

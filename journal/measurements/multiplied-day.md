@@ -137,7 +137,31 @@ One run ([report](data/multiplied-4582d47b-targets.txt)) with seed 90417 and **o
 | R9 | `1000-analysts` | 5,219 | 1.30; refused | Missed: 120 got `OVERLOADED` at 256 concurrent queries. The leader was saturated at 170 a second. |
 | R15 | `tills` | 984 | 0.19; 1.50 | Missed (1 s); the slowest are first scoped queries. The acknowledgement p99 of 41 ms is met. The leader used 2.5 cores. |
 
-R13's hour, R10's loss of site machines, and the day with NDJSON were not run.
+## An hour at 150 commits a second
+
+One run ([report](data/multiplied-20453562-hour.txt)) at 20453562, with seed 1, which the development used: six times `150-commits:seconds=576 expiry:commits=150:+day:+outage`, and 300 s more. Builds and tests ran on the machine's other cores.
+None of 309,946 recounted rows was wrong, and none of 37,650 queries failed.
+
+| Period of ten minutes | 1 | 2 | 3 | 4 | 5 | 6 | 5 more minutes |
+|---|---|---|---|---|---|---|---|
+| p99 at 0.05% and above, s | 0.87 | 0.34 | 0.33 | 0.36 | 0.36 | 0.35 | 0.37 |
+| p99 of all queries, s | 1.81 | 1.60 | 1.46 | 1.37 | 1.48 | 1.47 | 1.49 |
+| p99 of the expiry that follows, s | 2.42 | 2.34 | 2.61 | 2.00 | 2.28 | 2.37 | |
+| The leader's disk at most, GiB | 13.8 | 14.3 | 14.4 | 14.5 | 14.2 | 14.4 | |
+| The leader's least heap after a collection, GiB | 1.0 | 3.6 | 4.5 | 2.1 | 2.8 | 2.8 | 6.0 |
+| A follower's, GiB | 1.1 | 1.7 | 1.6 | 1.6 | 1.6 | 1.6 | 1.7 |
+| A process with ten copies: disk, MiB | 1,466 | 1,488 | 1,507 | 1,528 | 1,538 | 1,554 | |
+
+**R13's hour is met,** also against the second period, which has no warm-up: 0.37 against 0.34 s. The reply log levels off, but above R11's 12 GB, and Raft's log stayed at 5 MiB. The leader used 2.6 of its 4 cores.
+No full collection ran, so the heap figures include garbage of the old generation: they show no trend, and do not exclude a slow leak. The sites' disks grew by 6%, presumably by the expired batches that each copy retains up to a limit.
+
+## The day with NDJSON
+
+One run ([report](data/multiplied-bfbadaee-ndjson-day.txt)) of `measure --check --ndjson undisturbed:seconds=20 day` at bfbadaee, with seed 1, beside tests on the other cores. 5,605 queries had a median of 0.43 s and a
+**p99 of 4.39 s, against the target of 2.5 s**. The slowest took 12.0 s, none failed, and none of 44,921 rows was wrong.
+
+Down to 0.005% the p99 is 2.2 s. The 197 deeper queries have a median of 2.9 s, and the longest stage of most slow ones is the download. Three million rows take 0.8 s as compressed NDJSON on three otherwise idle cores,
+and the leader had less than one core free. The next step is to cache the formatted items of a tier's rows, or to serve those downloads from a follower.
 
 ## Rebuilding the baseline
 

@@ -1,11 +1,12 @@
 # Where the time goes in the real day
 
-Two runs at 600 real sites, each with its own untuned seed. [The second](#the-second-run) is current.
+Three runs at 600 real sites, each with its own untuned seed. [The third](#the-third-run) has the engine of 0.5.0.
 
 | Commit | Queries | Median, s | p99, s | Slowest, s | Above 2 s; allowed | Lagging |
 |---|---|---|---|---|---|---|
 | 80d7520b | 5,582 | 0.48 | 3.29 | 9.3 | 155; 55 | 6.5% |
-| 753bae85 | 5,789 | 0.41 | **2.05** | 4.6 | 69; 57 | 6.4% |
+| 753bae85 | 5,789 | 0.41 | 2.05 | 4.6 | 69; 57 | 6.4% |
+| bfbadaee | 5,711 | 0.43 | **2.14** | 9.6 | 81; 57 | 6.5% |
 
 ## The question for separate machines
 
@@ -130,7 +131,10 @@ The next steps, by the queries that they may bring below 2 s:
 2. Slow links still carry each tier's counts apart, and the doubled quota is not built.
 3. `BulkWindow`'s minimum of 32 KB has not been measured on a lossy link.
 
-The changes after 753bae85 address the loop's stall at the dead primary, the downloads after 1.8 s and the successor's compiler. No real day has measured them.
+Two of these guesses were wrong. Seeding the search gains nothing ([candidate-search.md](../decisions/candidate-search.md)), and the slow links were held back by two faults in the transport,
+not by loss ([lossy-links.md](../decisions/lossy-links.md)). The coordinator's 14.2 GB above were 14,180 MiB, which is 14.9 GB.
+
+The changes after 753bae85 address the loop's stall at the dead primary, the downloads after 1.8 s and the successor's compiler.
 
 ## The questions for a third run
 
@@ -139,3 +143,49 @@ The changes after 753bae85 address the loop's stall at the dead primary, the dow
    count a tier anew.
 
 One cluster of the same 79 machines serves both: the day, and then two short runs with power losses.
+
+## The third run
+
+The same method at bfbadaee with seed 84263, with three differences:
+
+- No process sampled its CPU time.
+- All data but the coordinators' reply log was on a volume that can lose its unsynced writes. The leader's pause became a real power loss after 10 s ([power-loss.md](power-loss.md)).
+- **The machines were busier.** The sites' mean steal time was 5 to 9%, and up to 53%, against 3 to 6% and 40%. One follower had 11 to 36%. The oracle's recount, which had not changed, took 482 s instead of 193 s.
+
+The reports are [the run's](data/full-bfbadaee-day.txt) and [WaitReport's](data/full-bfbadaee-day-waits.txt). 19 whole results with 9.0M rows were recounted without a violation, and no query failed.
+**R1 is missed: the p99 is 2.14 s, and three queries took over 7 s.** I did not repeat the day on other machines: choosing the better of two runs would prove nothing, and one costs over 200 core-hours.
+So the changes since the second run have no end-to-end gain to show, and one run on slower machines, with a deep plan of 10.2M instead of 9.1M itemsets, does not exclude a loss either.
+
+WaitReport's rows for the phase `return`, and those by tier for the two smaller plans, also include the later runs of power-loss.md.
+
+| Phase | Took; second run | Limit | Half; 90%; last of the sites | Up to the 90%, the time was | Why the last were last |
+|---|---|---|---|---|---|
+| Typical query at 0.05% and above | 0.33; 0.28 | 0.13 | In the launch, all tiers: 0.07; 0.10; 0.30 | Waiting for round trips, and for the next round of probes | The slowest round trip, after that wait |
+| Typical query down to 0.005% | 0.57; 0.56 | 0.17 | 0.07; 0.10; 0.41 | The same | A commit in transit on a slow link: 0.31 s |
+| Typical query below 0.005% | 1.83; 1.83 | 0.8 | 0.06; 0.10; 1.80 | The same | More work: half of these queries let a site lag. It was mostly on a slow link, or still counting. |
+| Slowest 1% in the expiry | 3.1 to 9.4; 2.3 to 2.5 | 1.83 | 2.0; 2.3; 4.6 | Waiting for the sites and the leader's workers | Mostly a fast link's site that was still counting. The slowest one's machine was 93% busy or stolen. |
+| Deep refresh at 50 Mbit/s, 71 KB | 0.16; 0.14 | 0.03 | Of the replies: 0.16; 0.73; p99 5.4 | 63% at the site, 21% sending, 16% at the leader | Waiting for others: 1.7 s in the leader's queue |
+| Deep refresh at 2 Mbit/s, 46 KB | 0.57; 0.71 | 0.24 | Of the replies: 0.57; 1.21; p99 11 | 21% computing, 68% sending, 11% at the leader | More work: up to 1 MB, and 5 MB in the later runs |
+| Catch-up after the failover, deep tier | 3.7; 2.2 | 2.3: 585 KB at 2 Mbit/s | 1.0; 1.2; 3.7 | 5% computing, 14% sending, 81% at the successor | More work on a slow link |
+| First refresh after the idle count-ahead, deep tier | 6.4; 7.3 | 1.5: 380 KB at 2 Mbit/s | 4.8; 5.4; 6.4 | 13% at the site, 3% sending, 84% in the leader's queue | All sites send 12 s of commits at once |
+| Cold build of 0.005%, during the load | 37.5; 24.3 | 9.5 | 8.4; 17.7; 37.5 | 78% scanning or waiting for a core, 10% sending | One site waited 35 s for a core, while its machine was still loading |
+| Count-ahead | 154; 167 | 56: 14.1 MB at 2 Mbit/s | Its main step, for the first 329 sites: 29; 65; 100 | 60% scanning or waiting for a core, 13% sending, 22% in the leader's queue | The slow link, now at 1.85 of its 2 Mbit/s |
+
+| Machines, over the day's phases | Computing | I/O wait | Steal | Disk busy | Sent, MB/s |
+|---|---|---|---|---|---|
+| Leader, with the tunnels | 50 to 72% | 0 to 1% | 1 to 7% | 5 to 10% | 63 to 171 |
+| Followers | 31 to 60% | 1% | 1 to 36% | 6 to 16% | 9 to 22 |
+| Sites, the mean | 19 to 38% | 0% | 5 to 9% | 1 to 3% | 0.4 to 0.6 |
+
+| Cause of the 81 queries above 2 s | Queries | Next step |
+|---|---|---|
+| 1.8 s for a slow site or link, and then up to 1 s for the answer and its download. 22 of them took at most 2.25 s. | 28 | Fewer excesses on slow links, so that fewer deep queries wait at all |
+| The expiry: sites that still count, and then up to 1.5 s in `answering`. One deep query waited 7 s behind a step whose decision took 4.3 s. | 24 | Add the deep tier's deferred excesses after the smaller tiers' answers ([answer-path.md](../decisions/answer-path.md)) |
+| The failover: up to 2.1 s until the retry, and up to 1.4 s for the first downloads from the successor | 20 | In the second run the retry came after at most 1.2 s. The voter that the successor needed had 28% steal time, which I did not separate. |
+| Four first scoped queries; two more, of 7 and 9.6 s, in the seconds after absent sites restarted | 6 | [cold-limits.md](cold-limits.md). I infer from the times that those two waited for the returning sites' first counts of their scopes. |
+| The first seconds after the idle count-ahead | 3 | |
+
+The limit of R1 is 1.83 s as long as more than 1% of the queries meet a slow site, so the p99 is 1.17 times its limit. Without the failover's and the expiry's queries, 37 would remain, and 57 are allowed.
+
+An exact answer came 9.0 s after the last absent site was reachable (R7: 5 s, missed; 3.8 s in the second run), and R8 was met. A coordinator's disk held 14.6 GB (R11: 12 GB). The acknowledgement p99 was 205 ms,
+against 101 ms and a target of 50 ms. The other volume and the steal time may both add to that, and I did not separate them.
