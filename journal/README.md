@@ -116,6 +116,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The limits of cold queries](measurements/cold-limits.md)
 - [What the fixes of 0.4.0 cost on the main path](measurements/cost-of-fixes.md)
 - [The independent fault check](measurements/fault-check.md)
+- [The promises of 0.5.0, and what checks each](measurements/promises.md)
 - [The independent check of disclosure](measurements/disclosure-check.md)
 - [The independent check of operations and loading](measurements/operator-check.md)
 - [The closing review of 0.5.0](measurements/closing-review.md)

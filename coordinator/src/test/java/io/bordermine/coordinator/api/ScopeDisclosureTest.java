@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api;
 
 import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,7 +11,9 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
@@ -21,10 +24,12 @@ import java.math.BigInteger;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +37,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -81,6 +88,36 @@ class ScopeDisclosureTest {
     assertDenied(
         "{'sites': ['b'], 'fromDate': '1970-01-02', 'toDate': '1970-01-02'}", "too few baskets");
     assertDenied("{'fromDate': '1971-01-01'}", "the scope has no baskets");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "/v1/counts | 'itemsets': [['x']]",
+        "/v1/trends | 'antecedent': ['x'], 'consequent': ['y']"
+      })
+  void timeoutOfACountIncludesTheChecksOfItsScope(String path, String selection) throws Exception {
+    var checkMillis = new AtomicInteger();
+    api.onWindows =
+        windows -> {
+          assertDoesNotThrow(() -> Thread.sleep(50));
+          checkMillis.addAndGet(50);
+          return windows;
+        };
+    var countTimeout = new CompletableFuture<Duration>();
+    api.onCount =
+        request -> {
+          countTimeout.complete(request.timeout());
+          throw new BordermineException(ErrorCode.TIMEOUT, "no site has replied");
+        };
+    String body =
+        "{%s, 'scope': {'fromDate': '1970-01-04'}, 'timeoutMs': 60000}".formatted(selection);
+    assertEquals(504, api.sendRequest("POST", path, body).statusCode());
+    assertTrue(checkMillis.get() > 0);
+    long timeoutMillis = countTimeout.get().toMillis();
+    assertTrue(timeoutMillis <= 60_000 - checkMillis.get(), timeoutMillis + " ms");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
+import io.bordermine.coordinator.api.http.QueryParameters;
 import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.analysis.CountSource;
@@ -96,7 +97,6 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
   }
 
   private Duration getRemainingTime() {
-    return Duration.ofMillis(
-        Math.max(1, request.timeout().minusNanos(System.nanoTime() - startNanos).toMillis()));
+    return QueryParameters.computeRemainingTime(request.timeout(), startNanos);
   }
 }

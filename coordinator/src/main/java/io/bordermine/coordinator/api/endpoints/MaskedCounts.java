@@ -59,6 +59,7 @@ final class MaskedCounts {
       List<List<String>> itemsets,
       @Nullable Grouping grouping)
       throws InterruptedException, ExecutionException {
+    long startNanos = System.nanoTime();
     Duration timeout = QueryParameters.readTimeout(parameters);
     var allowLag = parameters.getEnum("allowLag", QueryEngine.AllowLag.NONE);
     parameters.rejectUnknownNames();
@@ -80,7 +81,11 @@ final class MaskedCounts {
             ? null
             : services
                 .disclosure()
-                .checkGrouping(context, scope.engineScope(), siteGrouping, timeout);
+                .checkGrouping(
+                    context,
+                    scope.engineScope(),
+                    siteGrouping,
+                    QueryParameters.computeRemainingTime(timeout, startNanos));
     int siteCount =
         scope.engineScope().sites().isEmpty()
             ? connection.awaitResult(services.engine().getStatus()).membership().members().size()
@@ -93,7 +98,7 @@ final class MaskedCounts {
         new QueryEngine.CountRequest(
             itemsets,
             allowLag,
-            timeout,
+            QueryParameters.computeRemainingTime(timeout, startNanos),
             scope.engineScope(),
             null,
             false,

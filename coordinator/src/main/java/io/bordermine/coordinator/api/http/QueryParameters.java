@@ -58,6 +58,12 @@ public final class QueryParameters {
     return Duration.ofMillis(parameters.getInt("timeoutMs", 1, (int) DEFAULT_TIMEOUT.toMillis()));
   }
 
+  /** Returns what is left of a {@code timeout} that began at {@code startNanos}, at least 1 ms. */
+  public static Duration computeRemainingTime(Duration timeout, long startNanos) {
+    long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    return Duration.ofMillis(Math.max(1, timeout.toMillis() - elapsedMillis));
+  }
+
   public static ItemsetFilter readFilter(RequestParameters parameters, ItemCatalog catalog) {
     return new ItemsetFilter(
             parameters.getEnum("kind", ItemsetKind.ALL),
