@@ -85,5 +85,8 @@ All on a shared machine at a load average of 50 to 180.
 | Second run | 11 | Seed 1144 failed. The model expected named fields in the ids of an overwritten batch that had never been adopted. |
 | Third run, at 06b68906 | 11 | All passed in 699 s: 56,112 single commands, 21,536 of them during a node's fault, 4,768 killed clients and 3,889 concurrent pairs. All 15 reasons for a refusal occurred. One seed was reset after a slow refusal. |
 | Seeds 96 to 2111, with hours | 4 | 2,013 passed, and seeds 477, 490 and 1639 showed the model's three errors above: 56,692 single commands, 4,813 killed clients, 3,776 concurrent pairs and 740 replacements with hours. The model was corrected during the run, and the repeat with a changed hour came after it. |
-| The final model | 4 | Seeds 0 to 431 and 1636 to 1643 passed |
-| The same, with a site that compares no hour in an upsert or an overwrite | 4 | 14 of the default 48 seeds failed, for both reasons |
+| The final model, seeds 0 to 431 | 4 | All passed |
+| The final model, seeds 432 to 2063, at ede646eb | 1 or 2 | All passed in their first run: 47,072 single commands, 20,801 of them during a node's fault, 3,925 killed clients, 3,062 concurrent pairs and 1,161 replacements with hours. 33 times, a seed was reset after a slow refusal. So 2,013 seeds outside the default run have passed. |
+| The final model, with a site that compares no hour in an upsert or an overwrite | 4 | 14 of the default 48 seeds failed, for both reasons |
+
+The run of seeds 432 to 2063 used only the first compiler. On one shared core a seed took 8.5 s in clusters of 48, so after the first 96 the clusters had 16 or 24 seeds and their data in a tmpfs. A seed then took 6 to 8 s there, and 2.4 s on two idle cores.

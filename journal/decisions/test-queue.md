@@ -50,7 +50,7 @@ The archive needs its jars at the start of the class path, and child processes i
 In a whole run on 32 cores, the classes without the tag `slow` took about 3,030 s in all, and the longest 62 s. That is 190 s in 16 slots. But no test started before the build, which took 114 to 147 s in three runs, so `--fast` needed
 over five minutes. Error Prone was most of that, and it follows the chain of modules: on two cores the same build took only 168 s.
 
-The build now compiles without the analysis. A job of the queue compiles everything again with it, in `target/lint`, and another checks the format. On nine busy cores, once each, the build took 64 s and that job 277 s.
+The build now compiles without the analysis. A job of the queue compiles everything again with it, in `target/lint`, and another checks the format. In the next whole run the build took 33 s, and that job 186 s.
 It costs one more plain compilation, about 40 CPU seconds, and a finding of the analysis no longer stops the tests. Tagging the 13 classes of 40 s and more as slow would have saved only 40 s, and taken them out of the loop.
 
 ## A failure whose output is lost
@@ -61,3 +61,20 @@ Only the last lines of that run survived, and they were the process logs of one 
 
 At 60e9165f, on 19 cores, it took 1,301 s: 114 s for the build, and 304 jobs with 9,387 s in all. No test with a class-level timeout used over 19% of it.
 `UpgradeTest` took 739 s, so no number of cores brings the suite below 14 minutes until its stored clusters can move to other ports. Neither it nor `--fast` was timed on 32 idle cores.
+
+## Two cores
+
+Every job has passed on two cores without outside data, each in its first run, and so has `test-release`. **That was not one run.** `.ci/run` at ede646eb passed its first 99 jobs, with all the slow ones, in 7,413 s, and was not awaited.
+At e349c861, the 246 jobs that it had not yet reached or whose class had changed ran one at a time on each of eleven pairs of cores. `RollingUpgradeTest`, in which only a helper method had moved, was not repeated.
+Together the 315 jobs have 4,081 passed tests, and 27 skipped for a known bug or absent data. They took 9,174 s, so a whole run needs about 2 hours and 35 minutes.
+
+| Job | Seconds on 2 cores | In a whole run on 32 |
+|---|---|---|
+| `UpgradeTest` | 662 | 714 |
+| `FaultHistoryTest` | 623 | 353 |
+| `RollingUpgradeTest` | 497 | 289 |
+| `ReplayTest` | 359 | 301 |
+| `ClusterSimulationTest` | 320 | 308 |
+
+The first estimate was over three hours, from the jobs' times on 32 cores. But there the simulations had yielded to 15 other jobs, and many were three times as fast alone.
+Two jobs at a time were not tried: the clusters with faults are already slower on two cores, and their timeouts are real.
