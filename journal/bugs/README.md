@@ -397,4 +397,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O380 | [A spare was ready in an epoch that the pair was leaving, so a rolling restart paused writes](membership/o380-spare-admitted-twice.md) | Fixed | `RollingRestartTest` |
 | O350, O351 | [Slow links carried half their rate](../decisions/lossy-links.md#causes) | Fixed | `MutualTlsTest.fullChunkTakesOneRecord`, `BulkWindowTest.fillsLinkAgainAfterARetransmission` |
 | O352 | [A cancelled reply still took its time on the uplink](../decisions/lossy-links.md#causes) | Fixed | `BorderServiceTest.cancelledReplyFreesTheUplink` |
-| O360 | [A count or trend outlasted its timeout](queries/o360-timeout-of-a-count.md) | Fixed | `ScopeDisclosureTest.timeoutOfACountIncludesTheChecksOfItsScope` |
+| O360 | [A query, count or trend outlasted its timeout](queries/o360-timeout-of-a-count.md) | Fixed | `ScopeDisclosureTest.timeoutIncludesTheChecksOfTheScope` |

@@ -10,6 +10,7 @@ import io.bordermine.coordinator.api.delivery.ResultWorkspace;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
 import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.http.JsonLineStream;
+import io.bordermine.coordinator.api.http.QueryParameters;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.coordinator.results.Disclosure;
@@ -302,16 +303,11 @@ public final class QueryEndpoint {
 
     /** Streams the answers before the one that ends the query or satisfies {@code endsEarly}. */
     StoredAnswer awaitLastAnswer(Threshold threshold, Predicate<StoredAnswer> endsEarly) {
-      long remainingMillis = Math.max(1, request.timeout().minus(getElapsedTime()).toMillis());
       QueryEngine.Query query =
           request.toEngineQuery(
               threshold,
               restriction,
-              request.threshold().isPresent()
-                      && !omitsInterimAnswers
-                      && restriction.equals(SearchRestriction.ofFilter(request.view().filter()))
-                  ? request.timeout()
-                  : Duration.ofMillis(remainingMillis),
+              QueryParameters.computeRemainingTime(request.timeout(), startNanos),
               disclosure);
       AnswerQueue answers = new AnswerQueue(stages);
       Cancellable running =
