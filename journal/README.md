@@ -127,7 +127,9 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The cost of `ingest` against 0.4.0](measurements/ingest-cost.md)
 - [The real day, and its baseline](measurements/real-day.md)
 - [Many sites on one machine](measurements/scaling.md)
-- [Scorecard](measurements/scorecard.md)
+- [The scorecard of 0.5.0](measurements/scorecard.md)
+- [The scorecard of 0.4.0](measurements/scorecard-0.4.0.md)
+- [0.5.0 against 0.4.0 and the baseline](measurements/release-comparison.md)
 - [Showing that each test of a wrong answer fails without its fix](measurements/section-a-tests.md)
 - [Simulation sweeps](measurements/simulation.md)
 - [The cost of a 10-minute batch with receipt ids](measurements/small-batch-cost.md)

@@ -51,7 +51,7 @@ before and one after all changes up to 12613ab, so they are not each change's ow
 ## The real day
 
 The second run on 79 machines, at fc1f1b5, completed: a p99 of 12.0 s, three timeouts in 4,485 queries, and no violation. The
-[scorecard](../measurements/scorecard.md) has the targets, and `data/full-fc1f1b5-day-profile.txt` the first leader's profile.
+[scorecard](../measurements/scorecard-0.4.0.md) has the targets, and `data/full-fc1f1b5-day-profile.txt` the first leader's profile.
 
 **The prediction from multiplied sites was wrong.** They gave 3.0 s, mostly on the slow links. In the real day the slowest 2% of the queries
 spent a mean of 1.7 s refreshing, as predicted, but 8.3 s in `answering`, at the leader. With clones that was 0.2 s.

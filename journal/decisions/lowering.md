@@ -4,7 +4,7 @@
 
 On 32 full-size sites, 66bfac3 took 42.2 s from 0.05% to 0.005%, and 80.8 s for the next 20% ([real-day.md](../measurements/real-day.md)). It built
 each tier from nothing. [independent-plan-versions.md](independent-plan-versions.md) describes the engine that replaced it, and
-[scorecard.md](../measurements/scorecard.md) has its results. Nearly all figures here are single runs, and most changes were measured together.
+[scorecard-0.4.0.md](../measurements/scorecard-0.4.0.md) has its results. Nearly all figures here are single runs, and most changes were measured together.
 
 ## Limits
 

@@ -42,7 +42,7 @@ A count of 1,000 hides each of its baskets, and a sum does not.
 
 ## Measurements
 
-**R18 is missed on a busy machine, and was not measured on an idle one.** It asks for the values of 20,000 itemsets in 10 s. One site had 7.5M baskets from `replay --role load --workload tags --seed 77`,
+**R18 is missed on a busy machine. On a core of its own, [one run](../measurements/release-comparison.md#scopes-and-analyses) met it with 8.0 s.** It asks for the values of 20,000 itemsets in 10 s. One site had 7.5M baskets from `replay --role load --workload tags --seed 77`,
 with each process pinned to one core of a machine with a load of 65 to 105 on 32 cores. The top 20,000 itemsets have 210M matches, of which 70% belong to items and pairs.
 
 | `ValueCounter` | Wall time of each request, s |

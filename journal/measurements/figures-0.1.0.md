@@ -1,6 +1,6 @@
 # Figures of 0.1.0
 
-T1 to T14 as that release measured them. [scorecard.md](scorecard.md) says which have changed since.
+T1 to T14 as that release measured them. [scorecard-0.4.0.md](scorecard-0.4.0.md) says which have changed since.
 
 With 600 sites, 4.5 billion baskets and 40 analysts, the p99 wait for the whole exact result of a warm query is
 **0.98 s**. Lowering the threshold from 0.05% to 0.005% without count-ahead takes **26 s**.

@@ -2,6 +2,7 @@
 
 The requirement: `ingest` of 7.5M baskets, with and without ids, is no slower than at 6566578f (0.4.0) and needs no more memory, and a nightly file costs the same on a full window as on an empty one.
 The first sections measure a7face9c on a busy machine. [After two changes](#after-two-changes), on an idle one, time and memory are at or below those of 0.4.0, with the exceptions named there.
+[release-comparison.md](release-comparison.md#loading) has the last comparison.
 
 | Part | Result | Old against new |
 |---|---|---|

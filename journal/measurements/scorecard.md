@@ -1,60 +1,65 @@
-# Scorecard
+# The scorecard of 0.5.0
 
-These are the figures up to 0.4.0. [thousands-of-sites.md](../decisions/thousands-of-sites.md) has R14 for 0.5.0, [waits.md](waits.md) its real day, and [multiplied-day.md](multiplied-day.md) its earlier figures for R1 to R3, R9, R10 and R15.
+**The main target, R1, is missed: the real day has a p99 of 2.14 s against 2 s.** It was 12 s with timeouts in the [previous scorecard](scorecard-0.4.0.md).
+bfbadaee has the engine of 0.5.0. A figure is from one run unless its cell lists several, and times are in seconds.
 
-[docs/performance.md](../../docs/performance.md) describes the setups. Every figure is one run, and old and new were not alternated.
-The figures of 0.2.0 are those of the round's targets. The day's report is `data/full-fc1f1b5-day.txt`, and the multiplied runs are
-`data/multiplied-*.txt`. [leader-work.md](../decisions/leader-work.md#the-real-day) analyzes the day.
+| Setup | Sites and baskets | Machines | Links | Time compression |
+|---|---|---|---|---|
+| [Real](waits.md#the-third-run) | 600; 4.5B | 79 with 8 virtual cores. Both copies of a site share one core for each 7.5M baskets. | 50, 10 and 2 Mbit/s, with delay and loss, at an MTU of 60,000 | 150; 10 for R10's own run |
+| [Multiplied](multiplied-day.md) | 10 that stand for 600; 4.6B | One with 32 cores, of which each coordinator has 4 | The same rates, emulated without loss | By [phase](../../benchmarks/README.md#phases) |
+| [Local](release-comparison.md) | As stated | One with 32 cores | Loopback | 600 for the small scale |
 
-| # | Target | 0.2.0, 600 sites | Multiplied sites | The real day, fc1f1b5 | Result |
-|---|---|---|---|---|---|
-| R1 | 2 s; 12 s | 29% timeouts | 2.95; 5.2 at 150 commits a second. 4.0 and 5.5; 18.7 with some of the day's events. | 12.0, or 11.9 without first scoped queries; 3 timeouts in 4,485 | Missed |
-| R2 | 0.6 s; 0.2 s | 0.76; 0.20 | 1.84; 0.12, with one pause of 1.8 s. Earlier 0.91; 0.16. | | The first is missed |
-| R3 | 2 s | 14.1 | 4.2; earlier 3.3 | 5.8 | Missed |
-| R4 | 2 s | Timeouts | 3.9 at 12613ab | 10.7, with sites off and the day's mix | Missed |
-| R5, R6 | 4 s; 12 s and 3 s | 7.8; 29 and 5.3 at 32 sites | 16 real sites: 6.6; 21 and 5 | | Missed |
-| R7 | R2, R4, R5, R6; exact after 5 s | 8 s | Exact 1.3 s (0.05%) and 7.8 s (0.005%) after a return with a day's backlog | Exact 11.8 s after the last site was reachable | Missed |
-| R8 | Bound below `minCount`; 99%; 2% | Met | | Below; 100%; 0.1 and 0.6% | Met |
-| R9 | 1.5 s | 1.6; 5.2 with new connections | 1.84; 1.89 with new connections, on a leader of 4 cores | | Missed |
-| R10 | 5 s; 3 s | 3.3; timeouts | 4.9 and 8.5 with a frozen leader | 22 after the leader was killed; one election, and all tiers 0.8 s later | The second is missed |
-| R11 | 90 s; level below 12 GB | 240 s; 14 GB and rising | 216 s; 14 to 15 GB after 5 minutes | 207 s; 25 GB and rising | Missed |
-| R12 | 3 s; 1.5 s; 0.6 s | 9; 5 to 15; 0.3 to 1.6 | Categories 2.9 and 4.1; a week 18 beside a file load | First builds: 0.7, 2.4 and 12 s; 1.0 s. Medians 0.4 to 0.7. | Missed |
-| R13 | Within 20%; 2 s | | 1.93 at 0.05% and above at 600 commits a second | | The hour is not measured |
-| R14 | 2 s; at most double | | 2,000 sites: 0.92, and 14 in an expiry. 6,000: a tenth time out. | | Missed; shards are not built |
+## Figures
 
-- The day had 4,485 queries instead of the 5,000 that R1 asks for, because the budget allowed only its ten minutes.
-- The day's phase figures are the p99 of its warm queries. R12's first builds are the leader's times, matched to the scopes by their sizes.
-- The multiplied figures are mostly from later commits than the day: see [leader-work.md](../decisions/leader-work.md#the-leader-was-saturated),
-  [multiplied-sites.md](../decisions/multiplied-sites.md) and [cold-limits.md](cold-limits.md).
-- The day's leader was killed, which is no true power loss.
+| # | Measure | Target | Figure | Other runs | Setup, commit | Result |
+|---|---|---|---|---|---|---|
+| R1 | The day: p99; slowest | 2; 5 | **2.14; 9.6** in 5,711 queries, none failed | 2.05; 4.6 at 753bae85, and 3.29; 9.3 at 80d7520b | Real, bfbadaee | **Missed** |
+| | p99 with NDJSON | 2.5 | 4.39 | | Multiplied, bfbadaee | **Missed** |
+| | Answers with a reachable lagging site | 15% | 6.5% | 6.4 and 6.5% | Real, bfbadaee | Met |
+| R2 | Undisturbed p99: exact; first answer | 0.5; 0.1 | 0.67; 0.08 | | Multiplied, 4582d47b | **Missed**; met |
+| R3 | p99 around the expiry | 2 | 3.07 in the day | 2.3 at 753bae85. Multiplied: 2.0 to 2.6 in six expiries at 150 commits a second. | Real, bfbadaee | **Missed** |
+| R4 | p99 in the launch and sale | 2 | 1.92 in the day's phase; not run alone | Short multiplied days had [a timeout](release-comparison.md#the-last-changes-to-the-tail) there | Real, bfbadaee | Met in the day |
+| R5 | Lowering 0.005% by 20% | 4 | Not measured; 6.6 before 0.4.0, at 16 sites | | | **Not shown** |
+| R6 | Cold to 0.005%: exact; 90% precision and recall | 12; 3 | 37.5 for the main step, as count-ahead beside the load. The estimates were not timed. | 24.3, and 42 in all, at 753bae85 | Real, bfbadaee | **Missed** |
+| R7 | Exact after the last site's return | 5 | 9.0. The day's figures all have 1% of the sites off; R5 and R6 were not run so. | 3.8 at 753bae85, and 6.7 at 80d7520b | Real, bfbadaee | **Missed** |
+| R8 | Converged: unlisted bound; share of width 0; median of other widths | Below `minCount`; 99%; 2% | Below; 100%; 0.1% | Met in all three days | Real, bfbadaee | Met |
+| R9 | 1,000 analysts: p99; with new connections | 1.5; no refusal | 1.53 at 224 queries a second, once warm; 8.8 | 785 refusals in an earlier run without a warm-up | [Multiplied](../decisions/leader-work.md#many-analysts-and-many-commits), before bfbadaee | **Missed** |
+| R10 | p99 after a power loss of a quarter of the site machines | 3 | 3.09 in 540 queries | Multiplied: 3.8 | [Real](power-loss.md), bfbadaee | **Missed** |
+| | Of the leader, in the day | 3 | 2.41 in 883 queries | 1.48 alone; 1.9 at 753bae85 | The same | Met |
+| R11 | Count-ahead; a coordinator's disk | 90; level below 12 GB | 154; 14.6 GB. A copy's resident memory was not measured. | 167 and 189. Multiplied: level for an hour, at up to 15.6 GB. | Real, bfbadaee | **Missed** |
+| R12 | First scopes: 75 sites; a week; categories | 3 | 2.8; 4.2; 6.7 in the day | A week 7.1 and categories 9.6, just after absent sites had restarted | Real, bfbadaee | Met; **missed**; **missed** |
+| | A weekday; hours; a segment | 3 | 1.9; 1.0; 5.1 | A segment: 0.6 to 3.4 [earlier](../decisions/tags.md#measurements) | Local, one site of 7.5M, bfbadaee | Met; met; **missed** |
+| | A rare item's top 20 | 1.5 | 2.15, as the day's slowest | | Real, bfbadaee | **Missed** |
+| | A repeat | 0.6 | 0.03; not timed apart at 600 sites | | Local, one site of 7.5M, bfbadaee | Met at one site |
+| R13 | p99 at 0.05% after an hour | Within 20% | 0.37, against 0.87 in the first ten minutes and 0.34 in the second | | [Multiplied](multiplied-day.md#an-hour-at-150-commits-a-second), 20453562, seed 1 | Met |
+| | At 600 commits a second | 2 | 2.6; its report was not kept | 7.8 and 11.0 for all thresholds together | Multiplied, before bfbadaee | **Missed** |
+| R14 | 6,000 sites: p99 steady; in an expiry; the leader's CPU against 600 | 2; 2; double | 0.76; 5.85; 1.5 times | 10.5 in a second expiry | [Multiplied](../decisions/thousands-of-sites.md), one coordinator and 12 aggregators, about 753bae85 | Met; **missed**; met |
+| R15 | Tills: p99 of queries; of acknowledgements | 1; 50 ms | 0.70 in 567 queries; 86 ms | 1.50 in 984; 41 ms at 4582d47b | [Multiplied](../decisions/leader-work.md#many-analysts-and-many-commits), before bfbadaee | **Missed**: no run met both |
+| R16 | First query at 0.005%, 16 sites and 1M baskets | 2.5 | 3.8, 4.1, 4.2 | 0.4.0: 6.8, 6.0, 5.7 | Local, bfbadaee | **Missed** |
+| | p99 of `replay --scale medium` | 10 | No whole run. Its first query at 0.005% took 30, and 17 warm ones at most 1.1. | | [Local](../decisions/small-sites.md), 1b963c18 | **Not shown** |
+| R17 | Rolling upgrade: failed queries; write pause | None; 5 | None; 1.1 to 2.0 in four passes | One pass of the operator's check paused for 9.9 | [Two small sites](../decisions/rolling-upgrades.md#measurements) on three shared cores | Met, except that pass |
+| R18 | A trend over 90 days; values of 20,000 itemsets | 2; 10 | 0.39; 8.0 | Values: 10.5 to 12.8 on a busy machine | Local, one site of 7.5M, bfbadaee | Met |
 
-## The expiry
+The acknowledgement p99 of 50 ms is missed in the real day, with 205 ms (101 and 82 ms in the earlier days), on machines that each count for 16 copies. An idle site takes [10 to 13 ms](release-comparison.md#acknowledgements-and-probes).
+T1 to T14 were not repeated as a set; the [previous scorecard](scorecard-0.4.0.md#t1-to-t14) names those that were worse than in 0.1.0.
 
-An earlier version of this page blamed a quota that changes every excess. In fact an expiry changes 5 to 23% of them. The cost was the
-leader's decoding of a forecast with 7.7M entries for each site, and a quota that stays frozen through the expiry is worse.
+## The misses
 
-## T1 to T14
-
-They were not repeated as a set; [figures-0.1.0.md](figures-0.1.0.md) has the last values. These were worse in 0.2.0:
-
-| Row | 0.1.0 | 0.2.0 |
-|---|---|---|
-| T2 on one site under 20 writes a second, on a shared machine | 24 and 25 s | 59 and 65 s at 738b235; cause unknown ([small-batch-cost.md](small-batch-cost.md)) |
-| T11, CPU time of `mine` on one core | | About 16% more, without the JVM options that gained under 5% each |
-| T13, through a cold query after a bulk load | 800 MiB | 1,122 MiB |
-| Cold query on 60 tiny sites | 27 s | 35 s |
-
-Against 0.1.0, the first is now 38.5 against 39.9 s, the third 841 against 820 MiB, and the last 23 against 29 s. T11 remains, with 30 to 55% more
-CPU time in noisy runs ([cold-limits.md](cold-limits.md)). T14 is unchecked. Aggregators now relay each site's counts instead of adding them, so it is probably worse.
-
-## Soak
-
-0.2.0, one hour on a shared machine: 4 sites, 2M baskets, 6 analysts down to 0.02%, and two turnovers of the window. Its answers were not checked.
-
-| Measure | First sample | Last sample | Level? |
+| # | Limit | Next step | Analysis |
 |---|---|---|---|
-| Heap after a collection: coordinator; site process | About 100; 190 MiB | 60; 150 MiB | Yes |
-| Coordinator's disk | 17 MB | 23 MB | Yes |
-| Site process: disk | 60 MB | 178 MB | No. Each copy retains up to 48 MiB of expired batches, which the small ones had not reached. |
-| Site process: direct memory, from minute 15 | 70 MiB | 103 MiB | No |
-| Largest plan | 324,000 | 485,000 | No. A tier is rebuilt only at 1.5 times its first ratio of tracked to frequent itemsets. |
+| R1 | 1.83 s, while more than 1% of the queries meet a slow site | Of 81 queries above 2 s, 57 are allowed. The expiry has 24 and the failover 20. | [waits.md](waits.md#the-third-run) |
+| R1, NDJSON | 0.8 s to format three million rows on three cores | Cache the formatted items, or serve those downloads from a follower | [multiplied-day.md](multiplied-day.md#the-day-with-ndjson) |
+| R2 | 0.17 s without a commit in transit. One takes a slow link 0.3 s. | Fewer bytes for each commit on slow links | [waits.md](waits.md#the-third-run), [join-codec.md](../decisions/join-codec.md#what-else-could-shorten-a-slow-links-refresh) |
+| R3 | 1.83 s, as R1 | Add the deep tier's deferred excesses after the smaller tiers' answers | [answer-path.md](../decisions/answer-path.md) |
+| R5 | One incremental scan of about 3.8 s, and its reply | Measure it | [cold-limits.md](cold-limits.md#results) |
+| R6 | 9.5 s on the slowest link, after 3 s of samples | Upload during the scan, and shorten the repairs | [lossy-links.md](../decisions/lossy-links.md#what-remains-of-r5-r6-and-r11s-count-ahead) |
+| R7 | Not computed. The same workload has met it once. | Trace the return; no run has separated its stages from the machines' steal time | [waits.md](waits.md#the-third-run) |
+| R9 | The leader's CPU: 3.6 of 4 cores | Repeat the new connections with a driver that needs less than 10 to 25 ms for a client | [leader-work.md](../decisions/leader-work.md#many-analysts-and-many-commits) |
+| R10 | Not computed. The slow queries came with the machines' return. | Prefer a copy whose counts are in memory | [power-loss.md](power-loss.md) |
+| R11, time | 56 s on the slowest link, and 20 s of samples | A doubled quota at slow sites | [lossy-links.md](../decisions/lossy-links.md#what-remains-of-r5-r6-and-r11s-count-ahead) |
+| R11, disk | 10.4 GB of live records | A higher `alpha` for deep tiers, and a daily rewrite of the excesses | [reply-log.md](../decisions/reply-log.md#what-the-level-consists-of) |
+| R12 | Categories: 0.6 s of counting and 0.3 s on the link. A segment: 0.6 to 2.6 s at a site that has scanned tags before. | Profile a site's first tag scan, which I presume is uncompiled, and the scopes beside a file load | [cold-limits.md](cold-limits.md), [tags.md](../decisions/tags.md#measurements) |
+| R13, overload | The leader's CPU: 3.6 to 3.8 of 4 cores. The multiplier was short of CPU too. | Repeat it with the multiplier on its own machine | [leader-work.md](../decisions/leader-work.md#many-analysts-and-many-commits) |
+| R14 | The expiry needs 4.3 cores for 5 s, and the leader has 4 | Let the followers add the forecasts | [thousands-of-sites.md](../decisions/thousands-of-sites.md#the-expirys-limit) |
+| R15 | Not computed. The slowest queries are first scopes. | Those of R12; then a run of 1,000 queries on an idle machine | [small-commits.md](../decisions/small-commits.md) |
+| R16 | A chain of five steps in uncompiled code, with 1.1 s on one thread of the leader. The medium scale needs 6 s of all 32 cores. | Plan on several threads, and compile the steps before the first query | [small-sites.md](../decisions/small-sites.md) |
