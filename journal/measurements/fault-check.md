@@ -580,3 +580,83 @@ Up to 4f64e169, no fault test lost a seed or a fault, or got a looser assertion,
 ### Finding a change's package
 
 From the README and `docs/architecture.md` alone, the checker named the right package for eight of ten changes. It missed the retry of a request to a site (`engine.sites`, not `routing`) and a field of the audit log (`api.disclosure`, not `server`). The page now has both.
+
+## The eighth check
+
+This one covers the changes since ede646eb, and what the seventh had not reached. The checker is a model that wrote none of the product, except the fix of O360, which has had no other review.
+It found no wrong count, unsound bound or lost write. [The promises](promises.md) lists which of them a history checks.
+
+### Method
+
+Two tools ran real processes, each cluster in its own network namespace with a loopback device of 1,500 bytes. `nftables` dropped packets at random, so TCP retransmitted them: 1.5% on the slow site's links and 0.1% on the others
+throughout a large history, and 2 to 25% as a fault. Neither tool is in the repository: they are dense scripts that depend on root and on an agent that rewrites classes.
+
+| Tool | Cluster and oracle | Added for this check |
+|---|---|---|
+| Large | That of the [seventh check](#the-seventh-check) | Two watches; the 100 most confident rules of a consequent; both aggregators killed, paused or isolated; all coordinators killed; flipped bytes and truncations in the reply log; a site that gains a popular department while it is retired, and is added under faults |
+| Small | 3 coordinators, 2 aggregators and 5 sites, 3 with spares. With 16 items, it has the count of every itemset in every scope. | A loader that predicts each keyed load from the documents; tags, weekdays and item groups; grouped counts and trends; its own decoders of `tree`, its packed form, `arrow`, `parquet` and `csv`; current listings |
+
+The agent counted the executions of each source line that a checked commit wrote. In most runs it also lowered size thresholds, and in five the size of a chunk and of the bulk window.
+
+The small checker detected all 48 errors that were planted in a record, 25 of them in the new kinds. With wrong counts planted in the large oracle, the rules of exact counts (42 of 42), watched sets (97 of 97) and association rules (5 of 5) failed.
+
+### Runs
+
+| Build | Tool, seed | Particular to it | Faults | Writes | Answers | Watch lines | Finding |
+|---|---|---|---|---|---|---|---|
+| bfbadaee | Large, 4411 | | 56 | 3,000 | 1,042 | 703 | |
+| bfbadaee | Large, 4412 | Count-ahead, no aggregator | 33 | 2,202 | 606 | 470 | |
+| bfbadaee | Large, 4413 | **Real thresholds** and the optimizing compiler; 409,000 baskets, a plan of 1.46M itemsets, a link of 2 Mbit/s | 59 | 4,173 | 741 | 777 | The refusal |
+| bfbadaee | Large, 4414 | The optimizing compiler | 26 | 1,949 | 448 | 348 | |
+| bfbadaee | Small, 4421 | Membership changes | 25 | 4,558 | 897 | 398 | The tool's error |
+| bfbadaee | Small, 4421 | The corrected tool | 63 | 6,983 | 1,215 | 525 | |
+| bfbadaee | Small, 4422 | Real thresholds; single faults of 24 s, with rules for service during them | 18 | 10,724 | 2,075 | 788 | |
+| bfbadaee | Small, 4423 | 2% loss, count-ahead, no aggregator | 64 | 7,866 | 1,112 | 448 | |
+| bfbadaee | Small, 4425 | A site is off for 40 s in each round | 26 | 6,323 | 678 | 448 | O360, in trends |
+| 401e1db0 | Small, 4425 | The same | 26 | 6,013 | 729 | 496 | O360, in a query |
+| 401e1db0 | Large, 4415 | | 23 | 1,551 | 538 | 309 | |
+| 5af1fba1 | Small, 4425 | Twice the analysts, for 215 s instead of 360 | 15 | 5,129 | 910 | 135 | O361 |
+
+The first eleven runs had 419 faults. They include 35 empty, 30 old and 24 corrupt disks, 68 faults of aggregators and 39,747 dropped packets. After each round of a large run, all processes were ready and answers exact within 26 s.
+
+| Checked in those runs | Number |
+|---|---|
+| Whole large results, with 576 million rows; those above a million rows | 3,375; 214 |
+| Answers of the small tool: exact, exact with lagging sites, approximate, converged | 2,715; 59; 3,592; 340 |
+| Watch lines; converged ones | 5,710; 1,013 |
+| Downloads of rules | 1,252 |
+| Requests of keyed loads and expiries, with a listing of the partitions after each load; refusals among them | 10,614; 847 |
+| Downloads in the five formats, compared in order; the Java client's trees against NDJSON | 1,580; 2,100 |
+| Answers with tags, weekdays and item groups | 2,545; 2,003; 1,404 |
+| Comparisons, counts, trends and substitutes | 635; 908; 477; 387 |
+| Retirements and additions; replacements of a site's node | 71; 61 |
+
+### Findings
+
+- [O360](../bugs/queries/o360-timeout-of-a-count.md): the check of a scope did not count toward `timeoutMs`. After both fixes, the 40 queries, counts and trends with tags that reached their timeout ended at most 0.17 s late, with checks of up to 3.4 s.
+- **O361, open and without a test.** In one stream, `unlistedUpperBound` rose from 146 to 186 at one cut, against P33. Both bounds were true, and below the `minCount` of 600, so both listings were complete.
+  The scope had weekdays and one site, which became unreachable between the two answers. By reading, `Approximation.refines` accepts any unlisted bound below `minCount`; no experiment has confirmed that cause.
+- **The tool's error.** It ran `replace-node` for a node that it had killed, and then waited 100 s for that node's readiness. Since 0.5.0 the command removes a silent node, as the changelog says. The tool now runs `add-site` afterwards,
+  with the same rule for recovery. The repeated seed removed that node again, and recovered. Nobody else has reviewed this change.
+- **The refusal** of the seventh check remains: in the run with results of 1.1 million itemsets, ten queries got `RESULT_TOO_LARGE` by extrapolation, although the limit is 5 million.
+- The loader's model was wrong twice, and the documents right. An earlier version of a voided receipt counts as outdated and not as voided. The first load of a sale whose void came first stores its id, so it is no duplicate.
+
+### Reach
+
+| Change | Executed lines |
+|---|---|
+| The candidate search (4824dffa); the first page (cff87c01) | 67 of 67; 13 of 13 |
+| Growth and added sites (bfbadaee, 876cf1df, c90ee8d1, 8110dc09) | 113 of 113 |
+| Borrowed vectors and absent sites' items (20453562, b9c965ab, aca69a06) | 58 of 60. Missing: a fork that starts from empty counts, and a failed read. |
+| Cancelled replies (dd599e62) | 48 of 50. Missing: an unknown frame type, and a revocation. With the real sizes, 21 replies were cancelled in mid-message. |
+| The reply log's order of reads (9d54bf2b); a spare's absence (a6e39859) | 12 of 12; 5 of 5 |
+| The four mechanisms that the seventh check could not show (7e2a7c83, 5c7febd2, b49f1534, ce78a00a) | 61 of 61 |
+
+An executed line does not prove that each of its conditions occurred. The bulk window's change (c45fbb8b) has only constants; seeds 4411, 4413, 4415, 4421 and 4422 ran with them.
+
+### Not reached
+
+- An outage so wide that the limit on borrowed vectors applies; more than 13 sites; a site that was never a member.
+- Packet loss together with a real round trip: the delay of the slow site is emulated above TCP.
+- Power loss, which has [its own run](power-loss.md); full disks, clocks, the automatic window, `restore-site`, upgrades and the commands' reading of files.
+- `claim`, adoptions, day rules, the filter `search`, the adjusted lift, recommendations, and analysts' scopes with tags.

@@ -45,7 +45,7 @@ P43 became stronger: writes continue without coordinators until all nodes of a s
 | P1, P11 | A write is durable on both copies before its 200 | History, for kills and lost disks. `SiteSimulationTest`, for a simulated power loss. |
 | P2, P3 | Exactly once; an exact result is the truth at its cut | History; `FaultHistoryTest`, `ClusterSimulationTest` |
 | P4, P26, P28, P29 | Cuts are durable and never go backwards | History; `MonotonicCutTest` |
-| P5, P32 to P35, P37 | Bounds, the unlisted bound, refinement, converged answers, `kind`, `basketCountBounds` | History; `BoundsPropertyTest`, `ConvergedAnswerTest` |
+| P5, P32 to P35, P37 | Bounds, the unlisted bound, refinement, converged answers, `kind`, `basketCountBounds` | History, which found P33 broken once ([O361](fault-check.md#the-eighth-check)); `BoundsPropertyTest`, `ConvergedAnswerTest` |
 | P6, P25, P27 | No omitted site; freshness; `allowLag` | History; `SiteAvailabilityTest` |
 | P7, P99 | No basket or receipt id leaves a site | `LocalityTest`, `ArchitectureTest` |
 | P8 | A flash sale causes no flood of polls | `BorderMaintenanceTest` |
