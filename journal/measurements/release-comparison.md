@@ -4,6 +4,33 @@ The [baseline](baseline.md) is d62f816c, 0.4.0 is 6566578f, and bfbadaee has the
 Each comparison had an otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB, on a shared host. The two that were checked had no AVX-512 population count.
 Nothing was tuned on the seeds, except where noted. [The summary lines](data/release-comparison.txt) are all that was kept of the runs.
 
+## 600 multiplied sites
+
+The [setup of multiplied-day.md](multiplied-day.md), with `measure --seed 83617 --check undisturbed:seconds=35 expiry day:seconds=120`. The baseline has no such benchmark. 0.4.0 downloads NDJSON.
+A short day has a five times larger share of its queries in the events, so **this is a comparison and no figure for R1**. None of 56,496 and 56,595 recounted rows was wrong.
+
+| Seconds | 0.4.0 | bfbadaee |
+|---|---|---|
+| CPU time that the host withheld | 14, 2, 219 | 2, 4, 157 |
+| `undisturbed`, about 305 queries: median | 0.29, 0.25, 0.35 | 0.21, 0.21, 0.22 |
+| Its p99 | 0.80, 0.85, 1.11 | 0.76, 0.64, 0.64 |
+| Its first answer's p99 | 0.23, 0.24, 0.30 | 0.16, 0.17, 0.12 |
+| `expiry`, about 295 queries: p99 | 7.4, 6.9, 6.9 | 2.4, 2.7, 4.0 |
+| `day`: queries | 958, 961, 793 | 1,162, 1,102, 1,071 |
+| Median | 0.84, 0.90, 1.27 | 0.52, 0.56, 0.62 |
+| **p99** | **12.1, 10.4, 17.9** | **3.5, 5.5, 7.9** |
+| Timeouts; the slowest query without one | 2, 3, 6 | 0, 0, **4**; **25.1, 19.2** |
+| p99 after the leader's power loss | 16.0, 10.4, timeout | 2.6, 5.8, 7.9 |
+| Answers with a reachable lagging site | 8.6, 9.2, 18.3% | 7.8, 10.7, 10.1% |
+| Acknowledgement p99, ms | 58, 668, 103 | 151, 75, 85 |
+| Replies until the leader's failure, GB | 4.5, 4.5, 4.4 | **5.6, 5.7, 5.5** |
+| Largest disk, GB | 15.8, 16.0, 16.1 | 15.7, 16.1, 16.1 |
+| Itemsets in the deep plan, at a floor of 0.0016 and 0.0015% | 9.1M | 10.7M |
+
+**In all three new runs, queries below 0.005% waited 19 s or more in the launch,** also without contention. The slowest of the first two spent 11 and 10 s in `counting`. The cause is not traced.
+The short day adds its site 10 s before the launch, and the real one 46 s; the real day's launch had no query above 2.5 s. The next step is to log the deep tier's steps with this seed, on which the wait repeats.
+`tills` did not fit the time.
+
 ## A small chain
 
 `replay --scale small --seed 64871 --duration 30` on a new cluster from `cluster start --sites 16 --site-processes 4 --no-count-ahead`: 1M baskets and 40 analysts, at 600 times real time, without link limits.
@@ -92,5 +119,5 @@ Seed 52711 is the one that had shown timeouts after the added site. None of 94,6
 
 **These changes show no gain, and the median and p99 are worse in all three pairs.** Each build starts from its own count-ahead, and the bytes suggest that the new one got a larger deep plan. I did not record the plans' sizes, so that is an inference.
 
-**The timeout in the launch remains when CPU time is short.** It was a query at 0.002%, while the host took up to 3.6 cores. The deep tier's steps ended 13, 20, 26 and 38 s after the site had joined.
-So C331 was not its only cause. The four runs without contention had no such wait, with or without that fix.
+**The timeout in the launch remains.** It was a query at 0.002%, while the host took up to 3.6 cores. The deep tier's steps ended 13, 20, 26 and 38 s after the site had joined.
+So C331 was not its only cause. The four runs without contention had no such wait, but [another seed](#600-multiplied-sites) has.

@@ -14,11 +14,12 @@ bfbadaee has the engine of 0.5.0. A figure is from one run unless its cell lists
 | # | Measure | Target | Figure | Other runs | Setup, commit | Result |
 |---|---|---|---|---|---|---|
 | R1 | The day: p99; slowest | 2; 5 | **2.14; 9.6** in 5,711 queries, none failed | 2.05; 4.6 at 753bae85, and 3.29; 9.3 at 80d7520b | Real, bfbadaee | **Missed** |
+| | p99 of a day of 120 s, as a comparison | | 3.5, 5.5, 7.9, with 0, 0 and 4 timeouts | 0.4.0: 12.1, 10.4, 17.9, with 2, 3 and 6 | [Multiplied](release-comparison.md#600-multiplied-sites), bfbadaee | |
 | | p99 with NDJSON | 2.5 | 4.39 | | Multiplied, bfbadaee | **Missed** |
 | | Answers with a reachable lagging site | 15% | 6.5% | 6.4 and 6.5% | Real, bfbadaee | Met |
-| R2 | Undisturbed p99: exact; first answer | 0.5; 0.1 | 0.67; 0.08 | | Multiplied, 4582d47b | **Missed**; met |
-| R3 | p99 around the expiry | 2 | 3.07 in the day | 2.3 at 753bae85. Multiplied: 2.0 to 2.6 in six expiries at 150 commits a second. | Real, bfbadaee | **Missed** |
-| R4 | p99 in the launch and sale | 2 | 1.92 in the day's phase; not run alone | Short multiplied days had [a timeout](release-comparison.md#the-last-changes-to-the-tail) there | Real, bfbadaee | Met in the day |
+| R2 | Undisturbed p99: exact; first answer | 0.5; 0.1 | 0.76, 0.64, 0.64; 0.16, 0.17, 0.12, in about 310 queries each | 0.4.0: 0.80 to 1.11; 0.23 to 0.30. At 4582d47b, in 968 queries: 0.67; 0.08. | [Multiplied](release-comparison.md#600-multiplied-sites), bfbadaee | **Missed** |
+| R3 | p99 around the expiry | 2 | 3.07 in the day | 2.3 at 753bae85. Multiplied, alone: 2.4, 2.7 and 4.0, against 6.9 to 7.4 in 0.4.0; and 2.0 to 2.6 in six expiries at 150 commits a second. | Real, bfbadaee | **Missed** |
+| R4 | p99 in the launch and sale | 2 | 1.92 in the day's phase; not run alone | With a site added 10 s before, in [short multiplied days](release-comparison.md#600-multiplied-sites): **21, 16 and a timeout**, from queries below 0.005% | Real, bfbadaee | Met in the real day only |
 | R5 | Lowering 0.005% by 20% | 4 | Not measured; 6.6 before 0.4.0, at 16 sites | | | **Not shown** |
 | R6 | Cold to 0.005%: exact; 90% precision and recall | 12; 3 | 37.5 for the main step, as count-ahead beside the load. The estimates were not timed. | 24.3, and 42 in all, at 753bae85 | Real, bfbadaee | **Missed** |
 | R7 | Exact after the last site's return | 5 | 9.0. The day's figures all have 1% of the sites off; R5 and R6 were not run so. | 3.8 at 753bae85, and 6.7 at 80d7520b | Real, bfbadaee | **Missed** |
@@ -51,6 +52,7 @@ T1 to T14 were not repeated as a set; the [previous scorecard](scorecard-0.4.0.m
 | R1, NDJSON | 0.8 s to format three million rows on three cores | Cache the formatted items, or serve those downloads from a follower | [multiplied-day.md](multiplied-day.md#the-day-with-ndjson) |
 | R2 | 0.17 s without a commit in transit. One takes a slow link 0.3 s. | Fewer bytes for each commit on slow links | [waits.md](waits.md#the-third-run), [join-codec.md](../decisions/join-codec.md#what-else-could-shorten-a-slow-links-refresh) |
 | R3 | 1.83 s, as R1 | Add the deep tier's deferred excesses after the smaller tiers' answers | [answer-path.md](../decisions/answer-path.md) |
+| R4, beside a join | Not computed. Such a query waits 10 s or more in `counting`. | Log the deep tier's steps with seed 83617 | [release-comparison.md](release-comparison.md#600-multiplied-sites) |
 | R5 | One incremental scan of about 3.8 s, and its reply | Measure it | [cold-limits.md](cold-limits.md#results) |
 | R6 | 9.5 s on the slowest link, after 3 s of samples | Upload during the scan, and shorten the repairs | [lossy-links.md](../decisions/lossy-links.md#what-remains-of-r5-r6-and-r11s-count-ahead) |
 | R7 | Not computed. The same workload has met it once. | Trace the return; no run has separated its stages from the machines' steal time | [waits.md](waits.md#the-third-run) |
