@@ -398,4 +398,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O350, O351 | [Slow links carried half their rate](../decisions/lossy-links.md#causes) | Fixed | `MutualTlsTest.fullChunkTakesOneRecord`, `BulkWindowTest.fillsLinkAgainAfterARetransmission` |
 | O352 | [A cancelled reply still took its time on the uplink](../decisions/lossy-links.md#causes) | Fixed | `BorderServiceTest.cancelledReplyFreesTheUplink` |
 | O360 | [A query, count or trend outlasted its timeout](queries/o360-timeout-of-a-count.md) | Fixed | `ScopeDisclosureTest.timeoutIncludesTheChecksOfTheScope` |
-| O361 | [`unlistedUpperBound` rose at one cut, while it stayed true and below `minCount`](../measurements/fault-check.md#the-eighth-check) | Open | None |
+| O361 | [`unlistedUpperBound` rose at one cut, while it stayed true and below `minCount`](../measurements/fault-check.md#the-eighth-check) | Open | Expected to fail: `ApproximationTest.unlistedBoundBelowTheMinimumCountDoesNotRiseAtOneCut` |

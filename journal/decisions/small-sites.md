@@ -116,6 +116,13 @@ expansions, and no violation. In the simulations, a temporary copy of the old cl
 No remaining stage has more than 0.17 s. A site's first large step took 0.08 s of CPU time to decode and hash
 the plan, in one run, and is unchanged.
 
+
+## The medium scale
+
+One run at 323432a1 on an idle machine of 32 cores: `cluster start --sites 600 --site-processes 4` and `replay --scale medium --seed 30817`, with default settings ([report](../measurements/data/medium-323432a1.txt)).
+1,294 warm queries had a median of 0.06 s and a **p99 of 0.81 s**, so that part of R16 is met. The first queries at 0.5, 0.05 and 0.005% took 2.5, 4.4 and 19.3 s; as three of 1,297, they lie above the p99.
+All 1,297 results were checked without a violation. The coordinator's disk held 1.0 GB, and all sites' 0.8 GB.
+
 ## Rejected
 
 | Option | Result |

@@ -60,7 +60,7 @@ Only the last lines of that run survived, and they were the process logs of one 
 ## The whole suite afterwards
 
 At 60e9165f, on 19 cores, it took 1,301 s: 114 s for the build, and 304 jobs with 9,387 s in all. No test with a class-level timeout used over 19% of it.
-`UpgradeTest` took 739 s, so no number of cores brings the suite below 14 minutes until its stored clusters can move to other ports. Neither it nor `--fast` was timed on 32 idle cores.
+`UpgradeTest` took 739 s, so no number of cores brings the suite below 14 minutes until its stored clusters can move to other ports. On a fresh clone and 32 idle cores, `--fast` took 256 s in one run at 323432a1, of which the build was 31 s.
 
 ## Two cores
 

@@ -95,7 +95,8 @@ The measured backlog is 4 s: the samples show only 1.3 to 2.1 cores for the work
 - **More deferral made one expiry worse,** 12.7 s, because all deferred changes were then added at once, presumably for a checkpoint. No later run did that.
 - **A real first start never ended.** With 6,000 real sites on one machine, `cluster start` still waited after 160 s, which multiplied sites had not shown. Until the settings were stored,
   each changed heartbeat listed all members, and each pass sent all statuses to the store again. In a simulated start of 1,200 sites the former was 9% of all samples, and is now absent.
-  No test fails without that change. **The start of 6,000 real sites has not been repeated,** so another cause may remain.
+  No test fails without that change. At 401e1db0, `cluster start --sites 6000 --aggregators 12 --site-processes 16` was ready after 35 s on 24 cores, with 17 GB of memory in use.
+  It loaded 1.2M baskets in 30 s, and a first query at 1% took 7.2 s and equalled `mine`. That is one run.
 
 ## What ends the design at 20,000 sites
 

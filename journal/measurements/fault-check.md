@@ -634,8 +634,9 @@ The first eleven runs had 419 faults. They include 35 empty, 30 old and 24 corru
 ### Findings
 
 - [O360](../bugs/queries/o360-timeout-of-a-count.md): the check of a scope did not count toward `timeoutMs`. After both fixes, the 40 queries, counts and trends with tags that reached their timeout ended at most 0.17 s late, with checks of up to 3.4 s.
-- **O361, open and without a test.** In one stream, `unlistedUpperBound` rose from 146 to 186 at one cut, against P33. Both bounds were true, and below the `minCount` of 600, so both listings were complete.
-  The scope had weekdays and one site, which became unreachable between the two answers. By reading, `Approximation.refines` accepts any unlisted bound below `minCount`; no experiment has confirmed that cause.
+- **O361, open.** In one stream, `unlistedUpperBound` rose from 146 to 186 at one cut, against P33. Both bounds were true, and below the `minCount` of 600, so both listings were complete.
+  The scope had weekdays and one site, which became unreachable between the two answers. `Approximation.refines` accepts any unlisted bound below `minCount`, which `ApproximationTest` shows.
+  0.4.0 has the same line, and its rule `REFINEMENT` permits the rise. Without that exception, such an answer would copy its whole plan and stop sharing its rows with other streams; that cost is unmeasured, so the line stays.
 - **The tool's error.** It ran `replace-node` for a node that it had killed, and then waited 100 s for that node's readiness. Since 0.5.0 the command removes a silent node, as the changelog says. The tool now runs `add-site` afterwards,
   with the same rule for recovery. The repeated seed removed that node again, and recovered. Nobody else has reviewed this change.
 - **The refusal** of the seventh check remains: in the run with results of 1.1 million itemsets, ten queries got `RESULT_TOO_LARGE` by extrapolation, although the limit is 5 million.

@@ -37,7 +37,7 @@ bfbadaee has the engine of 0.5.0. A figure is from one run unless its cell lists
 | R14 | 6,000 sites: p99 steady; in an expiry; the leader's CPU against 600 | 2; 2; double | 0.76; 5.85; 1.5 times | 10.5 in a second expiry | [Multiplied](../decisions/thousands-of-sites.md), one coordinator and 12 aggregators, about 753bae85 | Met; **missed**; met |
 | R15 | Tills: p99 of queries; of acknowledgements | 1; 50 ms | 0.70 in 567 queries; 86 ms | 1.50 in 984; 41 ms at 4582d47b | [Multiplied](../decisions/leader-work.md#many-analysts-and-many-commits), before bfbadaee | **Missed**: no run met both |
 | R16 | First query at 0.005%, 16 sites and 1M baskets | 2.5 | 3.8, 4.1, 4.2 | 0.4.0: 6.8, 6.0, 5.7 | Local, bfbadaee | **Missed** |
-| | p99 of `replay --scale medium` | 10 | No whole run. Its first query at 0.005% took 30, and 17 warm ones at most 1.1. | | [Local](../decisions/small-sites.md), 1b963c18 | **Not shown** |
+| | p99 of `replay --scale medium` | 10 | 0.81 in 1,294 warm queries. The three cold ones took 2.5, 4.4 and 19.3, and are not in that p99. | An earlier first query at 0.005% took 30 | [Local](../decisions/small-sites.md#the-medium-scale), 323432a1 | Met |
 | R17 | Rolling upgrade: failed queries; write pause | None; 5 | None; 1.1 to 2.0 in four passes | One pass of the operator's check paused for 9.9 | [Two small sites](../decisions/rolling-upgrades.md#measurements) on three shared cores | Met, except that pass |
 | R18 | A trend over 90 days; values of 20,000 itemsets | 2; 10 | 0.39; 8.0 | Values: 10.5 to 12.8 on a busy machine | Local, one site of 7.5M, bfbadaee | Met |
 

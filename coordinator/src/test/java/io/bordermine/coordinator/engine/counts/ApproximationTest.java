@@ -1,0 +1,36 @@
+package io.bordermine.coordinator.engine.counts;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.bordermine.coordinator.engine.counts.TierModel.ModelSite;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ApproximationTest {
+  private static final long MIN_COUNT = 100;
+
+  @Test
+  void unlistedBoundBelowTheMinimumCountDoesNotRiseAtOneCut() {
+    ModelSite site = new ModelSite("north");
+    site.insertBaskets(40, "a").insertBaskets(60, "b");
+    TierModel tier = new TierModel(List.of(site));
+    tier.growTo(30);
+    TierSnapshot snapshot = tier.takeSnapshot();
+    Approximation first =
+        Approximation.create(snapshot, CutChanges.NONE, MIN_COUNT, 1, new float[0]);
+    // Counts from an earlier cut give a weaker bound for the same baskets.
+    Approximation recomputed =
+        Approximation.create(snapshot, new CutChanges(5, 5, 0), MIN_COUNT, 1, new float[0]);
+
+    long nextBound = recomputed.intersect(first).getUnlistedBound();
+
+    assertTrue(nextBound < MIN_COUNT, "unlisted bound " + nextBound);
+    assertTrue(
+        nextBound > first.getUnlistedBound(),
+        "O361 no longer shows: expect at most the first bound, and remove its known issue");
+    abort(
+        "known bug O361: the unlisted bound rose from %d to %d"
+            .formatted(first.getUnlistedBound(), nextBound));
+  }
+}
