@@ -365,7 +365,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest`, `DecodingQueueTest` |
 | C260 | [The checkpoint of a restored tier filled a small heap](../decisions/tier-memory-limits.md#encoding-a-checkpoint) | Fixed | `CountSumsTest`, `CoordinatorHeapTest` |
 | C330 | [A new tier beside many unreachable sites filled the leader's heap](coordinators/c330-borrowed-vectors-fill-the-heap.md) | Fixed | `WideOutageTest` |
-| C331 | [A site that joined at the start of a launch disabled the early polls, and deep queries waited or timed out](../decisions/joining-sites.md#a-join-at-the-start-of-a-launch) | Fixed | `LaunchTest.newItemIsPolledEarlyAlthoughASiteHasJustJoined` |
+| C331 | [A site that joined at the start of a launch disabled the early polls, and deep queries waited or timed out](../decisions/joining-sites.md#a-join-at-the-start-of-a-launch) | Partly fixed: [multiplied days](../measurements/release-comparison.md#600-multiplied-sites) still show it, and no simulation does | `LaunchTest.newItemIsPolledEarlyAlthoughASiteHasJustJoined`; none for the rest |
 | C81 | [The nodes of a site ignored the peer addresses of their own bundles](membership/c81-announced-address.md) | Fixed | `LocalityTest`, `FaultHistoryTest` |
 | O175 | [After an expiry, a mistyped threshold was counted instead of refused](queries/o175-mistyped-threshold-after-expiry.md) | Fixed | `TierPolicyTest.mistypedThresholdWaitsUntilAnExpiryIsCounted` |
 | O170 | [A converged answer did not wait for the item bounds of an absent site](queries/o170-item-bounds-race.md) | Fixed | `ColdQueryTest.partnersOfARareItemHaveNarrowBoundsWhileASiteIsOff` |
