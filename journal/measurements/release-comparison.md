@@ -31,6 +31,8 @@ A short day has a five times larger share of its queries in the events, so **thi
 The short day adds its site 10 s before the launch, and the real one 46 s; the real day's launch had no query above 2.5 s. The next step is to log the deep tier's steps with this seed, on which the wait repeats.
 `tills` did not fit the time.
 
+The newer build had the larger deep plan or more reply bytes here, in the [last comparison](#the-last-changes-to-the-tail) and in the third real day. Count-ahead may now go deeper than before, which would cost every deep query. That is untested.
+
 ## A small chain
 
 `replay --scale small --seed 64871 --duration 30` on a new cluster from `cluster start --sites 16 --site-processes 4 --no-count-ahead`: 1M baskets and 40 analysts, at 600 times real time, without link limits.

@@ -55,13 +55,13 @@ T1 to T14 were not repeated as a set; the [previous scorecard](scorecard-0.4.0.m
 | R4, beside a join | Not computed. Such a query waits 10 s or more in `counting`. | Log the deep tier's steps with seed 83617 | [release-comparison.md](release-comparison.md#600-multiplied-sites) |
 | R5 | One incremental scan of about 3.8 s, and its reply | Measure it | [cold-limits.md](cold-limits.md#results) |
 | R6 | 9.5 s on the slowest link, after 3 s of samples | Upload during the scan, and shorten the repairs | [lossy-links.md](../decisions/lossy-links.md#what-remains-of-r5-r6-and-r11s-count-ahead) |
-| R7 | Not computed. The same workload has met it once. | Trace the return; no run has separated its stages from the machines' steal time | [waits.md](waits.md#the-third-run) |
+| R7 | No roofline is computed. The best measured figures are 3.8 s in the same workload, and 1.3 s for multiplied sites with a day's backlog. | Trace the return; no run has separated its stages from the machines' steal time | [waits.md](waits.md#the-third-run) |
 | R9 | The leader's CPU: 3.6 of 4 cores | Repeat the new connections with a driver that needs less than 10 to 25 ms for a client | [leader-work.md](../decisions/leader-work.md#many-analysts-and-many-commits) |
-| R10 | Not computed. The slow queries came with the machines' return. | Prefer a copy whose counts are in memory | [power-loss.md](power-loss.md) |
+| R10 | 1.83 s, as R1. The loss itself made no query exceed 2 s; the slow ones came with the machines' return. | Prefer a copy whose counts are in memory | [power-loss.md](power-loss.md) |
 | R11, time | 56 s on the slowest link, and 20 s of samples | A doubled quota at slow sites | [lossy-links.md](../decisions/lossy-links.md#what-remains-of-r5-r6-and-r11s-count-ahead) |
 | R11, disk | 10.4 GB of live records | A higher `alpha` for deep tiers, and a daily rewrite of the excesses | [reply-log.md](../decisions/reply-log.md#what-the-level-consists-of) |
 | R12 | Categories: 0.6 s of counting and 0.3 s on the link. A segment: 0.6 to 2.6 s at a site that has scanned tags before. | Profile a site's first tag scan, which I presume is uncompiled, and the scopes beside a file load | [cold-limits.md](cold-limits.md), [tags.md](../decisions/tags.md#measurements) |
 | R13, overload | The leader's CPU: 3.6 to 3.8 of 4 cores. The multiplier was short of CPU too. | Repeat it with the multiplier on its own machine | [leader-work.md](../decisions/leader-work.md#many-analysts-and-many-commits) |
 | R14 | The expiry needs 4.3 cores for 5 s, and the leader has 4 | Let the followers add the forecasts | [thousands-of-sites.md](../decisions/thousands-of-sites.md#the-expirys-limit) |
-| R15 | Not computed. The slowest queries are first scopes. | Those of R12; then a run of 1,000 queries on an idle machine | [small-commits.md](../decisions/small-commits.md) |
+| R15 | 0.3 s for a commit on a slow link, and 10 to 13 ms for an idle site's acknowledgement. The slowest queries are first scopes. | Those of R12; then a run of 1,000 queries on an idle machine | [small-commits.md](../decisions/small-commits.md) |
 | R16 | A chain of five steps in uncompiled code, with 1.1 s on one thread of the leader. The medium scale needs 6 s of all 32 cores. | Plan on several threads, and compile the steps before the first query | [small-sites.md](../decisions/small-sites.md) |
