@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bordermine</groupId>
     <artifactId>bordermine</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>bordermine-formats</artifactId>
   <dependencies>

@@ -9,7 +9,7 @@ package io.bordermine.runtime;
  * journal/decisions/rolling-upgrades.md.
  */
 public record Release(String name, int version) {
-  public static final Release CURRENT = new Release("0.5.0", 5);
+  public static final Release CURRENT = new Release("0.6.0", 6);
 
   /** The version of the previous release, unless that is earlier than {@link #FIRST_VERSION}. */
   public static final int MIN_VERSION = 5;
