@@ -19,14 +19,22 @@ Date = datetime.date | str
 _DAY = datetime.timedelta(days=1)
 _LATE_START, _EARLY_END = datetime.time(23, 30), datetime.time(0, 30)
 # fromisoformat alone would also accept some Unix times, and 24:00 as the next date.
-_ISO_TEXT = re.compile(r"(19|20)\d{6}|\d{4}-\d\d-\d\d([T ](?!24)\d\d:.+)?")
+_ISO_TEXT = re.compile(
+    r"(19|20)\d{6}|\d{4}-\d\d-\d\d"
+    r"([T ](?!24)\d\d:\d\d(:\d\d([.,]\d+)?)? ?(Z|[-+]\d\d(:?\d\d){0,2})?)?"
+)
+# The offsets that a site stores in place of a zone without transitions.
+_OFFSET = re.compile(r"(?:UTC?|GMT)?(Z|[-+]\d\d:?\d\d)")
+# Other calendars number the present years outside this range.
+_MIN_YEAR, _MAX_YEAR = 1900, 2099
 
 
 @dataclass(frozen=True)
 class DayRule:
     """The time zone of a site, and the time of day at which its business date begins."""
 
-    time_zone: ZoneInfo | None
+    time_zone: datetime.tzinfo | None
+    """Its ``str`` is the id that a site takes."""
     day_start: datetime.time | None
     """``None`` is a midnight that the caller has not stated."""
 
@@ -40,11 +48,26 @@ class DayRule:
         return time.astimezone(self.time_zone) if time.tzinfo else time
 
 
-def parse_time_zone(name: str | None) -> ZoneInfo | None:
+def parse_time_zone(name: str | None) -> datetime.tzinfo | None:
     try:
+        if name and (match := _OFFSET.fullmatch(name)):
+            offset = datetime.datetime.strptime(match[1], "%z").utcoffset()
+            return datetime.timezone(offset or datetime.timedelta(), name)
         return ZoneInfo(name) if name else None
-    except (KeyError, ValueError, OSError):
-        raise create_input_error(f"time_zone {name!r} is not an IANA time zone") from None
+    except (KeyError, TypeError, ValueError, OSError):
+        raise create_input_error(
+            f"time_zone must be a string such as 'America/Chicago' or '+03:00', but is {name!r}"
+        ) from None
+
+
+def parse_day_start(value: datetime.time | str | None) -> datetime.time | None:
+    if isinstance(value, str) and re.fullmatch(r"([01]\d|2[0-3])(:[0-5]\d){1,2}", value, re.ASCII):
+        return datetime.time.fromisoformat(value)
+    if value is None or (isinstance(value, datetime.time) and value.tzinfo is None):
+        return value
+    raise create_input_error(
+        f"day_start must be a local datetime.time or a string such as '04:00', but is {value!r}"
+    )
 
 
 def parse_date(parameter: str, value: Date | None) -> datetime.date | None:
@@ -96,7 +119,14 @@ def _convert_cells(
     column = get_column(frame, name)
     # Objects are equal if they are one instant, although their offsets give them different dates.
     indexes, values = pd.factorize(column.map(str) if column.dtype == object else column)
-    converted = [convert(_parse_value(value, f"column {name!r}")) for value in values.tolist()]
+    dates = [_parse_value(value, f"column {name!r}") for value in values.tolist()]
+    for date in dates:
+        if not _MIN_YEAR <= date.year <= _MAX_YEAR:
+            raise create_input_error(
+                f"the date {date} in column {name!r} has the year {date.year}, which is not from"
+                f" {_MIN_YEAR} to {_MAX_YEAR}; convert it to the Gregorian calendar"
+            )
+    converted = list(map(convert, dates))
     return [converted[index] for index in indexes.tolist()]
 
 

@@ -25,6 +25,7 @@ from bordermine.cells import (
     normalize_text,
     read_text_column,
 )
+from bordermine.conditions import fold_value, match_cell
 from bordermine.dates import DayRule, read_business_dates, read_dates
 from bordermine.errors import create_input_error
 from bordermine.ids import BasketColumns, check_distinct_ids, map_id_columns, read_ids
@@ -273,14 +274,15 @@ def _select_rows(
         frame = frame.loc[~is_missing.to_numpy(dtype=bool)]
     for name, values in where.items():
         listed = values if pd.api.types.is_list_like(values) else [values]
-        accepted = {normalize_text(format_value(value)).lower() for value in listed}
+        accepted = {fold_value(normalize_text(format_value(value))) for value in listed}
         cells = read_text_column(frame, name, is_code=False)
         if "" in cells and "" not in accepted:
             raise create_input_error(
                 f"column {name!r} of where has no value at index {frame.index[cells.index('')]};"
                 " fill it, with ffill if only the first line of a receipt has it"
             )
-        frame = frame.loc[[cell.lower() in accepted for cell in cells]]
+        results = {cell: match_cell(name, cell, accepted) for cell in dict.fromkeys(cells)}
+        frame = frame.loc[[results[cell] for cell in cells]]
         if frame.empty:
             raise create_input_error(f"no row meets the condition of where for {name!r}")
     return frame

@@ -25,6 +25,13 @@ public final class CellValues {
   private static final int MAX_QUOTED_LENGTH = 60;
   private static final Pattern QUANTITY = Pattern.compile("(-?\\d+([.,]\\d+)?)?");
 
+  /**
+   * A sign or a parenthesis before the digits, or a sign or CR after them, but not {@code 12,-}.
+   */
+  private static final Pattern NEGATIVE =
+      Pattern.compile(
+          "(?=.*[1-9])(?:(?=\\D*[-\u2212\u2013(]).*|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
+
   private CellValues() {}
 
   /**
@@ -134,11 +141,13 @@ public final class CellValues {
     return TRUE_VALUES.contains(cell.toLowerCase(Locale.ROOT));
   }
 
-  /** Returns whether {@code cell} is a number below 0, written as -1, 1- or (1). */
-  public static boolean isNegative(String cell) {
-    return cell.length() > 1
-        && ("-\u2212(".indexOf(cell.charAt(0)) >= 0 || cell.endsWith("-"))
-        && cell.chars().allMatch(character -> "-\u2212().,0123456789".indexOf(character) >= 0)
-        && cell.chars().anyMatch(character -> character >= '1' && character <= '9');
+  /** Returns whether {@code cell} may be a number below 0, in any notation and with any unit. */
+  public static boolean mayBeNegative(String cell) {
+    for (int index = 0; index < cell.length(); index++) {
+      if (cell.charAt(index) < ',' || cell.charAt(index) == '-' || cell.charAt(index) > '9') {
+        return NEGATIVE.matcher(cell).matches();
+      }
+    }
+    return false;
   }
 }

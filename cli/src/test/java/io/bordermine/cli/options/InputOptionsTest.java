@@ -2,10 +2,12 @@ package io.bordermine.cli.options;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.Amounts;
 import io.bordermine.core.BordermineException;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ScanContext;
@@ -18,12 +20,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -390,7 +393,10 @@ final class InputOptionsTest {
 
   @ParameterizedTest
   @CsvFileSource(
-      files = "../formats/src/test/resources/receipt-cases.txt",
+      files = {
+        "../formats/src/test/resources/receipt-cases.txt",
+        "../formats/src/test/resources/cell-cases.txt"
+      },
       delimiter = '|',
       quoteCharacter = '`')
   void readsOrRefusesTable(String lines, @Nullable String options, String expected)
@@ -553,6 +559,24 @@ final class InputOptionsTest {
     assertTrue(message.contains(expectedText), message);
   }
 
+  /** Returns the items with their amounts, and then the values of all tags but the hour. */
+  private static String formatBasket(BasketBatch batch, int basket) {
+    Stream<String> items =
+        IntStream.range(batch.offsets()[basket], batch.offsets()[basket + 1])
+            .mapToObj(index ->
+                batch.itemNames()[batch.items()[index]]
+                    + (batch.hasAmounts(basket)
+                        ? "=" + Amounts.formatAmount(requireNonNull(batch.amounts())[index])
+                        : ""))
+            .sorted();
+    Stream<String> tags =
+        batch.tags().columns().stream()
+            .filter(column -> !column.name().equals("hour"))
+            .map(column -> "#" + column.getValue(column.getCode(basket)))
+            .filter(tag -> tag.length() > 1);
+    return String.join(" ", Stream.concat(items, tags).toList());
+  }
+
   private String readBaskets(@Nullable String arguments, Path... paths) {
     InputOptions options = new InputOptions();
     new CommandLine(options)
@@ -569,13 +593,8 @@ final class InputOptionsTest {
           chunk -> {
             BasketBatch batch = chunk.baskets();
             for (int index = 0; index < batch.getBasketCount(); index++) {
-              List<String> items =
-                  Arrays.stream(batch.items(), batch.offsets()[index], batch.offsets()[index + 1])
-                      .mapToObj(code -> batch.itemNames()[code])
-                      .sorted()
-                      .toList();
               baskets.add(
-                  (chunk.date() == null ? "" : chunk.date() + " ") + String.join(" ", items));
+                  (chunk.date() == null ? "" : chunk.date() + " ") + formatBasket(batch, index));
             }
           },
           _ -> {});

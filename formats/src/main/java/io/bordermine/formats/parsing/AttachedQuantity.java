@@ -13,9 +13,9 @@ public record AttachedQuantity(String name, String quantity, boolean isFactor) {
       Pattern.compile(NUMBER + "(?:(?<factor> ?[×*] ?| ?[xX] |[xX](?=\\p{L}{2}))| )(?<name>\\S.*)");
   private static final Pattern AFTER =
       Pattern.compile(
-          "(?<name>.*?\\S)(?:(?<factor> ?[×*] ?| [xX] ?)| ?[:=] ?| ?[(\\[][xX×]?)"
+          "(?<name>.*?\\S)(?:(?<factor> ?[×*] ?| [xX] ?)| ?[:=] ?| ?(?<open>[(\\[])[xX×]?)"
               + NUMBER
-              + "[)\\]]?");
+              + "(?<close>[)\\]])?");
 
   /** Returns false for most codes and words, without the cost of {@link #parseItem}. */
   public static boolean mayHaveQuantity(String text) {
@@ -32,6 +32,8 @@ public record AttachedQuantity(String name, String quantity, boolean isFactor) {
   public static @Nullable AttachedQuantity parseItem(String text, QuantityPosition position) {
     Matcher parts = (position == QuantityPosition.BEFORE ? BEFORE : AFTER).matcher(text);
     return parts.matches()
+            && (position == QuantityPosition.BEFORE
+                || (parts.group("open") == null) == (parts.group("close") == null))
         ? new AttachedQuantity(
             parts.group("name"), parts.group("quantity"), parts.group("factor") != null)
         : null;

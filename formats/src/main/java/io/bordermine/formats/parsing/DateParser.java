@@ -47,6 +47,29 @@ public final class DateParser {
   private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
   private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
   private static final int MAX_CACHE_SIZE = 1 << 17;
+
+  // Other calendars number the present years outside this range.
+  private static final int MIN_YEAR = 1900;
+  private static final int MAX_YEAR = 2099;
+
+  /** A higher year with two digits is in the last century, or in the Buddhist era. */
+  private static final int MAX_SHORT_YEAR = 2059;
+
+  private static final Pattern DOTTED_DATE = Pattern.compile("\\d\\d?\\..*");
+  private static final Pattern SHORT_NAMED_DATE =
+      Pattern.compile("\\d\\d?\\W+\\p{Alpha}+\\W+\\d\\d\\W*");
+  private static final Pattern PREFIXED_OFFSET = Pattern.compile("(GMT|UTC?)[-+].*");
+
+  /** What spreadsheets, databases and pandas write before a time of day. */
+  private static final Pattern PLACEHOLDER_DATE =
+      Pattern.compile(
+          "(\\d{1,4}[-/.]\\d\\d?[-/.]\\d{1,4}|\\d\\d?[- ]\\p{Alpha}{3}[- ]\\d{2,4}|\\p{Alpha}{3} +\\d\\d?,? \\d{4}|0 days),? *");
+
+  /** A local time or any midnight. After another time with a zone, the local date may differ. */
+  private static final Pattern PADDING_TIME =
+      Pattern.compile(
+          "(?i)[ T](\\d\\d?:[\\d:.,]+( ?[AP]M)?|(0?0:[0:.,]+|12:[0:.,]+ ?AM)(?!\\d).*)");
+
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -58,7 +81,7 @@ public final class DateParser {
       createFormats(
           "uuuu M d",
           "uuuuMMdd",
-          "d [MMMM][MMM] [uuuu][uu]",
+          "d [MMMM][MMM] uuuu",
           "[MMMM][MMM] d [uuuu][uu]",
           "uuuu [MMMM][MMM] d");
 
@@ -70,11 +93,11 @@ public final class DateParser {
   private static final Map<DateOrder, DateTimeFormatter> ORDER_FORMATS =
       Map.of(
           DateOrder.DMY,
-          createFormat("d M [uuuu][uu]"),
+          createFormat("d [M][MMMM][MMM] [uuuu][uu]"),
           DateOrder.MDY,
-          createFormat("M d [uuuu][uu]"),
+          createFormat("[M d ][d MMMM ][d MMM ][uuuu][uu]"),
           DateOrder.YMD,
-          createFormat("uu M d"));
+          createFormat("uu [M][MMMM][MMM] d"));
 
   private final InputSettings.Dates settings;
 
@@ -91,6 +114,7 @@ public final class DateParser {
   private final Map<Map<DateOrder, LocalDate>, Integer> codes = new HashMap<>();
   private final List<Map<DateOrder, LocalDate>> candidatesByCode =
       new ArrayList<>(List.of(Map.of()));
+  private final DayFirstCheck dayFirstCheck = new DayFirstCheck();
   private @Nullable LocalTime lastTime;
   private int saleTime = NO_SALE_TIME;
 
@@ -112,6 +136,12 @@ public final class DateParser {
       throw new InputException(
           "--date-format is not a pattern such as dd.MM.yyyy: " + e.getMessage());
     }
+    if (statedRole == ColumnRole.TIME
+        && settings.pattern() != null
+        && settings.pattern().matches(".*'( ?(Z|UTC|GMT))'.*")) {
+      throw new InputException(
+          "--date-format quotes the zone, so times in UTC would be taken as local; write z in its place, without quotes");
+    }
   }
 
   /** Returns whether {@code text} is a date that cannot be a number. */
@@ -129,18 +159,45 @@ public final class DateParser {
       if (!Collections.disjoint(possibleOrders, candidates.keySet())) {
         possibleOrders.retainAll(candidates.keySet());
         Integer code = codes.get(candidates);
-        return code != null ? code : addCode(candidates);
+        return code != null ? code : addCode(candidates, text);
       }
     } catch (DateTimeException e) {
       // Reported below, like a date that has no candidate.
     }
     throw new InputException(
-        "'%s' is not a date%s; pass --date-format with a pattern such as dd.MM.yyyy, or --date-column none"
-            .formatted(text, possibleOrders.size() == 1 ? " in the order " + possibleOrders : ""));
+        "%s is not a date%s; pass --date-format with a pattern such as %s"
+            .formatted(
+                CellValues.quoteValue(text),
+                possibleOrders.size() == 1 ? " in the order " + possibleOrders : "",
+                statedRole == ColumnRole.TIME
+                    ? "'dd.MM.yyyy HH:mm', or export times like 2026-03-14 21:05"
+                    : "dd.MM.yyyy, or --date-column none"));
   }
 
-  private int addCode(Map<DateOrder, LocalDate> candidates) {
+  /** Checks the evidence of all cells for the order of day and year. */
+  public void checkOrder() {
+    if (datesUsed) {
+      dayFirstCheck.checkOrder();
+    }
+  }
+
+  /** Returns whether {@code cell} may be on the date that {@code date} states without a time. */
+  public static boolean mayHaveDate(String cell, String date) {
+    return !Collections.disjoint(
+        parseCandidates(date).values(),
+        parseCandidates(cell.substring(0, findTimeIndex(cell))).values());
+  }
+
+  private int addCode(Map<DateOrder, LocalDate> candidates, String text) {
     List<LocalDate> dates = getPossibleDates(candidates);
+    for (LocalDate date : dates) {
+      int maxYear = text.contains(Integer.toString(date.getYear())) ? MAX_YEAR : MAX_SHORT_YEAR;
+      if (datesUsed && (date.getYear() < MIN_YEAR || date.getYear() > maxYear)) {
+        throw new InputException(
+            "the date %s has the year %d, which is not from %d to %d; export dates of the Gregorian calendar, with four digits for the year"
+                .formatted(CellValues.quoteValue(text), date.getYear(), MIN_YEAR, maxYear));
+      }
+    }
     // The caller knows the line now. An ambiguous date is checked when it is resolved.
     if (dates.size() == 1) {
       rules.checkDate(dates.getFirst());
@@ -164,11 +221,21 @@ public final class DateParser {
           CellValues.quoteValue(timeText)
               + " is not a time such as 21:30; export the date and the time as one column");
     }
-    // Spreadsheets and databases write a time of day after a placeholder date.
+    int paddingIndex = findTimeIndex(dateText);
+    if (paddingIndex < dateText.length()
+        && !PADDING_TIME.matcher(dateText).region(paddingIndex, dateText.length()).matches()) {
+      throw new InputException(
+          "the date %s has its own time, which may change the local date; pass --time-column with only that column, or export it without a time"
+              .formatted(CellValues.quoteValue(dateText)));
+    }
     int timeIndex = findTimeIndex(timeText);
-    return dateText.substring(0, findTimeIndex(dateText))
+    boolean hasPlaceholder =
+        timeIndex < timeText.length()
+            && " T".indexOf(timeText.charAt(timeIndex)) >= 0
+            && PLACEHOLDER_DATE.matcher(timeText).region(0, timeIndex).matches();
+    return dateText.substring(0, paddingIndex)
         + " "
-        + (timeIndex == timeText.length() ? timeText : timeText.substring(timeIndex + 1));
+        + (hasPlaceholder ? timeText.substring(timeIndex + 1) : timeText);
   }
 
   /** Returns the local time of the last parsed cell, if midnight ends its business date. */
@@ -267,6 +334,12 @@ public final class DateParser {
       var time = Instant.ofEpochSecond(Long.parseLong(text, 0, 10, 10)).atZone(ZoneOffset.UTC);
       return applyDayRule(createCandidates(time.toLocalDate()), time, text, site);
     }
+    // After a sign, 02:00 may be the offset of a date. Only --time-column would take it for a time.
+    if (timeIndex < text.length()
+        && (statedRole == ColumnRole.TIME ? " Tt,_" : " Tt,_+-").indexOf(text.charAt(timeIndex))
+            < 0) {
+      return Map.of();
+    }
     if (timeCache.size() == MAX_CACHE_SIZE) {
       timeCache.clear();
     }
@@ -285,13 +358,15 @@ public final class DateParser {
       return createCandidates(SPREADSHEET_EPOCH.plusDays(Long.parseLong(text, 0, 5, 10)));
     }
     Map<DateOrder, LocalDate> candidates = parseCandidates(text);
-    // By convention, 01.02.24 starts with the day.
-    if (settings.order() == null
-        && text.matches("\\d\\d?\\..*")
-        && candidates.containsKey(DateOrder.DMY)) {
-      candidates.keySet().retainAll(Set.of(DateOrder.DMY));
+    LocalDate dayFirst = candidates.get(DateOrder.DMY);
+    boolean isDotted = DOTTED_DATE.matcher(text).matches();
+    if (settings.order() != null
+        || dayFirst == null
+        || !(isDotted || SHORT_NAMED_DATE.matcher(text).matches())) {
+      return candidates;
     }
-    return candidates;
+    dayFirstCheck.addDate(text, dayFirst, candidates.get(DateOrder.YMD));
+    return isDotted ? Map.of(DateOrder.DMY, dayFirst) : createCandidates(dayFirst);
   }
 
   /**
@@ -307,6 +382,12 @@ public final class DateParser {
     boolean isHour24 = !fields.query(DateTimeFormatter.parsedExcessDays()).isZero();
     LocalTime time = isHour24 ? LocalTime.MAX : fields.query(TemporalQueries.localTime());
     if (time == null) {
+      if (fields.isSupported(ChronoField.MINUTE_OF_HOUR)
+          || fields.isSupported(ChronoField.HOUR_OF_AMPM)) {
+        throw new InputException(
+            "%s has an incomplete time of day; export it like 21:05:00, and write the hour as HH in any --date-format"
+                .formatted(CellValues.quoteValue(text)));
+      }
       if (statedRole == ColumnRole.TIME && !getDayRule(site).startsAtMidnight()) {
         throw new InputException(
             "'%s' has no time of day; pass --time-column with a date and a time column, or --date-column if it is a business date"
@@ -342,7 +423,9 @@ public final class DateParser {
 
   /** Returns the zone from which a time must be converted, or null if it is local as written. */
   private @Nullable ZoneId findSourceZone(TemporalAccessor fields, String text, DayRule rule) {
-    ZoneId zone = fields.query(TemporalQueries.zone());
+    // An offset is exact, whatever name follows it.
+    ZoneId offset = fields.query(TemporalQueries.offset());
+    ZoneId zone = offset != null ? offset : fields.query(TemporalQueries.zone());
     if (zone == null) {
       return null;
     }
@@ -361,7 +444,9 @@ public final class DateParser {
       return null;
     }
     if (!isUtc
+        && offset == null
         && !(zone instanceof ZoneOffset)
+        && !PREFIXED_OFFSET.matcher(zone.getId()).matches()
         && !text.contains("/" + zone.getId().replaceFirst(".*/", ""))) {
       checkAbbreviation(text, targetZone);
       return null;
@@ -414,7 +499,7 @@ public final class DateParser {
   private static @Nullable LocalDate tryParse(String text, DateTimeFormatter format) {
     try {
       LocalDate date = LocalDate.parse(text, format);
-      return date.getYear() < 1900 ? null : date;
+      return date.getYear() < MIN_YEAR ? null : date;
     } catch (DateTimeException e) {
       return null;
     }

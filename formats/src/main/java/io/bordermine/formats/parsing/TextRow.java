@@ -24,16 +24,21 @@ public record TextRow(long lineNumber, List<String> cells) {
     if (cells.size() < minCellCount
         || (cells.size() > headerCellCount
             && !String.join("", cells.subList(headerCellCount, cells.size())).isEmpty())) {
-      throw new InputException(
-          lineNumber,
-          "the row has %d cells, but the header has %d%s"
-              .formatted(
-                  cells.size(),
-                  headerCellCount,
-                  cells.size() < minCellCount
-                      ? "; pass --footer-rows N to skip the last N rows"
-                      : "; a cell that contains the separator needs quotes"));
+      throw createWidthError(headerCellCount);
     }
+  }
+
+  public InputException createWidthError(int headerCellCount) {
+    return new InputException(
+        lineNumber,
+        "the row has %d cells, but the header has %d; %s"
+            .formatted(
+                cells.size(),
+                headerCellCount,
+                cells.size() < headerCellCount
+                    ? "complete it, or pass --footer-rows N if it is among the last N rows, or --header-rows %d if it is above the data"
+                        .formatted(lineNumber)
+                    : "a cell that contains the separator needs quotes, and a separator after the last cell must be in all rows or in none"));
   }
 
   public boolean isNumeric() {

@@ -5,18 +5,16 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.parsing.NumberText;
 import io.bordermine.formats.parsing.QuantityParser;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.math.BigDecimal;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the cells of {@code --value-column} in the files of one table. */
 final class AmountReader {
-  private static final Pattern PLAIN_AMOUNT = Pattern.compile("[\\d.,]+");
-  private static final Pattern CURRENCY = Pattern.compile("\\p{Sc}");
-  private static final Pattern DECORATION = Pattern.compile("[\\p{Sc}\\p{Zs}]");
+  private static final Pattern NO_AMOUNT = Pattern.compile("(?i)|nan|n/?a|null|none|\\\\N|#N/A");
   private static final int MAX_CACHED_CELLS = 1 << 16;
 
   private final QuantityParser parser = new QuantityParser();
@@ -43,27 +41,24 @@ final class AmountReader {
   }
 
   private long parseText(String text) {
-    // A dash may be a zero.
-    if (text.isEmpty()
-        || text.equals(nullValue)
-        || (CellValues.MISSING_VALUE.matcher(text).matches()
-            && text.chars().anyMatch(Character::isLetter)
-            && !text.endsWith("!"))) {
+    if (text.equals(nullValue) || NO_AMOUNT.matcher(text).matches()) {
       return Amounts.NONE;
     }
-    Matcher symbol = CURRENCY.matcher(text);
-    if (!PLAIN_AMOUNT.matcher(text).matches() && symbol.find()) {
-      if (currency != null && !currency.equals(symbol.group())) {
+    NumberText number = NumberText.parseCell(text);
+    if (number == null) {
+      throw new InputException(
+          "the value %s is not a number; write it like 12.00 or -1.50, and a zero as 0"
+              .formatted(CellValues.quoteValue(text)));
+    }
+    if (!number.currency().isEmpty()) {
+      if (currency != null && !currency.equals(number.currency())) {
         throw new InputException(
             "the values are in %s and in %s; convert them to one currency"
-                .formatted(currency, symbol.group()));
+                .formatted(currency, number.currency()));
       }
-      currency = symbol.group();
+      currency = number.currency();
     }
-    return parser.parseNumber(
-        DECORATION.matcher(text).replaceAll(""),
-        AmountReader::toMillionths,
-        "the value %s is not a number; correct it, or leave it empty");
+    return parser.addNumber(number, toMillionths(number.value()));
   }
 
   private static long toMillionths(BigDecimal number) {

@@ -12,6 +12,7 @@ import io.bordermine.formats.parsing.TextRow;
 import io.bordermine.formats.validation.FloatCodeCheck;
 import io.bordermine.formats.validation.ItemCheck;
 import io.bordermine.formats.validation.NonDataRowCheck;
+import io.bordermine.formats.validation.RowWidthCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,8 +90,15 @@ public final class CatalogReader {
               Math.max(
                   candidate.lineNumber(), Objects.requireNonNullElse(settings.headerRows(), 0));
           file.skipLines(headerRows);
+          var widthCheck = new RowWidthCheck(header.size());
           CsvRows.readRows(
-              file.getStream(), separator, headerRows + 1, row -> addItem(header, separator, row));
+              file.getStream(),
+              separator,
+              headerRows + 1,
+              row -> {
+                addItem(header, separator, row);
+                widthCheck.addRow(row);
+              });
           checkCodes();
           return;
         }

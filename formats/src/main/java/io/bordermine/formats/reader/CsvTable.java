@@ -7,6 +7,7 @@ import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.parsing.TextRow;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.NonDataRowCheck;
+import io.bordermine.formats.validation.RowWidthCheck;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,10 @@ final class CsvTable {
   private int minWidth;
 
   private boolean hasPadding;
+
+  /** Null if the last column has items, so that a shifted row would be no sale. */
+  private final @Nullable RowWidthCheck widthCheck;
+
   private final NonDataRowCheck idCheck = new NonDataRowCheck();
 
   CsvTable(TableReader table, char separator, InputSettings settings) {
@@ -42,6 +47,9 @@ final class CsvTable {
     layout = table.getLayout();
     normalizedHeader = table.getFileHeader().stream().map(ColumnRole::normalizeName).toList();
     minWidth = normalizedHeader.size();
+    boolean endsWithItems =
+        settings.matrix() == null && Arrays.binarySearch(layout.itemColumns(), minWidth - 1) >= 0;
+    widthCheck = endsWithItems ? null : new RowWidthCheck(minWidth);
     minCellCount =
         IntStream.of(table.getUsedColumns())
                 .filter(index ->
@@ -91,6 +99,9 @@ final class CsvTable {
         table.isOpenEnded()
             ? Math.max(cells.size(), normalizedHeader.size())
             : normalizedHeader.size());
+    if (widthCheck != null) {
+      widthCheck.addRow(row);
+    }
     lastRow = row;
     try {
       if (table.addRow(cells) && basketColumns.length > 0 && !id.isEmpty()) {

@@ -223,6 +223,9 @@ final class ReceiptGrouper implements Closeable {
 
   void emitBaskets(ChunkBuilder output, @Nullable DuplicateReceiptCheck duplicateCheck)
       throws IOException {
+    if (dateParser != null) {
+      dateParser.checkOrder();
+    }
     Iterator<Basket> buffered = sortBuffer().iterator();
     addRun(buffer.size(), buffered::next);
     long[] sumsWithPoint = new long[itemNames.size()];

@@ -5,7 +5,11 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.RowCondition;
 import io.bordermine.formats.schema.TableLayout;
+import io.bordermine.formats.validation.ConditionCheck;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -19,7 +23,15 @@ final class RowFilter {
   /** Each condition has two bits. Further conditions share them, which only adds refusals. */
   private static final int FLAGGED_CONDITION_COUNT = 15;
 
+  private static final int MAX_CACHED_CELLS = 1 << 16;
+
   private final List<RowCondition> conditions;
+  private final List<ConditionCheck> checks;
+
+  /** For each condition, whether it accepts each recent cell. */
+  private final List<Map<String, Boolean>> results = new ArrayList<>();
+
+  private final boolean[] acceptsEmptyCell;
   private final int[] columns;
   private final boolean[] flagged;
 
@@ -27,8 +39,12 @@ final class RowFilter {
     this.conditions = conditions;
     columns = layout.filterColumns();
     flagged = new boolean[columns.length];
+    acceptsEmptyCell = new boolean[columns.length];
+    checks = conditions.stream().map(ConditionCheck::new).toList();
     for (int index = 0; index < columns.length; index++) {
       int column = columns[index];
+      results.add(new HashMap<>());
+      acceptsEmptyCell[index] = conditions.get(index).acceptsCell("");
       // A key is equal in all rows of a basket, and an item belongs to its row.
       flagged[index] =
           !conditions.get(index).perRow()
@@ -45,17 +61,33 @@ final class RowFilter {
   int computeFlags(List<?> cells) {
     int flags = ACCEPTED;
     for (int index = 0; index < columns.length; index++) {
-      RowCondition condition = conditions.get(index);
       String cell = cells.get(columns[index]).toString();
-      boolean accepted = condition.acceptsCell(cell);
+      boolean accepted = acceptsCell(index, cell);
       flags &= accepted ? ~0 : ~ACCEPTED;
       if (flagged[index] && cell.isEmpty()) {
         flags |= getEmptyFlag(index);
-      } else if (flagged[index] && accepted != condition.acceptsCell("")) {
+      } else if (flagged[index] && accepted != acceptsEmptyCell[index]) {
         flags |= getEmptyFlag(index) << 1;
       }
     }
     return flags;
+  }
+
+  private boolean acceptsCell(int conditionIndex, String cell) {
+    Map<String, Boolean> cache = results.get(conditionIndex);
+    Boolean accepted = cache.get(cell);
+    if (accepted == null) {
+      RowCondition condition = conditions.get(conditionIndex);
+      accepted = condition.acceptsCell(cell);
+      if (accepted == condition.negated()) {
+        checks.get(conditionIndex).checkCell(cell);
+      }
+      if (cache.size() == MAX_CACHED_CELLS) {
+        cache.clear();
+      }
+      cache.put(cell, accepted);
+    }
+    return accepted;
   }
 
   /** Returns whether a row, or any row of a basket, meets all conditions. */

@@ -9,6 +9,7 @@ import io.bordermine.formats.parsing.AttachedQuantity;
 import io.bordermine.formats.parsing.ChunkBuilder;
 import io.bordermine.formats.parsing.PrintedList;
 import io.bordermine.formats.parsing.RowSink;
+import io.bordermine.formats.schema.ColumnKind;
 import io.bordermine.formats.schema.IdColumn;
 import io.bordermine.formats.schema.TableFiles;
 import io.bordermine.formats.schema.TableLayout;
@@ -41,6 +42,7 @@ final class TableReader implements RowSink {
   private final FillDown fillDown;
   private final TagReader tags;
   private final boolean hasQuantities;
+  private final boolean hasAmountsAsQuantities;
   private final @Nullable QuantityPosition quantityPosition;
   private final boolean grouped;
   private final boolean expectsLists;
@@ -105,6 +107,11 @@ final class TableReader implements RowSink {
         layout.quantityColumn() >= 0
             || settings.matrix() == InputSettings.Matrix.QUANTITIES
             || quantityPosition != null;
+    hasAmountsAsQuantities =
+        layout.quantityColumn() >= 0
+            && (layout.quantityColumn() == layout.valueColumn()
+                || ColumnKind.classifyName(header.get(layout.quantityColumn()))
+                    == ColumnKind.AMOUNT);
     grouped =
         layout.basketColumns().length > 0
             || layout.siteColumn() >= 0
@@ -265,7 +272,8 @@ final class TableReader implements RowSink {
             quantity =
                 grouper
                     .getQuantityParser()
-                    .parseQuantity(cells.get(layout.quantityColumn()).toString());
+                    .parseQuantity(
+                        cells.get(layout.quantityColumn()).toString(), hasAmountsAsQuantities);
           }
         }
         started = true;
@@ -332,7 +340,7 @@ final class TableReader implements RowSink {
             "the column '%s' has %s, which is no quantity; pass --ignore-column '%1$s' if it is no item"
                 .formatted(layout.header().get(column), CellValues.quoteValue(cell.toString())));
       }
-      quantity = grouper.getQuantityParser().parseQuantity(cell.toString());
+      quantity = grouper.getQuantityParser().parseQuantity(cell.toString(), false);
       purchaseCounts[column] += quantity > 0 ? 1 : 0;
       if (quantity != 0) {
         addItem(layout.header().get(column));
@@ -413,7 +421,7 @@ final class TableReader implements RowSink {
         item = parts.name();
       }
       long attached =
-          grouper.getQuantityParser().parseQuantity(parts == null ? "1" : parts.quantity());
+          grouper.getQuantityParser().parseQuantity(parts == null ? "1" : parts.quantity(), false);
       // The row's quantity tells whether the whole row is a return.
       itemQuantity = layout.quantityColumn() >= 0 && attached > 0 ? quantity : attached;
     }

@@ -1,6 +1,7 @@
 package io.bordermine.formats.schema;
 
 import io.bordermine.core.plan.TagRules;
+import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -92,10 +92,7 @@ public record TableLayout(
     for (String element : splitOption(header, ColumnRole.TAG, settings)) {
       String column = removeFieldName(header, element);
       String name = column.equals(element) ? element : element.substring(0, element.indexOf('='));
-      int[] matches =
-          IntStream.range(0, header.size())
-              .filter(index -> containsName(List.of(column), header.get(index)))
-              .toArray();
+      int[] matches = findNamedColumns(header, column);
       if (matches.length != 1) {
         throw new InputException(
             "--tag-column is '%s', which must be exactly one of the columns %s"
@@ -119,24 +116,21 @@ public record TableLayout(
       throw new InputException("--time-column must name one column, or a date and a time column");
     }
     return columns.length < 2
-            || containsName(
-                getStatedNames(header, ColumnRole.TIME, settings).subList(0, 1),
-                header.get(columns[0]))
+            || findNamedColumns(
+                    header, getStatedNames(header, ColumnRole.TIME, settings).getFirst())[0]
+                == columns[0]
         ? columns
         : new int[] {columns[1], columns[0]};
   }
 
   private static int findFilterColumn(List<String> header, RowCondition condition) {
-    int index =
-        header.stream()
-            .map(ColumnRole::normalizeName)
-            .toList()
-            .indexOf(ColumnRole.normalizeName(condition.column()));
-    if (index < 0) {
+    int[] matches = findNamedColumns(header, condition.column());
+    if (matches.length != 1) {
       throw new InputException(
-          "--where names '%s', but the columns are %s".formatted(condition.column(), header));
+          "--where names '%s', which must be exactly one of the columns %s; its only operators are = and !="
+              .formatted(condition.column(), header));
     }
-    return index;
+    return matches[0];
   }
 
   private static int[] resolveItemColumns(List<String> header, InputSettings settings) {
@@ -304,7 +298,7 @@ public record TableLayout(
                   role.getLabel(), matches.stream().map(header::get).toList(), role.getOption()));
     }
     for (String name : statedNames) {
-      if (!name.equals(InputSettings.NO_COLUMN) && !containsName(header, name)) {
+      if (!name.equals(InputSettings.NO_COLUMN) && findNamedColumns(header, name).length == 0) {
         throw new InputException(
             "%s is '%s', but the columns are %s".formatted(role.getOption(), name, header));
       }
@@ -335,21 +329,38 @@ public record TableLayout(
         .toList();
   }
 
-  private static boolean containsName(List<String> names, String name) {
-    return names.stream()
-        .map(ColumnRole::normalizeName)
-        .anyMatch(ColumnRole.normalizeName(name)::equals);
+  /**
+   * Returns the columns that have {@code name}, or else those with its letters and digits. No
+   * symbol of {@code name} is dropped, because it may be an operator or a unit.
+   */
+  static int[] findNamedColumns(List<String> header, String name) {
+    String normalizedName = ColumnRole.normalizeName(name);
+    boolean isExact = header.contains(name);
+    return IntStream.range(0, header.size())
+        .filter(index ->
+            isExact
+                ? header.get(index).equals(name)
+                : ColumnRole.normalizeName(header.get(index)).equals(normalizedName)
+                    && hasSymbols(header.get(index), name))
+        .toArray();
+  }
+
+  private static boolean hasSymbols(String column, String name) {
+    return CellValues.normalizeText(name)
+        .chars()
+        .allMatch(character ->
+            Character.isLetterOrDigit(character)
+                || " _-.#".indexOf(character) >= 0
+                || column.indexOf(character) >= 0);
   }
 
   /** Returns the columns that the role's option names, or else those with a usual name. */
   static List<Integer> findColumns(List<String> header, ColumnRole role, InputSettings settings) {
     if (settings.isStated(role)) {
-      Set<String> names =
-          getStatedNames(header, role, settings).stream()
-              .map(ColumnRole::normalizeName)
-              .collect(Collectors.toSet());
-      return IntStream.range(0, header.size())
-          .filter(index -> names.contains(ColumnRole.normalizeName(header.get(index))))
+      return getStatedNames(header, role, settings).stream()
+          .flatMapToInt(name -> IntStream.of(findNamedColumns(header, name)))
+          .distinct()
+          .sorted()
           .boxed()
           .toList();
     }

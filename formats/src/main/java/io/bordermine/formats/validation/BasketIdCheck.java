@@ -3,6 +3,7 @@ package io.bordermine.formats.validation;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
+import io.bordermine.formats.RowCondition;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,7 +65,8 @@ public final class BasketIdCheck {
   private InputException createPlaceholderError(String id, String alternative) {
     return new InputException(
         "the basket id %s appears to mark rows without an id, which would form one basket; pass --where '%s!=%s' to skip them%s"
-            .formatted(CellValues.quoteValue(id), columnName, id, alternative));
+            .formatted(
+                CellValues.quoteValue(id), columnName, RowCondition.formatValue(id), alternative));
   }
 
   /** Rejects an id with leading zeros in a column that also has a shorter id without them. */

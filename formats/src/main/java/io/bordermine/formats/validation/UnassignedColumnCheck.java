@@ -124,7 +124,7 @@ public final class UnassignedColumnCheck {
   /** Rejects a negative amount, which would otherwise make a return count as a sale. */
   public void checkRow(List<?> cells) {
     for (int index : amountColumns) {
-      if (index < cells.size() && CellValues.isNegative(cells.get(index).toString())) {
+      if (index < cells.size() && CellValues.mayBeNegative(cells.get(index).toString())) {
         String name = layout.header().get(index);
         throw new InputException(
             ("the column '%s' has a negative number, which may be a return; pass --quantity-column '%1$s'"
