@@ -13,7 +13,7 @@ import pandas as pd
 from bordermine.baskets import Baskets, read_baskets
 from bordermine.cells import ItemFormatting
 from bordermine.concurrency import run_sequences
-from bordermine.dates import Date, DayRule, parse_date, parse_time_zone
+from bordermine.dates import Date, DayRule, parse_date, parse_day_start, parse_time_zone
 from bordermine.errors import (
     InvalidInputError,
     PartialInsertError,
@@ -74,7 +74,7 @@ class LoadingClient:
         batch_id: str | None = None,
         additional: bool = False,
         time_zone: str | None = None,
-        day_start: datetime.time | None = None,
+        day_start: datetime.time | str | None = None,
         change_day_rule: bool = False,
         **options: Unpack[ReceiptOptions],
     ) -> list[WriteReply]:
@@ -92,7 +92,7 @@ class LoadingClient:
                 "time_zone and day_start apply only to time_column; date_column is never shifted"
             )
         bounds = _parse_bounds(date, from_date, to_date)
-        fetch_day_rules = partial(self._fetch_day_rules, time_zone, day_start)
+        fetch_day_rules = partial(self._fetch_day_rules, time_zone, parse_day_start(day_start))
         table = read_receipts(
             frame, basket_column, item_column, options, self._sites, fetch_day_rules
         )
@@ -298,7 +298,7 @@ class LoadingClient:
         for site, site_partitions in partitions.items():
             site_parameters = dict(parameters)
             if rule := table.day_rules.get(site):
-                site_parameters["timeZone"] = rule.time_zone and rule.time_zone.key
+                site_parameters["timeZone"] = rule.time_zone and str(rule.time_zone)
                 site_parameters["dayStart"] = (rule.day_start or datetime.time()).isoformat()
             loads.append(
                 plan_load(self._get_site(site), site, site_parameters, site_partitions, batch_id)
