@@ -52,6 +52,14 @@ public interface CommittedLog {
   }
 
   /**
+   * Returns the first sequence whose window has no dropped batch. The operations up to it lack the
+   * revisions of those batches, so they do not describe how the window changed.
+   */
+  default long getOldestWindowSequence() {
+    return getBaseSequence();
+  }
+
+  /**
    * Returns the sequence of the last erasure of a receipt, or 0. No file may keep earlier counts.
    */
   default long findLastErasure() {
@@ -66,9 +74,9 @@ public interface CommittedLog {
     return false;
   }
 
-  /** Returns whether the insert at {@code sequence} was staged, and so added no basket. */
-  default boolean wasStaged(long sequence) {
-    return false;
+  /** Returns the number of baskets that {@link #readBatch} returns, without blocking. */
+  default int countBaskets(long batchKey) {
+    return getOperation(batchKey).basketCount();
   }
 
   /**

@@ -123,7 +123,7 @@ final class TaskRunner {
   private Reply.Builder countDates(DateCountTask task, SiteRange range, ScanContext context) {
     long sequence = range.getTo().getSequence();
     SiteRange.Builder counts =
-        range.toBuilder().putAllCountsByDay(window.countBasketsByDay(sequence, context));
+        range.toBuilder().putAllCountsByDay(window.countBasketsByDay(sequence));
     if (task.getTagNamesCount() > 0) {
       counts.setTagCounts(TagCounter.countTags(window, sequence, task.getTagNamesList(), context));
     }

@@ -312,13 +312,19 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
+  public long getOldestWindowSequence() {
+    return index.getBase().lastExpiry().sequence();
+  }
+
+  @Override
   public boolean hasUndatedBaskets() {
     return index.hasCommittedBaskets(RecordHeader.UNDATED);
   }
 
   @Override
-  public boolean wasStaged(long sequence) {
-    return index.getHeader(sequence).summary().receipts().isStaged();
+  public int countBaskets(long batchKey) {
+    return index.countBaskets(
+        CommittedLog.getInsertSequence(batchKey), CommittedLog.getRevisionCount(batchKey));
   }
 
   @Override

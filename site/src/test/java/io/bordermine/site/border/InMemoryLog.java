@@ -31,6 +31,9 @@ final class InMemoryLog implements CommittedLog {
   long coordinatorTimeMillis;
   int missingPublishedCount;
 
+  /** The number of further reads that omit the last basket of their batch. */
+  int shortReadCount;
+
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, List<Set<String>>> batches = new HashMap<>();
   private final Set<Long> reclaimedBatches = new HashSet<>();
@@ -182,7 +185,8 @@ final class InMemoryLog implements CommittedLog {
       throw e;
     }
     BasketBatchBuilder builder = new BasketBatchBuilder();
-    for (Set<String> basket : getBaskets(insertSequence)) {
+    List<Set<String>> baskets = getBaskets(insertSequence);
+    for (Set<String> basket : baskets.subList(0, baskets.size() - (shortReadCount-- > 0 ? 1 : 0))) {
       new TreeSet<>(basket).forEach(builder::addItem);
       builder.endBasket();
     }

@@ -274,6 +274,28 @@ class TierLifecycleTest {
   }
 
   @Test
+  void scanThatContradictsTheLogIsRefusedAndThenRepeated() {
+    coordinator.simulation.runFor(Duration.ofSeconds(1));
+    log.shortReadCount = 1;
+    insertBatch(10);
+    coordinator.simulation.runFor(Duration.ofSeconds(1));
+    coordinator.assertRefusal(
+        RefusalReason.UNAVAILABLE,
+        coordinator.createAdvance(Plan.EMPTY, ORIGIN, items, log.getHead()));
+    assertAdvance(Plan.EMPTY, ORIGIN, items);
+    assertEquals(1, coordinator.getCounter("bordermine.window.mismatches"));
+  }
+
+  @Test
+  void updateThatContradictsTheLogIsRecounted() {
+    assertAdvance(Plan.EMPTY, ORIGIN, items);
+    coordinator.simulation.runFor(Duration.ofSeconds(1));
+    log.shortReadCount = 1;
+    coordinator.assertRefresh(items, log.getHead(), insertBatch(10));
+    assertEquals(1, coordinator.getCounter("bordermine.window.mismatches"));
+  }
+
+  @Test
   void smallBatchesShareSegments() {
     ItemDictionary dictionary = new ItemDictionary();
     SegmentCache cache = new SegmentCache(log, dictionary, 20);

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import io.bordermine.site.border.baskets.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.slf4j.Marker;
 
 /**
  * Finds programming errors from which a node recovers after logging them, such as by counting a
- * tier again. A simulation has one thread, so each thread has its own list.
+ * tier or reading a window again. A simulation has one thread, so each thread has its own list.
  */
 final class HiddenFailureDetector extends TurboFilter {
   private static final Pattern PROGRAMMING_ERROR =
@@ -55,7 +56,8 @@ final class HiddenFailureDetector extends TurboFilter {
     }
     if (level.isGreaterOrEqual(Level.INFO)) {
       String message = format + " " + Arrays.toString(arguments) + " " + cause;
-      if (PROGRAMMING_ERROR.matcher(message).find()) {
+      if (PROGRAMMING_ERROR.matcher(message).find()
+          || logger.getName().equals(Window.class.getName())) {
         failures.add(new AssertionError(logger.getName() + " logged " + message, cause));
       }
     }

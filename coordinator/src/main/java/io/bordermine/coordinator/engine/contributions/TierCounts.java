@@ -78,6 +78,7 @@ public final class TierCounts {
   private volatile int planSize;
   private volatile long maxByteSize = Long.MAX_VALUE;
   private PlanVersion settled;
+  private boolean rounded;
   private long revision;
   private long structureRevision;
   private Set<Site> changedSites = new LinkedHashSet<>();
@@ -399,8 +400,9 @@ public final class TierCounts {
         sums -> CompletableFuture.runAsync(() -> sums.addEncoded(reply), executor));
   }
 
-  /** Adds what {@code decoder} returns on a worker. */
+  /** Adds the rounded changes that {@code decoder} returns on a worker. */
   public CompletableFuture<Void> addChanges(Supplier<CountChanges> decoder) {
+    rounded = true;
     recordChange();
     return queue.submit(
         SumsQueue.Mode.ADD,
@@ -502,12 +504,23 @@ public final class TierCounts {
     if (snapshot == null) {
       CompletableFuture<TierLayout> layout = describeLayout();
       long deferredIncrease = deferredExcesses.getMaxIncrease();
+      boolean isExact = !rounded;
+      long summedBaskets =
+          contributions.values().stream()
+              .mapToLong(contribution -> contribution.getSummedState().basketCount())
+              .sum();
       snapshot =
           queue.submit(
               SumsQueue.Mode.READ,
               sums ->
                   layout.thenApplyAsync(
-                      described -> new TierSnapshot(sums, described, deferredIncrease), executor));
+                      described -> {
+                        if (isExact) {
+                          sums.requireBasketCount(summedBaskets);
+                        }
+                        return new TierSnapshot(sums, described, deferredIncrease);
+                      },
+                      executor));
       CompletableFuture<Boolean> turn = snapshot.handle((_, _) -> true);
       snapshotTurn = turn;
       context

@@ -64,6 +64,16 @@ public final class CountSums {
     sizeCheck.accept(StepPlanner.estimateByteSize(this, totals.getCapacity()));
   }
 
+  /** Throws unless the sites have counted the {@code basketCount} baskets that their logs state. */
+  public void requireBasketCount(long basketCount) {
+    long countedBaskets = totals.getTotal(Plan.ROOT);
+    if (countedBaskets != basketCount) {
+      throw new IllegalStateException(
+          "the sums have %d baskets, but the sites' logs have %d"
+              .formatted(countedBaskets, basketCount));
+    }
+  }
+
   public void ensureCapacity(int planSize) {
     // A follower may read nothing between many steps.
     retractPolledExcesses();

@@ -148,6 +148,10 @@ public final class SegmentCache {
 
   public synchronized void close() {
     closed = true;
+    evictAll();
+  }
+
+  synchronized void evictAll() {
     segments.values().forEach(this::releaseCached);
     groups.values().forEach(group -> releaseCached(group.segment));
     segments.clear();

@@ -16,23 +16,33 @@ import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.RefusalException;
 import io.bordermine.site.log.format.RecordHeader;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The baskets of a log in any scope, at any recent sequence. Thread-safe. */
+/**
+ * The baskets of a log in any scope, at any recent sequence. The baskets of each read must add up
+ * to those that the log's positions state. Thread-safe.
+ */
 public final class Window {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Window.class);
+
   private final CommittedLog log;
   private final ItemDictionary dictionary;
   private final BorderMetrics metrics;
@@ -52,6 +62,9 @@ public final class Window {
       return Segment.countBaskets(removed) + Segment.countBaskets(separated);
     }
   }
+
+  /** The batches of a scope's dates, and the number of baskets in the other batches. */
+  private record Selection(long[] keys, long excludedCount) {}
 
   public Window(
       CommittedLog log, ItemDictionary dictionary, BorderTuning tuning, BorderMetrics metrics) {
@@ -84,12 +97,24 @@ public final class Window {
             : position.equals(SitePosition.ORIGIN));
   }
 
-  /** Compares the windows at two sequences, of which either may be the higher. */
+  /**
+   * Compares the windows at two sequences, of which either may be the higher. Refuses if one of
+   * them has a dropped batch.
+   */
   public Difference computeDifference(long fromSequence, long toSequence) {
+    long firstSequence = Math.min(fromSequence, toSequence);
+    Difference forward = replayOperations(firstSequence, Math.max(fromSequence, toSequence));
+    // After the replay, because a compaction may drop a batch during it.
+    if (fromSequence != toSequence && firstSequence < log.getOldestWindowSequence()) {
+      throw RefusalException.forReclaimedSequence(firstSequence);
+    }
+    return fromSequence <= toSequence ? forward : new Difference(forward.removed, forward.added);
+  }
+
+  private Difference replayOperations(long afterSequence, long lastSequence) {
     BatchSet inserted = new BatchSet();
     BatchSet expired = new BatchSet();
-    long last = Math.max(fromSequence, toSequence);
-    for (long sequence = Math.min(fromSequence, toSequence) + 1; sequence <= last; sequence++) {
+    for (long sequence = afterSequence + 1; sequence <= lastSequence; sequence++) {
       CommittedLog.Operation operation = getOperation(sequence);
       long key = operation.batchKey();
       if (operation.entersWindow()) {
@@ -106,14 +131,12 @@ public final class Window {
         inserted.add(revision.newKey());
       }
     }
-    return fromSequence <= toSequence
-        ? new Difference(inserted, expired)
-        : new Difference(expired, inserted);
+    return new Difference(inserted, expired);
   }
 
   /**
    * Applies {@code reader} to the baskets in scope that are added and to those that are removed.
-   * Returns nothing if a batch has been reclaimed.
+   * Returns nothing if a batch has been reclaimed, or if the baskets contradict the log.
    *
    * @param separator selects those of the removed batches that are read separately
    */
@@ -130,24 +153,34 @@ public final class Window {
       difference.removed.removeAll(separate);
       Long2LongMap addedRevisions = indexByInsert(difference.added);
       Long2LongMap removedRevisions = indexByInsert(difference.removed);
-      return Optional.of(
-          readChanges(
-              difference.added,
-              removedRevisions,
-              filter,
-              context,
-              added ->
-                  readChanges(
-                      difference.removed,
-                      addedRevisions,
-                      filter,
-                      context,
-                      removed ->
-                          readBatches(
-                              separate,
-                              filter,
-                              context,
-                              separated -> reader.apply(new Changes(added, removed, separated))))));
+      long expectedChange = getBasketCount(toSequence) - getBasketCount(fromSequence);
+      AtomicLong change = new AtomicLong();
+      LongConsumer removalListener = count -> change.addAndGet(-count);
+      return readChanges(
+          difference.added,
+          removedRevisions,
+          filter,
+          change::addAndGet,
+          context,
+          added ->
+              readChanges(
+                  difference.removed,
+                  addedRevisions,
+                  filter,
+                  removalListener,
+                  context,
+                  removed ->
+                      readChanges(
+                          separate,
+                          Long2LongMaps.EMPTY_MAP,
+                          filter,
+                          removalListener,
+                          context,
+                          separated ->
+                              verifyBasketCount(expectedChange, change.get(), toSequence)
+                                  ? Optional.of(
+                                      reader.apply(new Changes(added, removed, separated)))
+                                  : Optional.empty())));
     } catch (RefusalException e) {
       if (e.getReason() != RefusalReason.HISTORY_RECLAIMED) {
         throw e;
@@ -162,17 +195,23 @@ public final class Window {
     return keys;
   }
 
-  /** Reads {@code batches} without the baskets of their revisions in {@code oppositeKeys}. */
+  /**
+   * Reads {@code batches} without the baskets of their revisions in {@code oppositeKeys}.
+   *
+   * @param countListener receives the number of those baskets, in scope or not
+   */
   private <T> T readChanges(
       BatchSet batches,
       Long2LongMap oppositeKeys,
       ScopeFilter filter,
+      LongConsumer countListener,
       ScanContext context,
       Function<List<Segment>, T> reader) {
+    Selection selection = selectBatches(batches, filter.getScope().predicate());
     LongList wholeKeys = new LongArrayList();
     List<Segment> differences = new ArrayList<>();
     try {
-      for (long key : selectKeys(batches, filter.getScope())) {
+      for (long key : selection.keys) {
         long sequence = CommittedLog.getInsertSequence(key);
         if (oppositeKeys.containsKey(sequence)) {
           differences.add(cache.readDifference(key, oppositeKeys.get(sequence)));
@@ -183,15 +222,19 @@ public final class Window {
       return cache.readBatches(
           wholeKeys.toLongArray(),
           context,
-          segments ->
-              TagFilter.readMatches(
-                  Stream.concat(
-                          segments.stream(),
-                          differences.stream().filter(segment -> segment.getBasketCount() > 0))
-                      .toList(),
-                  filter.getScope().predicate().tags(),
-                  context,
-                  matches -> filter.readFiltered(matches, context, reader)));
+          whole -> {
+            List<Segment> segments =
+                Stream.concat(
+                        whole.stream(),
+                        differences.stream().filter(segment -> segment.getBasketCount() > 0))
+                    .toList();
+            countListener.accept(selection.excludedCount + Segment.countBaskets(segments));
+            return TagFilter.readMatches(
+                segments,
+                filter.getScope().predicate().tags(),
+                context,
+                matches -> filter.readFiltered(matches, context, reader));
+          });
     } finally {
       differences.forEach(Segment::release);
     }
@@ -219,9 +262,9 @@ public final class Window {
       String cause,
       ScanContext context,
       Function<List<Segment>, T> scanner) {
-    return readSelected(
-        listBatches(sequence),
-        scope,
+    return readWindow(
+        sequence,
+        scope.predicate(),
         context,
         segments -> scanner.apply(recordScan(cause, segments)));
   }
@@ -233,11 +276,17 @@ public final class Window {
       String cause,
       ScanContext context,
       Function<List<Segment>, T> scanner) {
-    return readBatches(
-        listBatches(sequence),
-        selector.getFilter(),
+    ScopeFilter filter = selector.getFilter();
+    return readWindow(
+        sequence,
+        filter.getScope().predicate(),
         context,
-        segments -> scanner.apply(recordScan(cause, selector.selectSegments(segments, context))));
+        matches ->
+            filter.readFiltered(
+                matches,
+                context,
+                segments ->
+                    scanner.apply(recordScan(cause, selector.selectSegments(segments, context)))));
   }
 
   private List<Segment> recordScan(String cause, List<Segment> segments) {
@@ -254,20 +303,23 @@ public final class Window {
       ScopeFilter filter,
       ScanContext context,
       Function<List<Segment>, T> reader) {
-    return readSelected(
-        batches,
-        filter.getScope(),
-        context,
-        segments -> filter.readFiltered(segments, context, reader));
+    return readChanges(batches, Long2LongMaps.EMPTY_MAP, filter, _ -> {}, context, reader);
   }
 
-  /** Applies {@code reader} to the baskets that the predicate of {@code scope} selects. */
-  private <T> T readSelected(
-      BatchSet batches, PlanScope scope, ScanContext context, Function<List<Segment>, T> reader) {
+  /** Applies {@code reader} to the baskets at {@code sequence} that {@code predicate} selects. */
+  private <T> T readWindow(
+      long sequence,
+      BasketPredicate predicate,
+      ScanContext context,
+      Function<List<Segment>, T> reader) {
+    Selection selection = selectBatches(listBatches(sequence), predicate);
     return cache.readBatches(
-        selectKeys(batches, scope),
+        selection.keys,
         context,
-        segments -> TagFilter.readMatches(segments, scope.predicate().tags(), context, reader));
+        segments -> {
+          requireWholeWindow(sequence, selection.excludedCount + Segment.countBaskets(segments));
+          return TagFilter.readMatches(segments, predicate.tags(), context, reader);
+        });
   }
 
   /**
@@ -278,54 +330,87 @@ public final class Window {
       BasketPredicate predicate,
       ScanContext context,
       ObjIntConsumer<List<Segment>> scanner) {
+    Selection selection = selectBatches(listBatches(sequence), predicate);
     SortedMap<Integer, LongList> keysByDay = new TreeMap<>();
-    for (long key : selectKeys(listBatches(sequence), new PlanScope(predicate, null))) {
+    for (long key : selection.keys) {
       keysByDay.computeIfAbsent(getInsert(key).epochDay(), _ -> new LongArrayList()).add(key);
     }
-    keysByDay.forEach((day, keys) ->
-        cache.readBatches(
-            keys.toLongArray(),
-            context,
-            segments -> {
-              scanner.accept(segments, day);
-              return day;
-            }));
+    long basketCount = selection.excludedCount;
+    for (Map.Entry<Integer, LongList> day : keysByDay.entrySet()) {
+      basketCount +=
+          cache.readBatches(
+              day.getValue().toLongArray(),
+              context,
+              segments -> {
+                scanner.accept(segments, day.getKey());
+                return Segment.countBaskets(segments);
+              });
+    }
+    requireWholeWindow(sequence, basketCount);
   }
 
   /** Reads the batches of the scope's dates from the log, because the segments have no amounts. */
   public long[] sumValues(
       long sequence, PlanScope scope, ValueCounter counter, ScanContext context) {
-    long[] keys = selectKeys(listBatches(sequence), scope);
+    Selection selection = selectBatches(listBatches(sequence), scope.predicate());
+    long[] keys = selection.keys;
+    requireWholeWindow(
+        sequence, selection.excludedCount + Arrays.stream(keys).map(this::countBaskets).sum());
     return counter.sumValues(keys.length, index -> cache.readUncached(keys[index]), context);
   }
 
-  private long[] selectKeys(BatchSet batches, PlanScope scope) {
-    BasketPredicate predicate = scope.predicate();
-    LongStream keys = batches.streamKeys();
-    if (predicate.limitsDates()) {
-      keys =
-          keys.filter(key -> {
-            int day = getInsert(key).epochDay();
-            return day != RecordHeader.UNDATED && predicate.includesDay(day);
-          });
+  private Selection selectBatches(BatchSet batches, BasketPredicate predicate) {
+    if (!predicate.limitsDates()) {
+      return new Selection(batches.streamKeys().toArray(), 0);
     }
-    return keys.toArray();
+    LongList keys = new LongArrayList();
+    long excludedCount = 0;
+    for (long key : batches.streamKeys().toArray()) {
+      int day = getInsert(key).epochDay();
+      if (day != RecordHeader.UNDATED && predicate.includesDay(day)) {
+        keys.add(key);
+      } else {
+        excludedCount += countBaskets(key);
+      }
+    }
+    return new Selection(keys.toLongArray(), excludedCount);
   }
 
   /** Returns the baskets at {@code sequence} of each epoch day that has any. */
-  public Map<Integer, Long> countBasketsByDay(long sequence, ScanContext context) {
+  public Map<Integer, Long> countBasketsByDay(long sequence) {
     Map<Integer, Long> counts = new TreeMap<>();
     for (long key : listBatches(sequence).streamKeys().toArray()) {
-      CommittedLog.Operation insert = getInsert(key);
-      long count =
-          CommittedLog.getRevisionCount(key) == 0
-              ? (log.wasStaged(key) ? 0 : insert.basketCount())
-              : cache.readBatches(new long[] {key}, context, Segment::countBaskets);
+      long count = countBaskets(key);
       if (count > 0) {
-        counts.merge(insert.epochDay(), count, Long::sum);
+        counts.merge(getInsert(key).epochDay(), count, Long::sum);
       }
     }
+    requireWholeWindow(sequence, counts.values().stream().mapToLong(Long::longValue).sum());
     return counts;
+  }
+
+  /** The coordinator repeats a refused request, which then reads the log. */
+  private void requireWholeWindow(long sequence, long basketCount) {
+    if (!verifyBasketCount(getBasketCount(sequence), basketCount, sequence)) {
+      throw new RefusalException(
+          RefusalReason.UNAVAILABLE,
+          "the cached window of sequence %d differs from the log".formatted(sequence));
+    }
+  }
+
+  /** Returns whether the counts are equal, and otherwise discards all that is cached. */
+  private boolean verifyBasketCount(long expectedCount, long readCount, long sequence) {
+    if (readCount != expectedCount) {
+      LOGGER.error(
+          "Read {} baskets for sequence {}, but the log states {}; reading the window again",
+          readCount,
+          sequence,
+          expectedCount);
+      metrics.recordMismatch();
+      cache.evictAll();
+      rebuildLiveBatches();
+    }
+    return readCount == expectedCount;
   }
 
   /** Frees the expired batches. Returns those that {@link #loadBatches} should read. */
@@ -338,17 +423,32 @@ public final class Window {
     return cache.readBatches(keys, context, List::size);
   }
 
-  /**
-   * No batch at or below the log's base is in the current window, so the replay may start there.
-   */
   private synchronized void followLog() {
-    long baseSequence = log.getBaseSequence();
+    if (cachedSequence < log.getOldestWindowSequence()) {
+      rebuildLiveBatches();
+      return;
+    }
     long sequence = observedSequence;
-    Difference difference = computeDifference(Math.max(cachedSequence, baseSequence), sequence);
-    cache.updateLiveBatches(
-        difference.added,
-        cachedSequence < baseSequence ? cache.copyLiveBatches() : difference.removed,
-        sequence);
+    Difference difference = computeDifference(cachedSequence, sequence);
+    cache.updateLiveBatches(difference.added, difference.removed, sequence);
+    cachedSequence = sequence;
+  }
+
+  /** No dropped batch is in the current window, so the replay may start at the log's base. */
+  private synchronized void rebuildLiveBatches() {
+    long sequence = observedSequence;
+    BatchSet replayed = replayOperations(log.getBaseSequence(), sequence).added;
+    // A batch that is dropped during the replay expires under the key of another revision.
+    long baseSequence = log.getBaseSequence();
+    if (sequence < log.getOldestWindowSequence()) {
+      throw RefusalException.forReclaimedSequence(sequence);
+    }
+    BatchSet live = new BatchSet();
+    replayed
+        .streamKeys()
+        .filter(key -> CommittedLog.getInsertSequence(key) > baseSequence)
+        .forEach(live::add);
+    cache.updateLiveBatches(live, cache.copyLiveBatches(), sequence);
     cachedSequence = sequence;
   }
 
@@ -356,8 +456,8 @@ public final class Window {
     if (sequence == 0) {
       return new BatchSet();
     }
-    if (cachedSequence < log.getBaseSequence()) {
-      followLog();
+    if (cachedSequence < log.getOldestWindowSequence()) {
+      rebuildLiveBatches();
     }
     Difference difference = computeDifference(cachedSequence, sequence);
     BatchSet batches = cache.copyLiveBatches();
@@ -370,11 +470,24 @@ public final class Window {
     return getOperation(CommittedLog.getInsertSequence(batchKey));
   }
 
+  private long getBasketCount(long sequence) {
+    return sequence == 0 ? 0 : getOperation(sequence).position().getBasketCount();
+  }
+
+  private long countBaskets(long batchKey) {
+    requireRecord(CommittedLog.getInsertSequence(batchKey));
+    return log.countBaskets(batchKey);
+  }
+
   private CommittedLog.Operation getOperation(long sequence) {
+    requireRecord(sequence);
+    return log.getOperation(sequence);
+  }
+
+  private void requireRecord(long sequence) {
     if (sequence <= log.getBaseSequence()) {
       throw RefusalException.forReclaimedSequence(sequence);
     }
-    return log.getOperation(sequence);
   }
 
   public long getByteSize() {

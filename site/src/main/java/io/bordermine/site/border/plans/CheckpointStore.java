@@ -31,7 +31,7 @@ record CheckpointStore(CopyContext copy) {
   private static final String FILE_PREFIX = Erasures.CHECKPOINT_PREFIX;
 
   /** Covers every {@code writeTo} method, the page and block sizes and the sketch's hash. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private static final int COMPRESSION_LEVEL = 1;
 

@@ -55,6 +55,11 @@ public final class BorderMetrics {
     getCounter("bordermine.border.checkpoints", "event", event).increment();
   }
 
+  /** Records that the baskets read for a reply differed in number from those of the log. */
+  public void recordMismatch() {
+    getCounter("bordermine.window.mismatches").increment();
+  }
+
   public void recordRefusal(String reason) {
     getCounter("bordermine.cross.site.refusals", "reason", reason).increment();
   }

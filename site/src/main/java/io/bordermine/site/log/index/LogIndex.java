@@ -337,6 +337,14 @@ public final class LogIndex {
     return absent;
   }
 
+  /** Returns the number of baskets that {@code revisionCount} revisions leave of a batch. */
+  public synchronized int countBaskets(long insertSequence, int revisionCount) {
+    BatchSummary summary = getHeader(insertSequence).summary();
+    return revisionCount == 0
+        ? summary.basketCount()
+        : summary.getStoredCount() - findAbsentBaskets(insertSequence, revisionCount).cardinality();
+  }
+
   /** Returns the payload's baskets that an unexpired batch has taken out of the window. */
   public synchronized BitSet findCorrectedBaskets(long insertSequence) {
     BitSet corrected = new BitSet();
