@@ -42,12 +42,13 @@ public final class SiteNode {
 
   /** Returns why the copy has not caught up, or "" if it serves or is a spare that is ready. */
   public String getNotReadyReason() {
-    if (ingestion.getLog().hasErasedItems()) {
-      return ingestion.getSite() + ": an erased receipt awaits its removal from the files";
-    }
     CommittedLog.State state = ingestion.getLog().getState();
-    return state.committed() != null || ingestion.getLog().isSpare()
-        ? ""
-        : ingestion.getSite() + ": " + state.problem();
+    if (state.committed() == null && !ingestion.getLog().isSpare()) {
+      return ingestion.getSite() + ": " + state.problem();
+    }
+    // Only a node that has caught up checks its files, which each start repeats.
+    return ingestion.getLog().hasErasedItems()
+        ? ingestion.getSite() + ": an erased receipt awaits its removal from the files"
+        : "";
   }
 }

@@ -112,6 +112,14 @@ public final class SimulatedSite {
     sendDirective(directive.toBuilder().addNodes(spare.getEndpoint()));
   }
 
+  /** Adds a further spare, without starting it. */
+  public Node configureNode(String host) {
+    Node node = new Node(simulation.addNode(host));
+    configuredNodes = Stream.concat(configuredNodes.stream(), Stream.of(node)).toList();
+    sendDirective(directive.toBuilder().addNodes(node.getEndpoint()));
+    return node;
+  }
+
   /** Undoes {@link #configureSpare}, and switches that machine off. */
   public void removeSpare() {
     configuredNodes = List.of(primary, replica);
@@ -160,8 +168,15 @@ public final class SimulatedSite {
     sendDirective(directive.toBuilder().addEndedMemberships(ended));
   }
 
-  /** Acts as {@code restore-site}. */
+  /** Acts as {@code restore-site}, and waits until the two nodes are the pair. */
   public void restoreSite(Node first, Node second) {
+    startHistory(List.of(first, second));
+    waitUntilPair(first, second);
+  }
+
+  /** Acts as {@code restore-site}, and waits until the first of {@code members} has the epoch. */
+  public void startHistory(List<Node> members) {
+    long historyId = directive.getKnownEpoch().getHistoryId() + (1L << 48);
     sendDirective(
         directive.toBuilder()
             .clearKnownPosition()
@@ -169,12 +184,9 @@ public final class SimulatedSite {
             .setKnownEpoch(
                 SiteEpoch.newBuilder()
                     .setNumber(getMaxEpochNumber())
-                    .setHistoryId(directive.getKnownEpoch().getHistoryId() + (1L << 48))
-                    .addMembers(first.getMember())
-                    .addMembers(second.getMember())));
-    waitUntil(
-        () -> first.getLog().getEpoch().getHistoryId() == directive.getKnownEpoch().getHistoryId());
-    waitUntilPair(first, second);
+                    .setHistoryId(historyId)
+                    .addAllMembers(members.stream().map(Node::getMember).toList())));
+    waitUntil(() -> members.getFirst().getLog().getEpoch().getHistoryId() == historyId);
   }
 
   private long getMaxEpochNumber() {

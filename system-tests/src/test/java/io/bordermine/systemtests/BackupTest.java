@@ -147,6 +147,24 @@ class BackupTest {
   }
 
   @Test
+  void backupOfAStoppedSiteNeedsItsOption(@TempDir Path directory) throws Exception {
+    try (var cluster = ClusterFixture.startCluster(directory, "--sites=1", "--no-count-ahead");
+        BordermineClient client = cluster.createClient()) {
+      client.insertBatch(SITE, "first", null, TWO_BASKETS);
+      cluster.killProcess(PRIMARY);
+      cluster.killProcess(REPLICA);
+      String target = directory.resolve("backup").toString();
+      cluster.runCommand("backup", "--id=" + REPLICA, target).assertFailure(1, "after sequence 1");
+      assertFalse(Files.exists(Path.of(target)));
+      String output =
+          cluster
+              .runCommand("backup", "--id=" + REPLICA, "--accept-unconfirmed", target)
+              .assertSuccess();
+      assertTrue(output.contains("sequence 1,"), output);
+    }
+  }
+
+  @Test
   void documentsReturnAfterEveryCoordinatorLosesItsDisk(@TempDir Path directory) throws Exception {
     try (var cluster =
             ClusterFixture.startCluster(

@@ -8,8 +8,11 @@ import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.node.process.NodeBackup;
+import io.bordermine.site.log.LogBackup.Defect;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +35,23 @@ final class NodeSelection {
 
   @Option(names = "--site", paramLabel = "SITE", description = "Needed if it hosts several sites.")
   private @Nullable String site;
+
+  @Option(
+      names = "--accept-corrupt-overwritten-batches",
+      description = "For a site: accept corrupt batches whose baskets have all been overwritten.")
+  private boolean acceptCorruptOverwrittenBatches;
+
+  /** Returns the accepted defects, with {@code defect} if the command's own option accepts it. */
+  Set<Defect> listAcceptedDefects(Defect defect, boolean isAccepted) {
+    Set<Defect> accepted = isAccepted ? EnumSet.of(defect) : EnumSet.noneOf(Defect.class);
+    if (acceptCorruptOverwrittenBatches) {
+      accepted.add(Defect.CORRUPT_OVERWRITTEN_BATCH);
+    }
+    Validation.checkArgument(
+        accepted.isEmpty() || !isCoordinator(),
+        "the options --accept-... need a site process, but " + processId + " is a coordinator");
+    return accepted;
+  }
 
   /** Fails in a copied local directory, whose paths and ports are those of the original. */
   boolean isCoordinator() {

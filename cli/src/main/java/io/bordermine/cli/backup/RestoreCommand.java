@@ -3,10 +3,12 @@ package io.bordermine.cli.backup;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.Validation;
 import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.log.LogBackup.Defect;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,8 +42,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Set<Defect> accepted =
+        selection.listAcceptedDefects(Defect.UNVERIFIED_END, acceptUnverifiedEnd);
     if (selection.isCoordinator()) {
-      Validation.checkArgument(!acceptUnverifiedEnd, "--accept-unverified-end needs a site's node");
       restoreDocuments();
       return 0;
     }
@@ -49,7 +52,7 @@ public final class RestoreCommand implements Callable<Integer> {
         !replace, "--replace needs a coordinator; a site's log is never replaced");
     Path target = selection.resolveLogDirectory();
     LogBackup.Restored restored =
-        LogBackup.restoreLog(selection.resolveSite(), backupDirectory, target, acceptUnverifiedEnd);
+        LogBackup.restoreLog(selection.resolveSite(), backupDirectory, target, accepted);
     selection.printTail(restored.tail(), target);
     if (!restored.endVerified()) {
       spec.commandLine()

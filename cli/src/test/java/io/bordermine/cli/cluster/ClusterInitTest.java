@@ -18,6 +18,7 @@ import io.bordermine.node.process.SiblingDirectories;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.security.Token;
+import io.bordermine.site.log.LogBackup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -423,7 +424,11 @@ final class ClusterInitTest {
     var backup = new NodeBackup(file, "a-primary", "a");
     assertRefused(
         "is for another host",
-        () -> backup.copyLog(directory.resolve("source"), directory.resolve("target")));
+        () ->
+            backup.copyLog(
+                directory.resolve("source"),
+                directory.resolve("target"),
+                Set.of(LogBackup.Defect.UNCONFIRMED_LOG)));
   }
 
   @Test

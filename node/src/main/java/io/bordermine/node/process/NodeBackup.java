@@ -6,15 +6,17 @@ import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.system.ThreadEventLoop;
 import io.bordermine.runtime.transport.TcpNetwork;
+import io.bordermine.site.log.LogBackup.Defect;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.replication.SiteBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /** Runs a {@link SiteBackup} with the configuration and the credentials of one site process. */
 public record NodeBackup(Path clusterFile, String processId, String siteId) {
-  public SiteBackup.Result copyLog(Path source, Path target)
+  public SiteBackup.Result copyLog(Path source, Path target, Set<Defect> accepted)
       throws IOException, InterruptedException {
     ClusterConfiguration cluster = ClusterConfiguration.readFile(clusterFile);
     SiteConfiguration site =
@@ -32,7 +34,7 @@ public record NodeBackup(Path clusterFile, String processId, String siteId) {
               network,
               loop,
               SiteServices.createSettings(cluster, processId, site, 0, LogSettings.DEFAULT))
-          .copyLog(source, target);
+          .copyLog(source, target, accepted);
     }
   }
 }

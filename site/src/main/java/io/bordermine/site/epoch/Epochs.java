@@ -43,6 +43,12 @@ public final class Epochs {
     return getReconciledEpoch(state.getGeneration()) >= lossEpoch ? lossEpoch : 0;
   }
 
+  /** Returns whether {@code later} has accepted a loss that {@code epoch} does not know of. */
+  public static boolean precedesAcceptedLoss(SiteEpoch epoch, SiteEpoch later) {
+    return epoch.getHistoryId() < later.getHistoryId()
+        || epoch.getAcceptedLossEpoch() < later.getAcceptedLossEpoch();
+  }
+
   /** Returns whether {@code peer} shows that a pair has gone on after the epoch of {@code own}. */
   static boolean supersedes(NodeState peer, NodeState own) {
     SiteEpoch epoch = own.getEpoch();

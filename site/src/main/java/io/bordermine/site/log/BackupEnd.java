@@ -8,13 +8,13 @@ import io.bordermine.site.log.format.SegmentFormat;
 import io.bordermine.site.log.index.IndexEntry;
 import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Records and verifies where the log of a backup ends. Segment 0, which no node creates, repeats
- * the last header and marks it as committed. It sorts first, so an interrupted copy of a backup has
- * it.
+ * Sets and verifies where the log of a backup ends. Segment 0, which no node creates, repeats the
+ * last header and marks it as committed. It sorts first, so an interrupted copy of a backup has it.
  */
 final class BackupEnd {
   static final long SEGMENT = 0;
@@ -27,6 +27,35 @@ final class BackupEnd {
     this.disk = disk;
     this.index = index;
     files = new SegmentFiles(disk, site, index);
+  }
+
+  /** Removes the frames after the committed record, which a restored node would commit. */
+  void removeUncommittedRecords() throws IOException {
+    long endSequence = index.getCommitted().sequence();
+    if (index.getTail().sequence() == endSequence) {
+      return;
+    }
+    index.truncateChain(endSequence);
+    for (long segment : files.listSegments()) {
+      List<SegmentFormat.Frame> frames = files.scanSegment(segment, false).frames();
+      if (frames.stream().anyMatch(frame -> frame.header().getSequence() > endSequence)) {
+        rewriteSegment(segment, frames);
+      }
+    }
+  }
+
+  /** Keeps only those {@code frames} that the index refers to. */
+  private void rewriteSegment(long segment, List<SegmentFormat.Frame> frames) throws IOException {
+    List<IndexEntry> entries = new ArrayList<>();
+    List<LogRecord> records = new ArrayList<>();
+    for (SegmentFormat.Frame frame : frames) {
+      IndexEntry entry = index.findEntry(frame.header().getSequence());
+      if (entry != null && entry.segment() == segment && entry.offset() == frame.offset()) {
+        entries.add(entry);
+        records.add(new LogRecord(entry.header(), files.readPayloadOrThrow(entry.getSequence())));
+      }
+    }
+    files.replaceSegments(List.of(segment), entries, records);
   }
 
   /** Appends, because the log of a restored node has the segment already. */

@@ -16,7 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Copies a log between directories. A backup has the format of the log, so this also restores. */
@@ -41,30 +42,50 @@ public final class LogBackup {
    */
   public record Restored(SitePosition tail, boolean endVerified) {}
 
+  /** What a backup or a restore refuses, unless the operator accepts it. */
+  public enum Defect {
+    /** The backup does not record its end, so it may have lost its last segments. */
+    UNVERIFIED_END,
+    /** The running nodes do not show that the log has every acknowledged operation. */
+    UNCONFIRMED_LOG,
+    /** A corrupt batch has no basket in the window, but writes to its date need its receipts. */
+    CORRUPT_OVERWRITTEN_BATCH
+  }
+
   /** The last step before a verified copy takes its name. */
   private interface Finisher<T> {
-    T finishCopy(LogStore store, BackupEnd end) throws IOException;
+    T finishCopy(Disk disk, LogStore store) throws IOException;
   }
 
   private LogBackup() {}
 
   /**
-   * Copies and verifies the log in {@code source}, whose node may be running, and returns its last
-   * position. {@code target} must not exist. It appears only when the copy is complete and durable,
-   * and unless {@code check} throws for the copy's index.
+   * Copies and verifies the committed records in {@code source}, whose node may be running, and
+   * returns their last position. {@code target} must not exist. It appears only when the copy is
+   * complete and durable.
+   *
+   * @param confirmLog throws to refuse the copy's index, or advances its committed record and
+   *     returns whether no later record was acknowledged before this call
    */
   public static SitePosition copyLog(
-      String site, Path source, Path target, Consumer<LogIndex> check) throws IOException {
+      String site, Path source, Path target, Set<Defect> accepted, Predicate<LogIndex> confirmLog)
+      throws IOException {
     return copyDirectory(
         site,
         source,
         target,
-        (store, end) -> {
+        (disk, store) -> {
           LogIndex index = store.getIndex();
-          check.accept(index);
-          // A backup's tail counts as committed. The node may not have applied its last erasure
-          // yet.
-          index.advanceCommitted(RecordId.of(index.getTail()));
+          var commitFile = new CommitFile(disk);
+          if (!confirmLog.test(index)
+              && commitFile.decodeRecord(commitFile.readBytes(false)) == null) {
+            // Nothing else shows whether the last write was acknowledged.
+            index.advanceCommitted(RecordId.of(index.getTail()));
+          }
+          var end = new BackupEnd(disk, site, index);
+          end.removeUncommittedRecords();
+          verifyPayloads(index, source, accepted);
+          // The node may not have applied its last erasure yet.
           if (index.findLastErasure() > 0) {
             store.runSweep(store.startSweep());
           }
@@ -73,14 +94,9 @@ public final class LogBackup {
         });
   }
 
-  /**
-   * Like {@link #copyLog}, but refuses a {@code backup} that has lost its last records.
-   *
-   * @param acceptUnverifiedEnd whether to restore a backup that does not record its end, and so
-   *     equals a complete earlier one if it has lost its last segments
-   */
-  public static Restored restoreLog(
-      String site, Path backup, Path target, boolean acceptUnverifiedEnd) throws IOException {
+  /** Like {@link #copyLog}, but refuses a {@code backup} that has lost its last records. */
+  public static Restored restoreLog(String site, Path backup, Path target, Set<Defect> accepted)
+      throws IOException {
     if (Files.isDirectory(backup) && listSegmentsAfter(backup, "").isEmpty()) {
       throw createNoLogError(backup);
     }
@@ -88,8 +104,10 @@ public final class LogBackup {
         site,
         backup,
         target,
-        (store, end) -> {
+        (disk, store) -> {
           LogIndex index = store.getIndex();
+          verifyPayloads(index, backup, accepted);
+          var end = new BackupEnd(disk, site, index);
           boolean recorded = end.isRecorded();
           if (!recorded) {
             // The directory of a restored node keeps the end of its backup.
@@ -97,10 +115,11 @@ public final class LogBackup {
               end.checkSegmentAbsent();
             }
             end.checkTrailingBytes();
-            if (!acceptUnverifiedEnd) {
+            if (!accepted.contains(Defect.UNVERIFIED_END)) {
               throw createUnverifiedEndError(backup, index.getTail());
             }
           }
+          new HistoryFile(disk).markRestored();
           return new Restored(index.getTail(), recorded);
         });
   }
@@ -153,8 +172,11 @@ public final class LogBackup {
       copySegments(source, partial.getPath());
       T result;
       try (var store = new LogStore(disk, site, LogSettings.DEFAULT)) {
-        verifyLog(store, source);
-        result = finisher.finishCopy(store, new BackupEnd(disk, site, store.getIndex()));
+        store.recoverIndex();
+        if (!store.getIndex().isComplete() || store.hasAmbiguousTail()) {
+          throw createCorruptionError(store.getIndex().getTail().sequence() + 1, source);
+        }
+        result = finisher.finishCopy(disk, store);
       }
       for (String name : STATE_FILES) {
         disk.delete(name);
@@ -195,19 +217,26 @@ public final class LogBackup {
             .toList();
   }
 
-  private static void verifyLog(LogStore store, Path source) throws IOException {
-    store.recoverIndex();
-    LogIndex index = store.getIndex();
-    List<Long> missing =
-        index.getMissingPayloads().stream()
-            .filter(
-                insertSequence -> !index.isEmptiedAt(insertSequence, index.getTail().sequence()))
-            .toList();
-    boolean complete = index.isComplete() && !store.hasAmbiguousTail();
-    if (!complete || !missing.isEmpty()) {
-      long sequence = complete ? missing.getFirst() : index.getTail().sequence() + 1;
-      throw new IOException(
-          "record " + sequence + " of the log in " + source + " is corrupt or missing");
+  private static void verifyPayloads(LogIndex index, Path source, Set<Defect> accepted)
+      throws IOException {
+    List<Long> missing = index.getMissingPayloads();
+    for (long sequence : missing) {
+      if (!index.isEmptiedAt(sequence, index.getTail().sequence())) {
+        throw createCorruptionError(sequence, source);
+      }
     }
+    if (!missing.isEmpty() && !accepted.contains(Defect.CORRUPT_OVERWRITTEN_BATCH)) {
+      throw new IOException(
+          ("the overwritten batches at sequences %s of the log in %s are corrupt. No count needs"
+                  + " them, but a site with this log refuses erasures and receipts of their dates"
+                  + " until they expire. Use another node or backup, or pass"
+                  + " --accept-corrupt-overwritten-batches")
+              .formatted(missing, source));
+    }
+  }
+
+  private static IOException createCorruptionError(long sequence, Path source) {
+    return new IOException(
+        "record " + sequence + " of the log in " + source + " is corrupt or missing");
   }
 }

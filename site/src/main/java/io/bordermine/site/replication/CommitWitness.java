@@ -39,6 +39,12 @@ final class CommitWitness {
     }
   }
 
+  /** Forgets the last run's record, whose loss an operator has accepted. */
+  void deleteRecord() throws IOException {
+    copy.spareRecords().setOwnFormerLog(null);
+    file.disk().delete(file.name());
+  }
+
   /** Runs on the event loop when the copy's state changes, and so before each acknowledgement. */
   void recordCommit() {
     SitePosition committed = copy.state().getPublished().committed();

@@ -19,6 +19,7 @@ import io.bordermine.site.epoch.wire.DiskCondition;
 import io.bordermine.site.epoch.wire.NodeState;
 import io.bordermine.site.epoch.wire.PeerMessage;
 import io.bordermine.site.epoch.wire.Phase;
+import io.bordermine.site.log.HistoryFile;
 import io.bordermine.site.log.files.DiskQueue;
 import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.replication.CopyState.Source;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +48,8 @@ final class EpochDriver implements RoleRunner.Listener {
   private final SiteSettings settings;
   private final TimedDisk disk;
   private final EpochFiles files;
+  private final HistoryFile history;
+  private final Optional<CommitWitness> witness;
   private final EpochState epochs;
   private final RoleRunner roleRunner;
   private final PeerChannel channel;
@@ -62,13 +66,15 @@ final class EpochDriver implements RoleRunner.Listener {
   private volatile boolean spareReady;
   private volatile boolean primaryLive;
 
-  EpochDriver(Copy copy, TimedDisk disk, WriteQueue writes) {
+  EpochDriver(Copy copy, TimedDisk disk, WriteQueue writes, Optional<CommitWitness> witness) {
     this.copy = copy;
+    this.witness = witness;
     this.disk = disk;
     settings = copy.settings();
     files = new EpochFiles(copy.runtime().disk());
     epochs = new EpochState(settings.getMember(), copy.runtime().random());
-    roleRunner = new RoleRunner(copy, writes, this, () -> knownRecord);
+    history = new HistoryFile(disk);
+    roleRunner = new RoleRunner(copy, history, writes, this, () -> knownRecord);
     channel = new PeerChannel(copy, epochs.getState(), this::handleMessage, this::handleLoss);
     reads = new ReadConfirmations(epochs, channel::sendToAll);
   }
@@ -83,6 +89,7 @@ final class EpochDriver implements RoleRunner.Listener {
           recoverLog.run();
           EarlierReleases.migrateGeneration(disk, settings, copy.store());
           SiteEpoch stored = files.readEpoch(settings, copy.store().getGeneration());
+          history.readFile(copy.store().hasNeverReconciled());
           files.allocateSlots();
           return stored;
         },
@@ -352,11 +359,11 @@ final class EpochDriver implements RoleRunner.Listener {
   }
 
   private SiteEpoch storeEpoch(DiskTask.StoreEpoch task) throws IOException {
-    files.writeEpoch(task.epoch());
-    if (task.epoch().getNumber() == task.epoch().getHistoryEpoch()) {
+    if (witness.isPresent() && task.epoch().getNumber() == task.epoch().getHistoryEpoch()) {
       // If all disks were lost, the restored site's numbers may be below the witness's.
-      copy.spareRecords().setOwnFormerLog(null);
+      witness.get().deleteRecord();
     }
+    files.writeEpoch(task.epoch());
     if (task.generation() != 0) {
       copy.store().startGeneration(task.generation());
     }

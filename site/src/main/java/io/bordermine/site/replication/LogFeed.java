@@ -60,12 +60,9 @@ final class LogFeed implements Cancellable {
       reply.setMissingAfter(Positions.encode(copy.getIndex().getTail()));
     }
     var committed = new RecordId(request.getCommittedSequence(), request.getCommittedHash());
-    var spareLog =
-        new SpareRecords.SpareLog(
-            request.getMember().getNode().getId(), committed, request.getHistoryEpoch());
     State state = copy.state().getPublished();
     long firstSequence = 0;
-    if (sameEpoch && copy.spareRecords().addLog(spareLog, epoch)) {
+    if (sameEpoch && addSpareLogs(request, committed)) {
       if (state.committed() != null) {
         copy.runtime().loop().execute(epochs::onLogInvalid);
       }
@@ -79,6 +76,20 @@ final class LogFeed implements Cancellable {
     return reply
         .setTransfer(transfers.readTransfer(received, firstSequence, reply.getCommittedSequence()))
         .build();
+  }
+
+  /** Returns whether the spare knows of a committed record that this copy must have but lacks. */
+  private boolean addSpareLogs(FollowRequest request, RecordId committed) {
+    String node = request.getMember().getNode().getId();
+    var witnessed = new RecordId(request.getWitnessedSequence(), request.getWitnessedHash());
+    boolean lacksLogged =
+        copy.spareRecords()
+            .addLog(new SpareRecords.SpareLog(node, committed, request.getHistoryEpoch()), epoch);
+    boolean lacksWitnessed =
+        copy.spareRecords()
+            .addLog(
+                new SpareRecords.SpareLog(node, witnessed, epoch.getAcceptedLossEpoch()), epoch);
+    return lacksLogged || lacksWitnessed;
   }
 
   private final class Session implements Connection.Handler {

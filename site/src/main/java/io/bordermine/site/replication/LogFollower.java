@@ -8,6 +8,7 @@ import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.epoch.Epochs;
+import io.bordermine.site.log.HistoryFile;
 import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.wire.FollowReply;
@@ -28,6 +29,7 @@ final class LogFollower implements Cancellable {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
 
   private final Copy copy;
+  private final HistoryFile history;
   private final SiteEpoch epoch;
   private final boolean holdsEarlierHistory;
   private final Supplier<RecordId> publishedRecord;
@@ -36,13 +38,17 @@ final class LogFollower implements Cancellable {
   private Cancellable timer = () -> {};
   private @Nullable Session session;
 
-  LogFollower(Copy copy, SiteEpoch epoch, SiteEpoch stored, Supplier<RecordId> publishedRecord) {
+  LogFollower(
+      Copy copy,
+      HistoryFile history,
+      SiteEpoch epoch,
+      SiteEpoch stored,
+      Supplier<RecordId> publishedRecord) {
     this.publishedRecord = publishedRecord;
     this.copy = copy;
+    this.history = history;
     this.epoch = epoch;
-    holdsEarlierHistory =
-        stored.getHistoryId() < epoch.getHistoryId()
-            || stored.getAcceptedLossEpoch() < epoch.getAcceptedLossEpoch();
+    holdsEarlierHistory = Epochs.precedesAcceptedLoss(stored, epoch);
     peers = new PeerConnections(copy, PeerConnections.FOLLOW);
     transfers = copy.createTransfer();
     copy.state().setFollowedNode("");
@@ -76,6 +82,9 @@ final class LogFollower implements Cancellable {
     if (reply.getConflict()) {
       copy.runWrite(copy.store()::archiveRecords);
     }
+    if (reply.hasCommittedSequence() && history.lacksEpoch(epoch)) {
+      copy.runWrite(() -> history.recordEpoch(epoch));
+    }
     transfers.applyTransfer(reply.getTransfer());
     if (reply.getTransfer().getRecordsCount() > 0) {
       // Stores the committed record, which after a restart can expose a copy's old disk.
@@ -88,6 +97,7 @@ final class LogFollower implements Cancellable {
     // A former primary's records beyond the committed one may be no part of the site's history.
     SitePosition start =
         index.isComplete() ? index.getPosition(committed.sequence()) : index.getTail();
+    RecordId witnessed = copy.spareRecords().findMissingFormerRecord(epoch);
     return FollowRequest.newBuilder()
         .setNumber(reply.getNumber() + 1)
         .setEpochId(epoch.getId())
@@ -95,27 +105,38 @@ final class LogFollower implements Cancellable {
         .setCommittedSequence(committed.sequence())
         .setCommittedHash(committed.chainHash())
         .setHistoryEpoch(getHistoryEpoch())
+        .setWitnessedSequence(witnessed.sequence())
+        .setWitnessedHash(witnessed.chainHash())
         .setMember(copy.settings().getMember())
         .setTransfer(
             transfers.readTransfer(
-                reply.getTransfer(), findMissingSequence(reply), start.sequence()))
+                reply.getTransfer(), findMissingSequence(reply), findLastValidSequence(start)))
         .build();
   }
 
   private long getHistoryEpoch() {
-    return holdsEarlierHistory ? 0 : copy.getHistoryEpoch();
+    long reconciledEpoch = holdsEarlierHistory ? 0 : copy.getHistoryEpoch();
+    return history.isCurrentIn(epoch, copy.store().getGeneration())
+        ? Math.max(reconciledEpoch, epoch.getAcceptedLossEpoch())
+        : reconciledEpoch;
   }
 
-  /** Returns the first sequence that the copies lack and that this log can supply, or 0. */
+  /** Returns the first sequence that the copies lack, or 0 unless their log is a prefix of this. */
   private long findMissingSequence(FollowReply reply) {
-    LogIndex index = copy.getIndex();
     RecordId copyTail = RecordId.of(Positions.decode(reply.getMissingAfter()));
-    RecordId required = publishedRecord.get();
-    boolean isCurrentHistory =
-        !SpareRecords.isAbandoned(getHistoryEpoch(), epoch)
-            || (required.sequence() > copyTail.sequence() && index.containsRecord(required));
-    return reply.hasMissingAfter() && isCurrentHistory && index.containsRecord(copyTail)
+    return reply.hasMissingAfter() && copy.getIndex().containsRecord(copyTail)
         ? copyTail.sequence() + 1
+        : 0;
+  }
+
+  /** Of an abandoned log, only the records up to the published one are the site's. */
+  private long findLastValidSequence(SitePosition committed) {
+    if (!SpareRecords.isAbandoned(getHistoryEpoch(), epoch)) {
+      return committed.sequence();
+    }
+    RecordId published = publishedRecord.get();
+    return copy.getIndex().containsRecord(published)
+        ? Math.min(committed.sequence(), published.sequence())
         : 0;
   }
 

@@ -84,9 +84,7 @@ final class LogMaintenance implements Cancellable {
   }
 
   private boolean isLogCurrent() {
-    return copy.isServing()
-        || (!copy.state().getFollowedNode().isEmpty()
-            && copy.getIndex().getCommitted().equals(RecordId.of(copy.getIndex().getTail())));
+    return copy.isServing() || !copy.state().getFollowedNode().isEmpty();
   }
 
   private void continueCompaction(boolean rewroteSegment) {

@@ -159,6 +159,7 @@ final class Reconciler {
   /** A serving primary holds every committed record of the history that a new replica joins. */
   private boolean holdsAbandonedHistory(ReplicationReply reply, SiteEpoch epoch) {
     return SpareRecords.isAbandoned(Epochs.getReconciledEpoch(reply.getGeneration()), epoch)
+        && !reply.getCurrentHistory()
         && copy.isServing()
         && !index.containsRecord(getCommitted(reply));
   }

@@ -56,7 +56,7 @@ final class RecordTransfer {
     long lastSequence = firstSequence > 0 ? maxSequence : Long.MIN_VALUE;
     int size = 0;
     LogBase base = index.getBase();
-    if (firstSequence > 0 && firstSequence <= base.getSequence()) {
+    if (firstSequence <= base.getSequence() && base.getSequence() <= lastSequence) {
       transfer.setBase(UnsafeByteOperations.unsafeWrap(base.toBytes()));
     }
     for (long sequence = Math.max(firstSequence, base.getSequence() + 1);

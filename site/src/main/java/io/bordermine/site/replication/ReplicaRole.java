@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
 import io.bordermine.site.epoch.Epochs;
+import io.bordermine.site.log.HistoryFile;
 import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.wire.Exchange;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaRole implements RoleRunner.PairRole {
   private final Copy copy;
+  private final HistoryFile history;
   private final PeerConnections peers;
   private final RecordTransfer transfers;
   private final Cancellable acceptor;
@@ -32,9 +34,14 @@ final class ReplicaRole implements RoleRunner.PairRole {
   private boolean cancelled;
 
   ReplicaRole(
-      Copy copy, SiteEpoch epoch, Supplier<RecordId> knownRecord, RoleRunner.Listener listener) {
+      Copy copy,
+      HistoryFile history,
+      SiteEpoch epoch,
+      Supplier<RecordId> knownRecord,
+      RoleRunner.Listener listener) {
     this.knownRecord = knownRecord;
     this.copy = copy;
+    this.history = history;
     this.epoch = epoch;
     this.listener = listener;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
@@ -81,6 +88,7 @@ final class ReplicaRole implements RoleRunner.PairRole {
     LogIndex index = copy.getIndex();
     if (request.getArchiveLog()) {
       copy.runWrite(copy.store()::archiveRecords);
+      copy.runWrite(() -> history.recordEpoch(epoch));
     }
     if (!transfers.applyTransfer(request.getTransfer())) {
       throw new IOException("the records do not follow sequence " + index.getTail().sequence());
@@ -98,6 +106,7 @@ final class ReplicaRole implements RoleRunner.PairRole {
         .setIncomplete(!index.isComplete())
         .setAmbiguousTail(copy.store().hasAmbiguousTail())
         .setServing(copy.isServing())
+        .setCurrentHistory(history.isCurrentIn(epoch, copy.store().getGeneration()))
         .setTailSequence(tail.sequence())
         .setTailHash(tail.chainHash())
         .setCommittedSequence(index.getCommitted().sequence())

@@ -79,10 +79,10 @@ public final class ReplicatedLog implements CommittedLog {
             new SpareRecords(index),
             new CoordinatorRecordStore(runtime.disk(), settings, queue, state));
     writes = new WriteQueue(copy);
-    epochs = new EpochDriver(copy, disk, writes);
     maintenance = new LogMaintenance(copy, writes);
     witness =
         Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
+    epochs = new EpochDriver(copy, disk, writes, witness);
     witness.ifPresent(present -> state.addListener(present::recordCommit));
     state.addListener(new DiskProbe(copy)::startIfNeeded);
     state.addListener(epochs::checkCondition);

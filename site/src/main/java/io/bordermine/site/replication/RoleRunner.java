@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.site.epoch.EpochState.ActiveRole;
+import io.bordermine.site.log.HistoryFile;
 import io.bordermine.site.log.format.RecordId;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the primary, the replica or the follower that the node's active role asks for. */
 final class RoleRunner {
   private final Copy copy;
+  private final HistoryFile history;
   private final WriteQueue writes;
   private final Listener listener;
   private final Supplier<RecordId> knownRecord;
@@ -40,8 +42,14 @@ final class RoleRunner {
   }
 
   /** {@code knownRecord} must be in a reconciled log, and is read by the disk queue. */
-  RoleRunner(Copy copy, WriteQueue writes, Listener listener, Supplier<RecordId> knownRecord) {
+  RoleRunner(
+      Copy copy,
+      HistoryFile history,
+      WriteQueue writes,
+      Listener listener,
+      Supplier<RecordId> knownRecord) {
     this.copy = copy;
+    this.history = history;
     this.writes = writes;
     this.listener = listener;
     this.knownRecord = knownRecord;
@@ -71,7 +79,7 @@ final class RoleRunner {
     if (next.role() == SiteRole.NO_ROLE) {
       copy.state().setStage(CopyHealth.STARTING, "the site is starting an epoch");
     } else if (next.role() == SiteRole.FOLLOWER) {
-      following = new LogFollower(copy, epoch, stored, knownRecord);
+      following = new LogFollower(copy, history, epoch, stored, knownRecord);
     } else {
       following = new LogFeed(copy, epoch, listener);
       startPairRole(epoch);
@@ -87,6 +95,6 @@ final class RoleRunner {
     pairRole =
         activeRole.role() == SiteRole.PRIMARY
             ? new PrimaryRole(copy, writes, epoch, knownRecord, listener)
-            : new ReplicaRole(copy, epoch, knownRecord, listener);
+            : new ReplicaRole(copy, history, epoch, knownRecord, listener);
   }
 }

@@ -11,7 +11,9 @@ import io.bordermine.runtime.Network;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.epoch.Epochs;
+import io.bordermine.site.log.HistoryFile;
 import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.log.LogBackup.Defect;
 import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.wire.NodeReport;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -51,7 +54,8 @@ public final class SiteBackup {
     survey = new NodeSurvey(network, loop, settings.getSite());
   }
 
-  public Result copyLog(Path source, Path target) throws IOException, InterruptedException {
+  public Result copyLog(Path source, Path target, Set<Defect> accepted)
+      throws IOException, InterruptedException {
     LogBackup.checkDirectories(source, target);
     List<NodeReport> reports = collectReports(settings.configuredNodes());
     SiteEpoch stored = new EpochFiles(new FileDisk(source)).readEpoch(settings, 0);
@@ -70,15 +74,33 @@ public final class SiteBackup {
     if (servingCopy.isPresent()) {
       waitUntilCommitted(required.getFirst().sequence());
     }
-    SitePosition tail =
-        LogBackup.copyLog(
-            settings.getSite(), source, target, index -> requireRecords(index, required, latest));
     boolean allAnswered = reports.size() == settings.configuredNodes().size();
-    return new Result(
-        tail,
+    boolean confirmed =
         servingCopy
             .filter(copy -> allAnswered || copy.getHealth() == CopyHealth.REPLICATING)
-            .isPresent());
+            .isPresent();
+    var history = new HistoryFile(new FileDisk(source));
+    history.readFile(/* hasNeverReconciled= */ false);
+    boolean abandoned =
+        Epochs.precedesAcceptedLoss(stored, latest) && !history.isCurrentIn(latest, 0);
+    SitePosition tail =
+        LogBackup.copyLog(
+            settings.getSite(),
+            source,
+            target,
+            accepted,
+            index -> {
+              requireRecords(index, required, latest);
+              long lastSequence = required.isEmpty() ? 0 : required.getFirst().sequence();
+              if (abandoned && index.getCommitted().sequence() > lastSequence) {
+                throw createOutdatedError("has records whose loss the site has accepted", latest);
+              }
+              if (!confirmed && !accepted.contains(Defect.UNCONFIRMED_LOG)) {
+                throw createUnconfirmedError(index);
+              }
+              return confirmed;
+            });
+    return new Result(tail, confirmed);
   }
 
   /** Returns the records that any node knows to be committed, serving or not, the latest first. */
@@ -110,6 +132,7 @@ public final class SiteBackup {
                 .formatted(record.sequence(), index.getTail().sequence()),
             epoch);
       }
+      index.advanceCommitted(record);
     }
   }
 
@@ -127,6 +150,15 @@ public final class SiteBackup {
     return CompletableFuture.completedFuture(nodes)
         .thenComposeAsync(survey::collectReports, loop)
         .join();
+  }
+
+  private BordermineException createUnconfirmedError(LogIndex index) {
+    return new BordermineException(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        ("the running nodes of site %s cannot confirm that the log of node %s is current, so it may"
+                + " lack operations after sequence %d; start the site, or pass --accept-unconfirmed")
+            .formatted(
+                settings.getSite(), settings.node().getId(), index.getCommitted().sequence()));
   }
 
   private BordermineException createOutdatedError(String cause, SiteEpoch epoch) {

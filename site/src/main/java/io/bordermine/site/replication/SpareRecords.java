@@ -5,6 +5,7 @@ import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -56,6 +57,15 @@ final class SpareRecords {
     ownFormerLog = log;
   }
 
+  /** Returns the last commit of this node's former log if its log lacks that, or the origin. */
+  synchronized RecordId findMissingFormerRecord(SiteEpoch epoch) {
+    return ownFormerLog != null
+            && ownFormerLog.historyEpoch >= epoch.getHistoryEpoch()
+            && !index.containsRecord(ownFormerLog.committed)
+        ? ownFormerLog.committed
+        : RecordId.ORIGIN;
+  }
+
   /** Throws unless this copy has every committed record that it, a spare or a coordinator knows. */
   synchronized void requireRecords(SiteEpoch epoch, RecordId known, String site)
       throws IOException {
@@ -64,17 +74,14 @@ final class SpareRecords {
       SpareLog log = logsByNode.values().iterator().next();
       throw new IOException(
           ("node %s has reported committed sequence %d, which the copies lack; they fetch it if"
-                  + " their log is a prefix of that node's. Otherwise restore that node's log, or"
-                  + " move it away and accept the loss with `cluster restore-site %s`")
+                  + " their log is a prefix of that node's. Otherwise restore a backup that has it, or"
+                  + " move any conflicting log of that node away and accept the loss with `cluster restore-site %s`")
               .formatted(log.node, log.committed.sequence(), site));
     }
-    if (ownFormerLog != null
-        && ownFormerLog.historyEpoch >= epoch.getHistoryEpoch()
-        && !index.containsRecord(ownFormerLog.committed)) {
-      throw new IOException(describeLoss(site, ownFormerLog.committed));
-    }
-    if (!index.containsRecord(known)) {
-      throw new IOException(describeLoss(site, known));
+    for (RecordId required : List.of(findMissingFormerRecord(epoch), known)) {
+      if (!index.containsRecord(required)) {
+        throw new IOException(describeLoss(site, required));
+      }
     }
   }
 

@@ -256,11 +256,20 @@ class ErasureTest {
     assertEquals(Set.of("tea", "secret"), StoredItems.readItems(source));
 
     Path backup = directory.resolve("backup");
-    SitePosition tail = LogBackup.copyLog(SimulatedSite.SITE, source, backup, _ -> {});
+    SitePosition tail =
+        LogBackup.copyLog(
+            SimulatedSite.SITE,
+            source,
+            backup,
+            Set.of(),
+            index -> {
+              index.advanceCommitted(site.primary.getLog().getIndex().getCommitted());
+              return true;
+            });
     assertEquals(Set.of("tea"), StoredItems.readItems(backup));
     assertEquals(
         new LogBackup.Restored(tail, true),
-        LogBackup.restoreLog(SimulatedSite.SITE, backup, directory.resolve("restored"), false));
+        LogBackup.restoreLog(SimulatedSite.SITE, backup, directory.resolve("restored"), Set.of()));
   }
 
   @Test

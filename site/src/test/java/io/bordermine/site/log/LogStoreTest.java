@@ -2,6 +2,7 @@ package io.bordermine.site.log;
 
 import static io.bordermine.site.SimulatedSite.SITE;
 import static io.bordermine.site.SimulatedSite.SMALL_LOG;
+import static io.bordermine.site.log.LogBackup.Defect.UNVERIFIED_END;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +19,7 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.log.LogBackup.Defect;
 import io.bordermine.site.log.files.CommitFile;
 import io.bordermine.site.log.format.BatchSummary;
 import io.bordermine.site.log.format.Checksums;
@@ -41,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -221,7 +224,8 @@ class LogStoreTest {
   }
 
   @Test
-  void backupNeedsNoPayloadOfAReplacedDate(@TempDir Path directory) throws IOException {
+  void corruptPayloadOfAReplacedDateIsRefusedUnlessAccepted(@TempDir Path directory)
+      throws IOException {
     Path source = directory.resolve("log");
     Path backup = directory.resolve("backup");
     try (LogStore store = openStore(new FileDisk(source))) {
@@ -230,7 +234,9 @@ class LogStoreTest {
       byte[] segment = Files.readAllBytes(source.resolve(FIRST_SEGMENT));
       segment[segment.length - 1] ^= 1;
       Files.write(source.resolve(FIRST_SEGMENT), segment);
-      assertThrows(IOException.class, () -> LogBackup.copyLog(SITE, source, backup, _ -> {}));
+      Set<Defect> accepted = Set.of(Defect.CORRUPT_OVERWRITTEN_BATCH);
+      assertThrows(
+          IOException.class, () -> LogBackup.copyLog(SITE, source, backup, accepted, _ -> false));
 
       EncodedBatch batch = EncodedBatch.of(TestBatches.addIds(TestBatches.createBatch("b"), "r"));
       int basketCount = store.getIndex().getHeader(1).summary().basketCount();
@@ -239,11 +245,46 @@ class LogStoreTest {
       var header =
           RecordHeader.createInsert(store.getIndex().getTail(), STAMP, "b", 0, summary, FIELDS);
       commitRecord(store, new LogRecord(header, batch.payload()));
-      LogBackup.copyLog(SITE, source, backup, _ -> {});
+      store.storeCommitted();
+      assertThrows(
+          IOException.class, () -> LogBackup.copyLog(SITE, source, backup, Set.of(), _ -> false));
+      LogBackup.copyLog(SITE, source, backup, accepted, _ -> false);
+      Path restored = directory.resolve("restored");
+      assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, Set.of()));
       assertEquals(
           new LogBackup.Restored(header.position(), true),
-          LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), false));
+          LogBackup.restoreLog(SITE, backup, restored, accepted));
     }
+  }
+
+  @Test
+  void backupEndsAtTheCommittedRecord(@TempDir Path directory) throws IOException {
+    createBackup(directory);
+    Path source = directory.resolve("log");
+    // The second uncommitted record supersedes the first, which must not return either.
+    for (String batchId : List.of("superseded", "abandoned")) {
+      try (LogStore store = openStore(new FileDisk(source))) {
+        EncodedBatch batch = EncodedBatch.of(TestBatches.createBatch(batchId));
+        var header =
+            RecordHeader.createInsert(
+                store.getIndex().getPosition(2), STAMP, batchId, 0, batch.summary(), FIELDS);
+        store.appendRecords(List.of(new LogRecord(header, batch.payload())));
+      }
+    }
+    Path backup = directory.resolve("committed");
+    SitePosition end = LogBackup.copyLog(SITE, source, backup, Set.of(), _ -> false);
+    assertEquals(2, end.sequence());
+    assertEquals(
+        new LogBackup.Restored(end, true),
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), Set.of()));
+
+    Files.delete(source.resolve("committed"));
+    assertEquals(
+        end, LogBackup.copyLog(SITE, source, directory.resolve("confirmed"), Set.of(), _ -> true));
+    assertEquals(
+        3,
+        LogBackup.copyLog(SITE, source, directory.resolve("unknown"), Set.of(), _ -> false)
+            .sequence());
   }
 
   @Test
@@ -290,17 +331,18 @@ class LogStoreTest {
       for (int backup = 0; backup == 0 || !writer.isDone(); backup++) {
         long startSequence = store.getIndex().getTail().sequence();
         SitePosition tail =
-            LogBackup.copyLog(SITE, source, directory.resolve("backup-" + backup), _ -> {});
+            LogBackup.copyLog(
+                SITE, source, directory.resolve("backup-" + backup), Set.of(), _ -> false);
         assertTrue(tail.sequence() >= startSequence);
       }
       assertTrue(writer.get() > 0);
     }
     Path backup = directory.resolve("backup-0");
     assertThrows(
-        BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, source, false));
+        BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, source, Set.of()));
     Files.delete(backup.resolve(FIRST_SEGMENT));
     Path restored = directory.resolve("restored");
-    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, Set.of()));
     assertFalse(Files.exists(restored));
   }
 
@@ -312,19 +354,19 @@ class LogStoreTest {
     byte[] bytes = Files.readAllBytes(lastSegment);
     assertCorruptFrameIsRefused(backup, restored);
     Files.write(lastSegment, Arrays.copyOf(bytes, bytes.length - 1));
-    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, Set.of()));
     Files.delete(lastSegment);
-    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
+    assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, Set.of()));
 
     Files.write(lastSegment, bytes);
-    assertTrue(LogBackup.restoreLog(SITE, backup, restored, false).endVerified());
+    assertTrue(LogBackup.restoreLog(SITE, backup, restored, Set.of()).endVerified());
     try (LogStore store = openStore(new FileDisk(restored))) {
       appendInsert(store, "c");
     }
     Path later = directory.resolve("later");
-    LogBackup.copyLog(SITE, restored, later, _ -> {});
+    LogBackup.copyLog(SITE, restored, later, Set.of(), _ -> false);
     LogBackup.Restored result =
-        LogBackup.restoreLog(SITE, later, directory.resolve("again"), false);
+        LogBackup.restoreLog(SITE, later, directory.resolve("again"), Set.of());
     assertTrue(result.endVerified());
     assertEquals(3, result.tail().sequence());
   }
@@ -336,7 +378,7 @@ class LogStoreTest {
     Files.delete(backup.resolve(SegmentFiles.formatName(0)));
     assertCorruptFrameIsRefused(backup, directory.resolve("restored"));
     LogBackup.Restored result =
-        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), true);
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), Set.of(UNVERIFIED_END));
     assertFalse(result.endVerified());
     assertEquals(2, result.tail().sequence());
 
@@ -346,7 +388,9 @@ class LogStoreTest {
         Arrays.copyOf(Files.readAllBytes(lastSegment), (int) Files.size(lastSegment) - 1));
     assertEquals(
         1,
-        LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off"), true).tail().sequence());
+        LogBackup.restoreLog(SITE, backup, directory.resolve("cut-off"), Set.of(UNVERIFIED_END))
+            .tail()
+            .sequence());
   }
 
   @Test
@@ -362,7 +406,9 @@ class LogStoreTest {
       Files.delete(backup.resolve(SegmentFiles.formatName(lostSegment)));
       for (byte[] damaged : List.of(corrupt, new byte[0], Arrays.copyOf(bytes, bytes.length - 1))) {
         Files.write(endSegment, damaged);
-        assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, restored, true));
+        assertThrows(
+            IOException.class,
+            () -> LogBackup.restoreLog(SITE, backup, restored, Set.of(UNVERIFIED_END)));
       }
     }
   }
@@ -377,7 +423,8 @@ class LogStoreTest {
     Path restored = directory.resolve("restored");
     var refusal =
         assertThrows(
-            BordermineException.class, () -> LogBackup.restoreLog(SITE, backup, restored, false));
+            BordermineException.class,
+            () -> LogBackup.restoreLog(SITE, backup, restored, Set.of()));
     assertTrue(
         String.valueOf(refusal.getMessage()).matches(".*sequence 1;.*--accept-unverified-end.*"));
     assertFalse(Files.exists(restored));
@@ -391,17 +438,17 @@ class LogStoreTest {
     Files.delete(source.resolve(SegmentFiles.formatName(2)));
     assertThrows(
         IOException.class,
-        () -> LogBackup.copyLog(SITE, source, directory.resolve("short"), _ -> {}));
+        () -> LogBackup.copyLog(SITE, source, directory.resolve("short"), Set.of(), _ -> false));
   }
 
   @Test
   void siteWithoutWritesHasABackup(@TempDir Path directory) throws IOException {
     Path backup = directory.resolve("backup");
     openStore(new FileDisk(directory.resolve("log"))).startGeneration(1);
-    LogBackup.copyLog(SITE, directory.resolve("log"), backup, _ -> {});
+    LogBackup.copyLog(SITE, directory.resolve("log"), backup, Set.of(), _ -> false);
     assertEquals(
         new LogBackup.Restored(SitePosition.ORIGIN, true),
-        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), false));
+        LogBackup.restoreLog(SITE, backup, directory.resolve("restored"), Set.of()));
   }
 
   @Test
@@ -425,7 +472,7 @@ class LogStoreTest {
         store.storeCommitted();
       }
     }
-    LogBackup.copyLog(SITE, source, directory.resolve("backup"), _ -> {});
+    LogBackup.copyLog(SITE, source, directory.resolve("backup"), Set.of(), _ -> false);
     return directory.resolve("backup");
   }
 
@@ -436,7 +483,9 @@ class LogStoreTest {
       byte[] corrupt = bytes.clone();
       corrupt[offset] ^= 1;
       Files.write(segment, corrupt);
-      assertThrows(IOException.class, () -> LogBackup.restoreLog(SITE, backup, target, true));
+      assertThrows(
+          IOException.class,
+          () -> LogBackup.restoreLog(SITE, backup, target, Set.of(UNVERIFIED_END)));
     }
     Files.write(segment, bytes);
   }

@@ -10,6 +10,9 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.systemtests.ClusterFixture;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -105,6 +108,23 @@ final class EraseCommandTest {
     cluster.startProcesses();
     cluster.runCommand("ingest", sales.toString(), "--replace").assertSuccess();
     assertEquals(REMAINING, queryCounts(Map.of()));
+
+    for (String node : nodes) {
+      cluster.killProcess(node);
+    }
+    cluster.launchProcess(nodes.getFirst());
+    ClusterFixture.waitUntil(
+        "/health/ready names the awaited nodes, not the erasure",
+        () -> readNotReadyReason(nodes.getFirst()).contains("waiting for node"));
+  }
+
+  private String readNotReadyReason(String node) throws InterruptedException {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(cluster.getUrl(node).resolve("/health/ready")).build();
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   private Map<String, Long> queryCounts(Map<String, String> scope) {

@@ -83,7 +83,8 @@ public final class SiteRestore {
     if (report.getRequiredSequence() > sequence) {
       throw site.createRefusal(
           ("node %s has committed sequence %d, but the restored log would end at sequence %d. Unless the"
-                  + " nodes are still copying it, move that node's data directory away, and repeat the command")
+                  + " nodes are still copying it, stop that node, move its data directory away,"
+                  + " start it, and repeat the command")
               .formatted(report.getNode(), report.getRequiredSequence(), sequence));
     }
   }
