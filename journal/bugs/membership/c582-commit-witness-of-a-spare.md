@@ -8,4 +8,4 @@ A spare that restarted loaded it again, and the next failover stopped the site. 
 **L583.** Seed 93 first looked like C582, and still failed after that fix. A former copy had lost its disk without a reboot, and was outside the new pair. Its witness named sequence 37, but only a copy checked its own,
 so the site served 29 and reused the later sequences. It stopped at the next failover. A follower now sends such a record with each request, and the site stops at once, until `restore-site`.
 
-**Cost.** Two fields in the follower's request, which release 0.5.0 ignores. **Test.** `RestoreSimulationTest`, which fails without either fix.
+**Cost.** Two fields in the follower's request, which release 0.5.0 ignores. **Tests.** `SpareTest.restartedSpareRequiresNoCommitOfAnAbandonedHistory` and `RestoreSimulationTest`; each fails without its fix.

@@ -11,6 +11,7 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
+import io.bordermine.site.TestDirectives;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,31 @@ class SpareTest {
             .filter(file -> file.getKey().startsWith("archive-1-"))
             .mapToLong(file -> file.getValue().length)
             .sum());
+  }
+
+  @Test
+  void restartedSpareRequiresNoCommitOfAnAbandonedHistory() {
+    site.hasSharedMemory = true;
+    for (int restart = 0; restart < 3; restart++) {
+      nodes.forEach(node -> node.restartWith(_ -> {}));
+      site.waitUntilWritable();
+    }
+    site.waitUntil(third.getLog()::isSpare);
+    site.handOverCopy(second);
+    insertBatches("lost", 4);
+    // Without a logged epoch, the numbers of the next history are lower than the witnesses'.
+    nodes.forEach(node -> node.machine.crash());
+    site.sendDirective(TestDirectives.createSeed(site.getDirective().getNodesList()).toBuilder());
+    nodes.forEach(node -> node.restartWith(SimulatedDisk::wipe));
+    site.runSeconds(5);
+    site.startHistory(nodes);
+    site.waitUntil(third.getLog()::isSpare);
+
+    third.restartWith(_ -> {});
+    site.waitUntil(third.getLog()::isSpare);
+    second.machine.crash();
+    site.waitUntilPair(first, third);
+    assertEquals(1, site.insertBatch("new").sequence());
   }
 
   @Test
