@@ -562,6 +562,7 @@ paths:
       summary: Write a batch of a till or, with operation, of a load
       parameters:
         - {name: date, in: query, description: "YYYY-MM-DD; in a load also none", schema: {type: string}}
+        - {$ref: "#/components/parameters/fence"}
         - {name: replace, in: query, schema: {type: boolean, default: false}}
         - {name: checkIdSpellings, in: query, schema: {type: boolean, default: false}}
         - {name: replaceDates, in: query, schema: {type: boolean, default: false}}
@@ -576,6 +577,7 @@ paths:
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/allSites"}
+        - {$ref: "#/components/parameters/allowEmptyDates"}
         - {$ref: "#/components/parameters/named"}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
@@ -598,6 +600,7 @@ paths:
       summary: Expire a batch
       parameters:
         - {name: force, in: query, schema: {type: boolean, default: false}}
+        - {$ref: "#/components/parameters/fence"}
         - {name: ignore, in: query, schema: {type: array, items: {type: string}}}
         - {name: ignorePrefix, in: query, schema: {type: array, items: {type: string}}}
       responses:
@@ -644,6 +647,7 @@ paths:
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/allSites"}
+        - {$ref: "#/components/parameters/allowEmptyDates"}
         - {$ref: "#/components/parameters/named"}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
@@ -676,6 +680,7 @@ paths:
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/dryRun"}
+        - {$ref: "#/components/parameters/fence"}
         - {name: allDates, in: query, schema: {type: boolean, default: false}}
         - {name: source, in: query, schema: {type: array, items: {type: string}}}
         - {name: force, in: query, schema: {type: boolean, default: false}}
@@ -683,6 +688,18 @@ paths:
         "200":
           description: The expiries are durable on both copies
           content: {application/json: {schema: {$ref: "#/components/schemas/PartitionExpiry"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/fence:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      tags: [site]
+      summary: Get the fence with which a write cannot undo a later one
+      parameters:
+        - {name: loadId, in: query, description: A random number that the requests of one load share, schema: {type: integer}}
+      responses:
+        "200":
+          description: The value for the parameter fence
+          content: {application/json: {schema: {type: object, properties: {fence: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/day-rule:
     parameters: [{$ref: "#/components/parameters/site"}]
@@ -700,6 +717,7 @@ paths:
       tags: [site]
       summary: State that the batches from fromDate on have the right site and date
       parameters:
+        - {$ref: "#/components/parameters/fence"}
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/idFields"}
         - {$ref: "#/components/parameters/dryRun"}
@@ -715,6 +733,8 @@ paths:
       summary: Remove a receipt from every file; 404 if there is none, and 412 if a similar id remains
       parameters:
         - {name: receipt, in: query, required: true, schema: {type: string}, description: "With several fields, NAME=VALUE,NAME=VALUE"}
+        - {name: allDates, in: query, description: "Needed, or both dates, for an id that several dates have", schema: {type: boolean}}
+        - {$ref: "#/components/parameters/fence"}
         - {$ref: "#/components/parameters/firstDate"}
         - {$ref: "#/components/parameters/lastDate"}
         - {$ref: "#/components/parameters/dryRun"}
@@ -772,6 +792,7 @@ paths:
       parameters:
         - {name: fromDate, in: query, schema: {type: string, format: date}}
         - {name: toDate, in: query, schema: {type: string, format: date}}
+        - {$ref: "#/components/parameters/fence"}
         - {name: allDates, in: query, description: Needed without toDate, schema: {type: boolean}}
       responses:
         "200":
@@ -840,6 +861,8 @@ components:
     firstDate: {name: fromDate, in: query, schema: {type: string, format: date}}
     lastDate: {name: toDate, in: query, schema: {type: string, format: date}}
     allSites: {name: allSites, in: query, schema: {type: boolean, default: false}}
+    allowEmptyDates: {name: allowEmptyDates, in: query, schema: {type: boolean, default: false}}
+    fence: {name: fence, in: query, schema: {type: string}}
     named: {name: named, in: query, schema: {type: boolean, default: false}}
     timeZone: {name: timeZone, in: query, schema: {type: string}}
     dayStart: {name: dayStart, in: query, example: "04:00", schema: {type: string}}
@@ -1518,7 +1541,7 @@ components:
           properties:
             code:
               enum: [INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, NOT_FOUND, BATCH_CONFLICT, RESULT_EXPIRED,
-                PRECONDITION_FAILED, LIMIT_EXCEEDED, OUTSIDE_WINDOW, RESULT_TOO_LARGE, INTERNAL, REPLICA_UNAVAILABLE,
+                PRECONDITION_FAILED, STALE_FENCE, LIMIT_EXCEEDED, OUTSIDE_WINDOW, RESULT_TOO_LARGE, INTERNAL, REPLICA_UNAVAILABLE,
                 SITE_UNREACHABLE, UNAVAILABLE, OVERLOADED, TIMEOUT]
             message: {type: string}
             stage: {$ref: "#/components/schemas/Stage"}

@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
+import httpx
 import pandas as pd
 import pyarrow
 import pyarrow.parquet
@@ -81,7 +82,51 @@ def test_overwrite_stays_within_the_named_dates(client: Client) -> None:
     with pytest.raises(InvalidInputError, match=f"dated {MONDAY}, but date is {TUESDAY}"):
         insert_rows(client, *rows, replace_dates=True, date=TUESDAY)
     assert fetch_counts(client) == {"tea": 2}
-    insert_rows(client, rows[1], replace_dates=True, from_date=MONDAY, to_date=TUESDAY)
+    options = {"replace_dates": True, "from_date": MONDAY, "to_date": TUESDAY}
+    with pytest.raises(InvalidInputError, match=r"emptied.* allow_empty_dates=True$"):
+        insert_rows(client, rows[1], **options)
+    insert_rows(client, rows[1], allow_empty_dates=True, **options)
+    assert fetch_counts(client) == {"jam": 1}
+
+
+def test_overwrite_includes_a_site_with_only_returns(client: Client) -> None:
+    insert_rows(client, f"{MONDAY} 1 tea 1 site-001")
+    rows = (f"{MONDAY} 1 jam 1", f"{MONDAY} 2 jam 1", f"{MONDAY} 3 rye -1 site-001")
+    options = {"replace_dates": True, "date": MONDAY, "sales_sign": "positive"}
+    with pytest.raises(InvalidInputError, match=r"site-001.*emptied"):
+        insert_rows(client, *rows, **options)
+    insert_rows(client, *rows, allow_empty_dates=True, **options)
+    assert fetch_counts(client) == {"jam": 2}
+
+
+def test_id_of_several_dates_is_erased_only_with_all_dates(client: Client) -> None:
+    insert_rows(client, f"{MONDAY} reused tea 1", f"{TUESDAY} reused tea 1")
+    with pytest.raises(InvalidInputError, match="all_dates=True"):
+        client.erase_receipt("site-000", "reused")
+    assert fetch_counts(client) == {"tea": 2}
+    assert client.erase_receipt("site-000", "reused", all_dates=True)["basket_count"] == 2
+
+
+def test_late_copies_of_requests_undo_nothing(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = httpx.Client.send
+    writes: list[httpx.Request] = []
+
+    def record_write(http: httpx.Client, request: httpx.Request, **options: Any) -> httpx.Response:
+        if request.method in ("PUT", "DELETE") and "dryRun" not in request.url.params:
+            writes.append(request)
+        return send(http, request, **options)
+
+    insert_rows(client, f"{MONDAY} 1 tea 1")
+    with monkeypatch.context() as patch:
+        patch.setattr(httpx.Client, "send", record_write)
+        # This one changes nothing, so the site does not store its batch id.
+        insert_rows(client, f"{MONDAY} 1 tea 1", replace=True)
+        client.expire_baskets(date=MONDAY, site="site-000")
+    insert_rows(client, f"{MONDAY} 1 jam 1")
+    with httpx.Client(trust_env=False) as http:
+        assert [http.send(request).status_code for request in writes] == [412, 200]
     assert fetch_counts(client) == {"jam": 1}
 
 
@@ -279,7 +324,7 @@ def test_concurrent_sites_reuse_their_connections() -> None:
             super().setup()
 
         def do_PUT(self) -> None:
-            self.rfile.read(int(self.headers["Content-Length"]))
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
             barrier.wait()
             reply = {"sequence": 1, "basketCount": 1, "duplicate": False}
             body = json.dumps(reply | {"partitions": [{"action": "write"}] * date_count}).encode()
@@ -289,6 +334,9 @@ def test_concurrent_sites_reuse_their_connections() -> None:
             self.wfile.write(body)
 
         def do_POST(self) -> None:
+            self.do_PUT()
+
+        def do_GET(self) -> None:
             self.do_PUT()
 
     class Server(ThreadingHTTPServer):

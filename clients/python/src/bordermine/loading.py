@@ -22,6 +22,7 @@ from bordermine.errors import (
     convert_reply_errors,
     create_input_error,
 )
+from bordermine.fences import send_write
 from bordermine.ids import BasketColumns
 from bordermine.loads import (
     CHECK_RETRY_SECONDS,
@@ -49,6 +50,7 @@ _OPTION_REPLACEMENTS = {
     r"adopt --from-date ?([\d-]*)": r"adopt_batches(from_date='\1')",
     r"--source NAME": "source=NAME",
     r"--(replace-dates|replace|additional|change-day-rule|force)\b": r"--\1=True",
+    r"--(allow-empty-dates|all-dates) \(\w+=true\)": r"--\1=True",
 }
 
 
@@ -68,6 +70,7 @@ class LoadingClient:
         date: Date | None = None,
         replace: bool = False,
         replace_dates: bool = False,
+        allow_empty_dates: bool = False,
         from_date: Date | None = None,
         to_date: Date | None = None,
         source: str | None = None,
@@ -83,7 +86,8 @@ class LoadingClient:
         A receipt is the rows with equal site, date and ``basket_column``. A stored one is skipped
         if its items, values and tags are equal, or refused. With ``replace`` it is replaced, or
         voided if its quantities sum to zero. With ``replace_dates``, the frame becomes the whole
-        content of its sites on ``date``, or from ``from_date`` to ``to_date``.
+        content of its sites on ``date``, or from ``from_date`` to ``to_date``. It empties a
+        date for which it has no basket only with ``allow_empty_dates``.
         """
         if replace_dates and (replace or additional):
             raise create_input_error("replace_dates excludes replace and additional")
@@ -102,6 +106,7 @@ class LoadingClient:
             "source": source,
             "additional": additional,
             "changeDayRule": change_day_rule,
+            "allowEmptyDates": allow_empty_dates,
         }
         if options.get("time_column") is not None:
             parameters["datedBy"] = "time"
@@ -119,6 +124,7 @@ class LoadingClient:
         source: str | None = None,
         batch_id: str | None = None,
         replace_dates: bool = False,
+        allow_empty_dates: bool = False,
         additional: bool = False,
         tags: Mapping[str, Item] | None = None,
         quantity_matrix: bool = False,
@@ -148,6 +154,7 @@ class LoadingClient:
             "operation": "overwrite" if replace_dates else "append" if has_key else "create",
             "source": source,
             "additional": additional,
+            "allowEmptyDates": allow_empty_dates,
         }
         basket_tags = format_tags(tags)
         table = Table({(site, None): [Basket(None, row, tags=basket_tags) for row in rows if row]})
@@ -172,9 +179,8 @@ class LoadingClient:
     @convert_errors()
     def expire_batch(self, site: str, batch_id: str, *, force: bool = False) -> WriteReply:
         """Expire a batch. Without ``force``, none of its receipts may be another batch's too."""
-        reply = self._get_site(site).fetch_json(
-            "DELETE", format_batch_path(site, batch_id), params=drop_unset({"force": force})
-        )
+        path = format_batch_path(site, batch_id)
+        reply = send_write(self._get_site(site), site, "DELETE", path, drop_unset({"force": force}))
         return parse_write_reply(site, batch_id, reply)
 
     @convert_errors()
@@ -217,18 +223,21 @@ class LoadingClient:
         date: Date | None = None,
         from_date: Date | None = None,
         to_date: Date | None = None,
+        all_dates: bool = False,
         dry_run: bool = False,
     ) -> dict[str, Any]:
-        """Remove a receipt from those dates or all. Return its ``dates`` and ``basket_count``.
+        """Remove a receipt for good. Return its ``dates`` and ``basket_count``.
 
-        An id of several fields is ``"NAME=VALUE,NAME=VALUE"``.
+        An id of several fields is ``"NAME=VALUE,NAME=VALUE"``. An id that several dates have needs
+        its dates, or ``all_dates``.
         """
         bounds = _parse_bounds(date, from_date, to_date)
-        reply = self._get_site(site).fetch_json(
-            "POST",
-            f"/v1/sites/{site}/erasures",
-            params={**bounds, "receipt": receipt, "dryRun": dry_run},
+        parameters = {**bounds, "receipt": receipt, "allDates": all_dates, "dryRun": dry_run}
+        path = f"/v1/sites/{site}/erasures"
+        write = partial(
+            send_write, self._get_site(site), site, "POST", path, drop_unset(parameters)
         )
+        (reply,) = _run_writes([], {site: [write]})
         return decode_names(reply)
 
     @convert_errors()
@@ -281,19 +290,20 @@ class LoadingClient:
             batch_id is not None or parameters["operation"] == "overwrite"
         ):
             raise create_input_error("source excludes batch_id and replace_dates")
+        if parameters["allowEmptyDates"] and parameters["operation"] != "overwrite":
+            raise create_input_error("allow_empty_dates needs replace_dates")
         partitions = _assign_dates(table, bounds)
         parameters = {**parameters, "named": batch_id is not None}
         if parameters["operation"] == "overwrite":
-            covers_cluster = self._knows_all_sites and self._sites.keys() <= {
-                *partitions,
-                stated_site,
-            }
+            # A site whose rows are all returns has no partition.
+            sites = {*partitions, *table.sites, *([stated_site] if stated_site else [])}
+            covers_cluster = self._knows_all_sites and self._sites.keys() <= sites
             parameters = {**parameters, **bounds, "allSites": covers_cluster}
             baskets = [b for group in table.partitions.values() for b in group if b.items]
             if not bounds and (not baskets or any(date for _, date in table.partitions)):
                 raise create_input_error("replace_dates needs date, or from_date and to_date")
-            if stated_site is not None and not partitions:
-                partitions[stated_site] = {bounds["toDate"]: []}
+            for site in sorted(sites - partitions.keys()):
+                partitions[site] = {bounds.get("toDate"): []}
         loads = []
         for site, site_partitions in partitions.items():
             site_parameters = dict(parameters)
@@ -313,10 +323,12 @@ class LoadingClient:
         self, only_site: str | None, method: str, resource: str, parameters: Parameters
     ) -> dict[str, int]:
         def send_request(site: str, is_check: bool) -> tuple[str, int]:
-            reply = self._get_site(site).fetch_json(
+            reply = send_write(
+                self._get_site(site),
+                site,
                 method,
                 f"/v1/sites/{site}/{resource}",
-                params=drop_unset({**parameters, "dryRun": is_check}),
+                drop_unset({**parameters, "dryRun": is_check}),
                 retry_seconds=CHECK_RETRY_SECONDS if is_check else None,
             )
             return site, reply["basketCount"]

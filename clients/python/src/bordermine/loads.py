@@ -2,14 +2,16 @@
 
 import datetime
 import json
+import secrets
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import Any, Literal, NamedTuple
 from urllib.parse import quote
 
 from bordermine.errors import convert_reply_errors, create_input_error
+from bordermine.fences import send_request, send_write
 from bordermine.receipts import Basket
 from bordermine.records import WriteReply, decode_names
 from bordermine.transport import NodeGroup
@@ -40,6 +42,7 @@ class SiteLoad:
     partitions: Mapping[datetime.date | None, Sequence[Basket]]
     batch_id: str | None
     batches: Sequence[_Batch]
+    load_id: int = field(default_factory=lambda: secrets.randbits(59))
 
     def check_keys(self) -> None:
         """Raise the refusal that the writes would get, and write nothing."""
@@ -72,10 +75,11 @@ class SiteLoad:
     def _find_compared_dates(
         self, entries: Mapping[datetime.date | None, Any]
     ) -> set[datetime.date | None]:
-        reply = self.nodes.fetch_json(
+        reply = send_request(
+            self.nodes,
             "POST",
             f"/v1/sites/{self.site}/loads/check",
-            params=self.parameters,
+            self.parameters,
             json={"partitions": list(entries.values())},
             retry_seconds=CHECK_RETRY_SECONDS,
         )
@@ -85,10 +89,13 @@ class SiteLoad:
 
     def _send_batch(self, batch: _Batch, flags: Parameters, **arguments: Any) -> dict[str, Any]:
         parameters = {**self.parameters, "date": batch.date or "none", **batch.parameters, **flags}
-        return self.nodes.fetch_json(
+        return send_write(
+            self.nodes,
+            self.site,
             "PUT",
             format_batch_path(self.site, batch.batch_id),
-            params=drop_unset(parameters),
+            drop_unset(parameters),
+            load_id=self.load_id,
             headers={"Content-Type": "application/x-ndjson"},
             content=batch.body,
             **arguments,

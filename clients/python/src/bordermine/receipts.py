@@ -92,6 +92,8 @@ class Table:
     partitions: Mapping[Partition, list[Basket]]
     id_fields: Sequence[str] = ()
     day_rules: Mapping[str, DayRule] = field(default_factory=dict)
+    # Also those whose rows give no basket.
+    sites: Collection[str] = ()
 
 
 def read_receipts(
@@ -143,7 +145,10 @@ def read_receipts(
     values = {} if value_column is None else sum_values(frame, value_column, keys, rows)
     partitions = {key: _create_baskets(key, sums[key], sign, tags[key], values) for key in sums}
     return Table(
-        {key: baskets for key, baskets in partitions.items() if baskets}, fields, day_rules
+        {key: baskets for key, baskets in partitions.items() if baskets},
+        fields,
+        day_rules,
+        set(sites),
     )
 
 

@@ -63,7 +63,7 @@ class NodeGroup:
         self._http = http
         self._has_leader = has_leader
         self._urls = [httpx.URL(url).join("/") for url in urls]
-        self._retry_seconds = retry_seconds
+        self.retry_seconds = retry_seconds
         self._preferred_index = 0
 
     def fetch_bytes(
@@ -150,7 +150,7 @@ class NodeGroup:
                     health_timeout = health_timeout and 2 * health_timeout
                 failure = UnavailableError("UNAVAILABLE", f"{method} {url} failed: {error!r}")
             if failure_count == 0:
-                deadline = time.monotonic() + min(self._retry_seconds, retry_seconds or math.inf)
+                deadline = time.monotonic() + min(self.retry_seconds, retry_seconds or math.inf)
             failure_count += 1
             remaining_seconds = max(0.0, deadline - time.monotonic())
             if remaining_seconds == 0 and failure_count >= len(self._urls):

@@ -102,11 +102,15 @@ public final class BordermineClient implements AutoCloseable {
   }
 
   public RetainedBatches getRetainedBatches(String site) {
-    return new RetainedBatches(this, site);
+    return new RetainedBatches(getWrites(site));
   }
 
   public SiteLoader getLoader(String site) {
-    return new SiteLoader(this, site);
+    return new SiteLoader(getWrites(site));
+  }
+
+  private SiteWrites getWrites(String site) {
+    return new SiteWrites(this, site, settings.retryTimeout());
   }
 
   public WriteReply insertBatch(
@@ -159,14 +163,17 @@ public final class BordermineClient implements AutoCloseable {
 
   /** Expires a batch with the parameters {@code force} or {@code ignore}. */
   public WriteReply expireBatch(String site, String batchId, Map<String, ?> parameters) {
-    return writeOperation(
-        site, ApiRequest.create("DELETE", getBatchPath(site, batchId), parameters, null));
+    return getWrites(site)
+        .sendWrite("DELETE", getBatchSubpath(batchId), parameters, null, null, WriteReply.class);
   }
 
   private WriteReply putBatch(
       String site, String batchId, Map<String, ?> parameters, RequestBody body) {
-    return writeOperation(
-        site, ApiRequest.create("PUT", getBatchPath(site, batchId), parameters, body));
+    String subpath = getBatchSubpath(batchId);
+    // A late repeat of a till's plain write has a known batch id, and removes nothing.
+    return parameters.containsKey("replace") || parameters.containsKey("replaceDates")
+        ? getWrites(site).sendWrite("PUT", subpath, parameters, body, null, WriteReply.class)
+        : getWrites(site).sendRequest("PUT", subpath, parameters, body, WriteReply.class);
   }
 
   /**
@@ -407,11 +414,6 @@ public final class BordermineClient implements AutoCloseable {
   @Override
   public void close() {
     transport.close();
-  }
-
-  private WriteReply writeOperation(String site, ApiRequest request) {
-    return callSite(
-        site, request, body -> Json.MAPPER.readValue(body.readAllBytes(), WriteReply.class));
   }
 
   static String getSitePath(String site) {

@@ -5,11 +5,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The parameters that all requests for one file or frame share. Immutable. */
 public final class Load {
+  private static final long MAX_LOAD_ID = 1_000_000_000_000_000_000L;
+
   private final Operation operation;
   private final Map<String, Object> options;
+
+  /** The requests of one load do not make each other's fences stale. */
+  private final long loadId;
 
   /** What a site does with the baskets, and with those that it has under the same key. */
   public enum Operation {
@@ -25,13 +31,14 @@ public final class Load {
     OVERWRITE
   }
 
-  private Load(Operation operation, Map<String, Object> options) {
+  private Load(Operation operation, Map<String, Object> options, long loadId) {
+    this.loadId = loadId;
     this.operation = operation;
     this.options = options;
   }
 
   public static Load of(Operation operation) {
-    return new Load(operation, Map.of());
+    return new Load(operation, Map.of(), ThreadLocalRandom.current().nextLong(1, MAX_LOAD_ID));
   }
 
   public Operation getOperation() {
@@ -39,7 +46,7 @@ public final class Load {
   }
 
   public Load withOperation(Operation newOperation) {
-    return new Load(newOperation, options);
+    return new Load(newOperation, options, loadId);
   }
 
   /** Names the values of each id in their order, as {@code name} or {@code name:type}. */
@@ -91,6 +98,11 @@ public final class Load {
     return withOption("fromDate", fromDate).withOption("toDate", toDate);
   }
 
+  /** Lets an overwrite empty the dates for which it has no baskets. */
+  public Load withEmptyDates() {
+    return withOption("allowEmptyDates", true);
+  }
+
   /** States that an overwrite goes to every site, so that it may replace a spread input. */
   public Load withAllSites() {
     return withOption("allSites", true);
@@ -103,6 +115,10 @@ public final class Load {
     return withOption("named", true);
   }
 
+  long getLoadId() {
+    return loadId;
+  }
+
   /** Returns a mutable copy of the query parameters. */
   Map<String, Object> createParameters() {
     Map<String, Object> parameters = new TreeMap<>(options);
@@ -113,6 +129,6 @@ public final class Load {
   private Load withOption(String name, Object value) {
     Map<String, Object> changed = new TreeMap<>(options);
     changed.put(name, value);
-    return new Load(operation, changed);
+    return new Load(operation, changed, loadId);
   }
 }

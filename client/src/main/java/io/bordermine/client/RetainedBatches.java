@@ -9,8 +9,7 @@ import java.util.Map;
  * {@code fromDate} and {@code toDate}, and can be repeated. Thread-safe.
  */
 public final class RetainedBatches {
-  private final BordermineClient client;
-  private final String site;
+  private final SiteWrites writes;
 
   /**
    * The retained batches of one date.
@@ -25,31 +24,21 @@ public final class RetainedBatches {
 
   private record Listing(List<DateEntry> dates) {}
 
-  RetainedBatches(BordermineClient client, String site) {
-    this.client = client;
-    this.site = site;
+  RetainedBatches(SiteWrites writes) {
+    this.writes = writes;
   }
 
   public List<DateEntry> listDates(Map<String, ?> parameters) {
-    return sendRequest("GET", "", parameters, Listing.class).dates;
+    return writes.sendRequest("GET", "/retained", parameters, null, Listing.class).dates;
   }
 
   /** Counts those of the batches again whose dates are inside the window. */
   public Outcome reinsertBatches(Map<String, ?> parameters) {
-    return sendRequest("POST", "/reinsert", parameters, Outcome.class);
+    return writes.sendRequest("POST", "/retained/reinsert", parameters, null, Outcome.class);
   }
 
   /** Deletes batches for good. It needs {@code toDate} or {@code allDates}. */
   public Outcome purgeBatches(Map<String, ?> parameters) {
-    return sendRequest("DELETE", "", parameters, Outcome.class);
-  }
-
-  private <T> T sendRequest(
-      String method, String subpath, Map<String, ?> parameters, Class<T> replyType) {
-    String path = BordermineClient.getSitePath(site) + "/retained" + subpath;
-    return client.callSite(
-        site,
-        ApiRequest.create(method, path, parameters, null),
-        reply -> Json.MAPPER.readValue(reply.readAllBytes(), replyType));
+    return writes.sendWrite("DELETE", "/retained", parameters, null, null, Outcome.class);
   }
 }

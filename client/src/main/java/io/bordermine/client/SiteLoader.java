@@ -17,12 +17,10 @@ import tools.jackson.databind.JsonNode;
 public final class SiteLoader {
   private static final RequestBody EMPTY_BODY = RequestBody.ofText(new byte[0]);
 
-  private final BordermineClient client;
-  private final String site;
+  private final SiteWrites writes;
 
-  SiteLoader(BordermineClient client, String site) {
-    this.client = client;
-    this.site = site;
+  SiteLoader(SiteWrites writes) {
+    this.writes = writes;
   }
 
   /** Throws the refusal that {@code load} would get, or returns an action for each input. */
@@ -30,7 +28,8 @@ public final class SiteLoader {
     RequestBody body =
         RequestBody.ofJson(
             Map.of("partitions", inputs.stream().map(SiteLoader::formatInput).toList()));
-    return sendRequest("POST", "/loads/check", load.createParameters(), body, JsonNode.class)
+    return writes
+        .sendRequest("POST", "/loads/check", load.createParameters(), body, JsonNode.class)
         .path("partitions")
         .valueStream()
         .map(entry -> LoadAction.valueOf(entry.path("action").asString().toUpperCase(Locale.ROOT)))
@@ -75,7 +74,7 @@ public final class SiteLoader {
   }
 
   public DayRule getDayRule() {
-    return sendRequest("GET", "/day-rule", Map.of(), null, DayRule.class);
+    return writes.sendRequest("GET", "/day-rule", Map.of(), null, DayRule.class);
   }
 
   /** Lists the partitions of an inclusive range, in which null is no bound. */
@@ -88,7 +87,7 @@ public final class SiteLoader {
     if (toDate != null) {
       parameters.put("toDate", toDate);
     }
-    JsonNode reply = sendRequest("GET", "/partitions", parameters, null, JsonNode.class);
+    JsonNode reply = writes.sendRequest("GET", "/partitions", parameters, null, JsonNode.class);
     return List.of(Json.MAPPER.treeToValue(reply.path("partitions"), PartitionEntry[].class));
   }
 
@@ -97,7 +96,7 @@ public final class SiteLoader {
    * source} select. The other parameters are {@code force} and {@code dryRun}.
    */
   public ExpiryReply expirePartitions(Map<String, ?> parameters) {
-    return sendRequest("DELETE", "/partitions", parameters, null, ExpiryReply.class);
+    return writes.sendWrite("DELETE", "/partitions", parameters, null, null, ExpiryReply.class);
   }
 
   /**
@@ -110,11 +109,13 @@ public final class SiteLoader {
     if (!idFields.isEmpty()) {
       parameters.put("idFields", String.join(",", idFields));
     }
-    return sendRequest("POST", "/adoptions", parameters, EMPTY_BODY, AdoptionReply.class);
+    return writes.sendWrite(
+        "POST", "/adoptions", parameters, EMPTY_BODY, null, AdoptionReply.class);
   }
 
   /**
-   * Removes a receipt from the window and from the files of all running nodes, for good.
+   * Removes a receipt from the window and from the files of all running nodes, for good. Without
+   * both dates, it throws {@code BATCH_CONFLICT} if several dates have the id.
    *
    * @param receiptId an id of several fields is {@code NAME=VALUE,NAME=VALUE}
    * @param fromDate the first date to search, or null for no limit; likewise {@code toDate}
@@ -124,7 +125,13 @@ public final class SiteLoader {
     Map<String, Object> parameters = new HashMap<>(Map.of("receipt", receiptId, "dryRun", dryRun));
     Optional.ofNullable(fromDate).ifPresent(date -> parameters.put("fromDate", date));
     Optional.ofNullable(toDate).ifPresent(date -> parameters.put("toDate", date));
-    return sendRequest("POST", "/erasures", parameters, EMPTY_BODY, ErasureReply.class);
+    return writes.sendWrite("POST", "/erasures", parameters, EMPTY_BODY, null, ErasureReply.class);
+  }
+
+  /** Like {@link #eraseReceipt}, but erases the receipts of all dates that have the id. */
+  public ErasureReply eraseReceiptOnAllDates(String receiptId, boolean dryRun) {
+    Map<String, ?> parameters = Map.of("receipt", receiptId, "allDates", true, "dryRun", dryRun);
+    return writes.sendWrite("POST", "/erasures", parameters, EMPTY_BODY, null, ErasureReply.class);
   }
 
   private <T> T putBatch(
@@ -137,20 +144,13 @@ public final class SiteLoader {
     Map<String, Object> parameters = load.createParameters();
     parameters.putAll(options);
     parameters.put("date", date == null ? "none" : date);
-    return sendRequest(
-        "PUT", BordermineClient.getBatchSubpath(batchId), parameters, body, replyType);
-  }
-
-  private <T> T sendRequest(
-      String method,
-      String subpath,
-      Map<String, ?> parameters,
-      @Nullable RequestBody body,
-      Class<T> replyType) {
-    return client.callSite(
-        site,
-        ApiRequest.create(method, BordermineClient.getSitePath(site) + subpath, parameters, body),
-        reply -> Json.MAPPER.readValue(reply.readAllBytes(), replyType));
+    return writes.sendWrite(
+        "PUT",
+        BordermineClient.getBatchSubpath(batchId),
+        parameters,
+        body,
+        load.getLoadId(),
+        replyType);
   }
 
   private static Map<String, @Nullable Object> formatInput(PartitionInput input) {

@@ -70,6 +70,27 @@ final class BordermineClientTest {
   }
 
   @Test
+  void omitsTheParametersThatAnEarlierReleaseRefuses() throws IOException {
+    String refusal =
+        "{\"error\": {\"code\": \"INVALID_ARGUMENT\", \"message\": \"a parameter name is \\\"%s\\\", expected receipt\"}}";
+    URI url =
+        startServer(
+            createReply(200, "{\"fence\": \"f\"}"),
+            createReply(400, refusal.formatted("fence")),
+            createReply(404, formatError("NOT_FOUND")),
+            createReply(400, refusal.formatted("allDates")),
+            createReply(200, "{\"basketCount\": 2}"));
+    try (BordermineClient client = createClient(url)) {
+      assertEquals(2, client.getLoader("s").eraseReceiptOnAllDates("7", false).basketCount());
+    }
+    assertEquals("/v1/sites/s/erasures?dryRun=false&receipt=7 Bearer token ", requests.getLast());
+  }
+
+  private static WriteReply insertEmptyBatch(BordermineClient client) {
+    return client.insertBatch("s", "b", null, RequestBody.ofText(new byte[0]));
+  }
+
+  @Test
   void rejectsAnEmptyBatchId() throws IOException {
     try (BordermineClient client = createClient(startServer(createReply(200, "")))) {
       assertInvalid("batchId", () -> client.getBatch("s", ""));
@@ -89,7 +110,7 @@ final class BordermineClientTest {
       assertEquals(List.of(), requests);
       client.expireBatch("s", "a\ud83c\udf75");
     }
-    assertTrue(requests.getFirst().startsWith("/v1/sites/s/batches/a%F0%9F%8D%B5 "));
+    assertTrue(requests.getLast().startsWith("/v1/sites/s/batches/a%F0%9F%8D%B5 "));
   }
 
   /** The servers reject the escape. */
@@ -205,7 +226,7 @@ final class BordermineClientTest {
     try (BordermineClient client = createClient(url)) {
       assertEquals(
           ErrorCode.NOT_FOUND,
-          assertThrows(BordermineException.class, () -> client.expireBatch("s", "b")).getCode());
+          assertThrows(BordermineException.class, () -> insertEmptyBatch(client)).getCode());
       BordermineException error =
           assertThrows(BordermineException.class, () -> client.runQuery(Map.of(), _ -> {}));
       assertEquals(ErrorCode.SITE_UNREACHABLE, error.getCode());
@@ -230,8 +251,8 @@ final class BordermineClientTest {
     try (BordermineClient client =
         createClient(
             startServer(HttpExchange::close), startServer(createReply(200, "{\"sequence\":7}")))) {
-      assertEquals(7, client.expireBatch("s", "b").sequence());
-      assertEquals(7, client.expireBatch("s", "b").sequence());
+      assertEquals(7, insertEmptyBatch(client).sequence());
+      assertEquals(7, insertEmptyBatch(client).sequence());
     }
     assertEquals(3, requests.size());
   }

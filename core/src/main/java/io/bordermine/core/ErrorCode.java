@@ -9,6 +9,8 @@ public enum ErrorCode {
   BATCH_CONFLICT(409, 2),
   RESULT_EXPIRED(410, 1),
   PRECONDITION_FAILED(412, 1),
+  /** A site has refused a write that could undo a later one. */
+  STALE_FENCE(412, 1),
   LIMIT_EXCEEDED(413, 2),
   OUTSIDE_WINDOW(422, 2),
   RESULT_TOO_LARGE(422, 3),

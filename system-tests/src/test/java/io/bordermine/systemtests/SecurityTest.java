@@ -298,7 +298,7 @@ final class SecurityTest {
     }
     if (process.equals(SITE_PROCESS)) {
       return path.matches(
-                  "/v1/sites/site-000/(batches(/.*)?|log|loads/check|day-rule|partitions|adoptions|erasures)")
+                  "/v1/sites/site-000/(batches(/.*)?|log|loads/check|fence|day-rule|partitions|adoptions|erasures)")
               || (method.equals("GET") && path.equals("/v1/sites/site-000/retained"))
           ? Set.of("ingestion-site-000")
           : Set.of();

@@ -44,6 +44,11 @@ final class LoadOptions {
   boolean replaceDates;
 
   @Option(
+      names = "--allow-empty-dates",
+      description = "With --replace-dates: empty a named date for which the input has no basket.")
+  private boolean allowsEmptyDates;
+
+  @Option(
       names = "--additional",
       description = "The input repeats none of the baskets without ids that its dates have.")
   private boolean additional;
@@ -91,6 +96,8 @@ final class LoadOptions {
         !replaceDates || (!replace && !additional && source == null),
         "--replace-dates excludes --replace, --additional and --source");
     Validation.checkArgument(
+        replaceDates || !allowsEmptyDates, "--allow-empty-dates needs --replace-dates");
+    Validation.checkArgument(
         batchId == null || (site != null && source == null),
         "--batch-id needs --site and excludes --source");
     if (source != null && !source.matches(SOURCE_PATTERN)) {
@@ -109,6 +116,7 @@ final class LoadOptions {
       load = load.withDates(fromDate, toDate);
     }
     load = idFields.isEmpty() ? load : load.withIdFields(idFields);
+    load = allowsEmptyDates ? load.withEmptyDates() : load;
     load = additional ? load.withAdditional() : load;
     return changeDayRule ? load.withDayRuleChange() : load;
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ record LoadPlanner(
       partitions = Spread.divideBaskets(partitions, clusterSites);
     }
     if (options.replaceDates) {
-      prepareOverwrite(partitions);
+      prepareOverwrite(partitions, input.getReturnCounts().keySet());
     }
     SortedMap<String, List<Partition>> partitionsBySite = new TreeMap<>();
     for (Partition partition : partitions) {
@@ -75,8 +76,15 @@ record LoadPlanner(
             .addCount(key.date(), outcome, count));
   }
 
-  private void prepareOverwrite(List<Partition> partitions) {
+  private void prepareOverwrite(List<Partition> partitions, Set<InputCollector.Key> returnKeys) {
     LocalDate toDate = options.dates.getToDate();
+    // A site whose rows are all returns is among the input's sites too.
+    Set<String> sites = partitions.stream().map(Partition::site).collect(Collectors.toSet());
+    for (InputCollector.Key key : options.spread ? Set.<InputCollector.Key>of() : returnKeys) {
+      if (sites.add(key.site())) {
+        partitions.add(new Partition(key.site(), key.date(), new IntArrayList()));
+      }
+    }
     for (Partition partition : partitions) {
       Validation.checkArgument(
           partition.date() == null || toDate != null,

@@ -4,6 +4,8 @@ import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.options.DateOptions;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ErasureReply;
+import io.bordermine.client.SiteLoader;
+import io.bordermine.core.Validation;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Option;
     name = "erase",
     sortOptions = false,
     description =
-        "Removes a receipt from every file of a site. No later load restores it. Without --date it erases the receipt with that id on every date, so run --dry-run first if tills reuse numbers.")
+        "Removes a receipt from every file of a site. No later load restores it. An id that several dates have needs its dates, or --all-dates.")
 public final class EraseCommand implements Runnable {
   @Option(
       names = "--site",
@@ -33,6 +35,9 @@ public final class EraseCommand implements Runnable {
 
   @Mixin private DateOptions dates;
 
+  @Option(names = "--all-dates", description = "Erase the receipts of every date that has the id.")
+  private boolean allDates;
+
   @Option(
       names = "--dry-run",
       description = "Print the dates that have this id, and change nothing.")
@@ -43,11 +48,14 @@ public final class EraseCommand implements Runnable {
   @Override
   public void run() {
     dates.validateOptions();
+    Validation.checkArgument(
+        !allDates || dates.getFromDate() == null, "--all-dates excludes other dates");
     try (BordermineClient client = connection.createSiteClient(site)) {
+      SiteLoader loader = client.getLoader(site);
       ErasureReply reply =
-          client
-              .getLoader(site)
-              .eraseReceipt(receiptId, dates.getFromDate(), dates.getToDate(), dryRun);
+          allDates
+              ? loader.eraseReceiptOnAllDates(receiptId, dryRun)
+              : loader.eraseReceipt(receiptId, dates.getFromDate(), dates.getToDate(), dryRun);
       int receiptCount = reply.dates().size();
       System.out.printf(
           "%s: %s %d %s with id '%s', on %s; %d baskets %s the window%n",
@@ -62,7 +70,7 @@ public final class EraseCommand implements Runnable {
           reply.basketCount(),
           dryRun ? "would leave" : "left");
       if (dryRun && receiptCount > 1) {
-        System.out.println("To erase only one of them, pass --date");
+        System.out.println("To erase only one of them, pass --date; to erase all, --all-dates");
       }
       reply
           .offlineNodes()

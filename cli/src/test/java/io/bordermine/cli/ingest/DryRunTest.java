@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 class DryRunTest extends CommandFixture {
   private static final String RANGE =
-      " --replace-dates --from-date=2024-03-01 --to-date=2024-03-03";
+      " --replace-dates --allow-empty-dates --from-date=2024-03-01 --to-date=2024-03-03";
 
   /** Each command is also repeated, except an overwrite: only its commit finds equal content. */
   @ParameterizedTest

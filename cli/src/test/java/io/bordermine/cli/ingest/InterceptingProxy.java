@@ -30,6 +30,8 @@ final class InterceptingProxy implements AutoCloseable {
   private final AtomicInteger remainingWrites;
   private final Runnable task;
   private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final List<HttpRequest> delayedRequests = new CopyOnWriteArrayList<>();
+  private volatile Predicate<String> delayPredicate = _ -> false;
   private volatile boolean taskCompleted;
   private volatile Predicate<String> failingRequests = _ -> false;
   private volatile ErrorCode errorCode = ErrorCode.UNAVAILABLE;
@@ -63,6 +65,21 @@ final class InterceptingProxy implements AutoCloseable {
     failingRequests = predicate;
   }
 
+  /** Closes the connection of each matching request, and keeps the request as a network may. */
+  void setDelayedRequests(Predicate<String> predicate) {
+    delayPredicate = predicate;
+  }
+
+  /** Forwards the delayed requests, whose clients have abandoned them. Returns the statuses. */
+  List<Integer> deliverDelayedRequests() {
+    List<HttpRequest> delivered = List.copyOf(delayedRequests);
+    delayedRequests.removeAll(delivered);
+    return delivered.stream()
+        .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join())
+        .map(HttpResponse::statusCode)
+        .toList();
+  }
+
   boolean hasRunTask() {
     return taskCompleted;
   }
@@ -89,6 +106,10 @@ final class InterceptingProxy implements AutoCloseable {
       String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
       if (contentType != null) {
         request.header("Content-Type", contentType);
+      }
+      if (delayPredicate.test(line)) {
+        delayedRequests.add(request.build());
+        return;
       }
       if (isWrite(line) && remainingWrites.decrementAndGet() == 0) {
         task.run();

@@ -47,29 +47,33 @@ final class OverwriteTest extends CommandFixture {
         "old.csv", HEADER + formatRows("a,2024-03-0%1$d,1,%1$d\n", 1, 5) + "b,2024-03-02,1,b\n");
     writeFile("new.csv", HEADER + "a,2024-03-02,1,tea\n");
     runCommand("ingest old.csv");
-    runCommand("ingest new.csv --replace-dates --from-date=2024-03-02 --to-date=2024-03-03");
+    String command = "ingest new.csv --replace-dates --from-date=2024-03-02 --to-date=2024-03-03";
+    assertRefused("site a, 2024-03-03 would be emptied", command);
+    runCommand(command + " --allow-empty-dates");
     assertBaskets("1\ntea\n4\nb");
   }
 
   @Test
-  void returnLineOfAnotherSiteDoesNotClearItsDate() throws IOException {
+  void siteWithOnlyReturnsIsEmptiedOnlyOnRequest() throws IOException {
     writeFile("old.csv", HEADER + "b,2024-03-01,1,jam\n");
     writeFile("new.csv", QUANTITY_HEADER + "a,2024-03-01,1,tea,1\nb,2024-03-01,1,jam,-1\n");
     runCommand("ingest old.csv");
-    assertOutput(
-        "b: 0 baskets inserted, 0 already present, 1 returns", "ingest new.csv" + OVERWRITE);
-    assertBaskets("jam\ntea");
+    assertRefused("site b, 2024-03-01 would be emptied", "ingest new.csv" + OVERWRITE);
+    assertOutput("1 returns", "ingest new.csv --allow-empty-dates" + OVERWRITE);
+    assertBaskets("tea");
   }
 
   @Test
-  void emptyFileClearsTheSiteAndDateOfItsOptions() throws IOException {
+  void emptyFileClearsTheSiteAndDateOfItsOptionsOnlyOnRequest() throws IOException {
     writeFile("x.dat", formatBaskets(0, 5));
     writeFile("empty.dat", "");
     runCommand("ingest x.dat" + DATED);
     assertUnchanged("total: 0 baskets inserted", "ingest empty.dat" + FIMI + OVERWRITE);
     assertUnchanged(
         "total: 0 baskets inserted", "ingest empty.dat --site=a --replace-dates" + FIMI);
-    assertOutput("5 removed", "ingest empty.dat --replace-dates" + DATED);
+    assertRefused("the 5 baskets", "ingest empty.dat --replace-dates" + DATED);
+    assertRefused("--allow-empty-dates", "ingest empty.dat --replace-dates --batch-id=b" + DATED);
+    assertOutput("5 removed", "ingest empty.dat --replace-dates --allow-empty-dates" + DATED);
     assertBaskets("");
   }
 

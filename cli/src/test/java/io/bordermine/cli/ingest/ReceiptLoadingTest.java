@@ -252,7 +252,7 @@ final class ReceiptLoadingTest extends CommandFixture {
         connectTo(proxy.getUrl());
         runCommand("ingest night.csv");
         assertEquals(
-            List.of("POST", "PUT"),
+            List.of("POST", "GET", "PUT"),
             proxy.getRequests().stream()
                 .map(line -> line.substring(0, line.indexOf(' ')))
                 .toList());

@@ -4,10 +4,12 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.ErasurePlan;
+import io.bordermine.site.partitions.Fence;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.replication.WriteRequest;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +27,13 @@ public final class ErasureRequests {
   /** The search of a large window may outlast a client's timeout, so a repeat joins it. */
   private final Map<Request, CompletableFuture<Reply>> running = new ConcurrentHashMap<>();
 
-  private record Request(String receiptId, DayRange range, boolean dryRun) {}
+  /** Without {@code allowsSeveralDates}, an id that several dates have is refused. */
+  public record Request(
+      String receiptId,
+      DayRange range,
+      boolean allowsSeveralDates,
+      boolean dryRun,
+      @Nullable Fence fence) {}
 
   /**
    * The outcome of an erasure.
@@ -42,41 +50,94 @@ public final class ErasureRequests {
     this.log = log;
   }
 
-  /** Reads every header on the calling thread. */
+  /** Erases the receipt on every date of {@code range}, without a fence. */
   public CompletableFuture<Reply> eraseReceipt(String receiptId, DayRange range, boolean dryRun) {
-    var request = new Request(receiptId, range, dryRun);
+    return eraseReceipt(new Request(receiptId, range, true, dryRun, null));
+  }
+
+  /** Reads every header on the calling thread. */
+  public CompletableFuture<Reply> eraseReceipt(Request request) {
     CompletableFuture<Reply> reply = running.computeIfAbsent(request, this::startRequest);
     return reply.whenComplete((_, _) -> running.remove(request, reply));
   }
 
-  /** One command for each date, so that other writes run in between. */
+  /** Searches all dates before it changes one, so that a refusal erases nothing. */
   private CompletableFuture<Reply> startRequest(Request request) {
-    List<@Nullable LocalDate> dates = new ArrayList<>();
-    List<String> similarIds = new ArrayList<>();
+    List<ErasurePlan> plans =
+        ErasurePlan.createPlans(log.getIndex(), request.receiptId, request.range);
+    CompletableFuture<Map<ErasurePlan, ErasurePlan.Result>> search =
+        applyPlans(plans, true, request.fence);
+    if (request.dryRun) {
+      return search.thenApply(results -> createReply(request, results, List.of()));
+    }
+    return search
+        .thenCompose(found -> {
+          checkSingleDate(request, listDates(found));
+          return applyPlans(List.copyOf(found.keySet()), false, request.fence);
+        })
+        .thenCompose(results ->
+            log.confirmErasures()
+                .thenApply(offlineNodes -> createReply(request, results, offlineNodes)));
+  }
+
+  /**
+   * Runs one command for each date, so that other writes run in between. Returns the results that
+   * have the id or a similar one.
+   */
+  private CompletableFuture<Map<ErasurePlan, ErasurePlan.Result>> applyPlans(
+      List<ErasurePlan> plans, boolean dryRun, @Nullable Fence fence) {
+    Map<ErasurePlan, ErasurePlan.Result> results = new LinkedHashMap<>();
     // A former primary must not report that the receipt is absent.
-    CompletableFuture<Integer> removedCount =
-        log.submitWrite(new WriteRequest.ReadBarrier()).thenApply(_ -> 0);
-    for (ErasurePlan plan :
-        ErasurePlan.createPlans(log.getIndex(), request.receiptId, request.range, request.dryRun)) {
-      removedCount =
-          removedCount.thenCompose(count ->
-              log.submitCommand(() -> {}, planner -> planner.eraseReceipt(plan))
-                  .thenApply(result -> {
-                    if (result.found()) {
-                      dates.add(DayRange.toDate(plan.getEpochDay()));
+    CompletableFuture<?> previous = log.submitWrite(new WriteRequest.ReadBarrier());
+    for (ErasurePlan plan : plans) {
+      previous =
+          previous.thenCompose(_ ->
+              log.submitCommand(() -> {}, planner -> planner.eraseReceipt(plan, dryRun, fence))
+                  .thenAccept(result -> {
+                    if (result.found() || !result.similarIds().isEmpty()) {
+                      results.put(plan, result);
                     }
-                    similarIds.addAll(result.similarIds());
-                    return count + result.removedCount();
                   }));
     }
-    return removedCount.thenCompose(count ->
-        (request.dryRun
-                ? CompletableFuture.completedFuture(List.<String>of())
-                : log.confirmErasures())
-            .thenApply(offlineNodes -> {
-              checkOutcome(request, dates, similarIds);
-              return new Reply(count, dates, offlineNodes);
-            }));
+    return previous.thenApply(_ -> results);
+  }
+
+  private static List<@Nullable LocalDate> listDates(Map<ErasurePlan, ErasurePlan.Result> results) {
+    List<@Nullable LocalDate> dates = new ArrayList<>();
+    results.forEach((plan, result) -> {
+      if (result.found()) {
+        dates.add(DayRange.toDate(plan.getEpochDay()));
+      }
+    });
+    return dates;
+  }
+
+  /** Tills reuse receipt numbers, so the same id on another date may be another customer's. */
+  private void checkSingleDate(Request request, List<@Nullable LocalDate> dates) {
+    if (dates.size() > 1 && !request.allowsSeveralDates) {
+      throw new BordermineException(
+          ErrorCode.BATCH_CONFLICT,
+          ("site %s has a receipt '%.100s' on each of %d dates %s, and has erased none; name the date with --date"
+                  + " (fromDate and toDate), or pass --all-dates (allDates=true) to erase them all")
+              .formatted(site, request.receiptId, dates.size(), formatDates(dates)));
+    }
+  }
+
+  private static List<String> formatDates(List<@Nullable LocalDate> dates) {
+    return dates.stream().map(date -> Objects.toString(date, "no date")).toList();
+  }
+
+  private Reply createReply(
+      Request request, Map<ErasurePlan, ErasurePlan.Result> results, List<String> offlineNodes) {
+    List<@Nullable LocalDate> dates = listDates(results);
+    checkOutcome(
+        request,
+        dates,
+        results.values().stream().flatMap(result -> result.similarIds().stream()).toList());
+    return new Reply(
+        results.values().stream().mapToInt(ErasurePlan.Result::removedCount).sum(),
+        dates,
+        offlineNodes);
   }
 
   private void checkOutcome(
@@ -91,7 +152,7 @@ public final class ErasureRequests {
                   request.dryRun ? "would erase" : "has erased",
                   request.receiptId,
                   dates.size(),
-                  dates.stream().map(date -> Objects.toString(date, "no date")).toList(),
+                  formatDates(dates),
                   similarIds.size(),
                   String.join(", ", similarIds.stream().limit(MAX_LISTED_IDS).toList())));
     }

@@ -9,11 +9,14 @@ import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.partitions.Content;
 import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.Fence;
+import io.bordermine.site.partitions.FenceHistory;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.LoadAction;
 import io.bordermine.site.partitions.PartitionExpiry;
 import io.bordermine.site.partitions.RetentionPlan;
+import io.bordermine.site.partitions.WriteConditions;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.ReplicatedLog;
@@ -24,9 +27,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -37,12 +42,19 @@ import org.jspecify.annotations.Nullable;
  * do not block. Futures complete on the site's event loop.
  */
 public final class IngestionService {
+  private static final int MAX_EXPIRY_RESULT_COUNT = 16;
+
   private final EventLoop loop;
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final AutomaticWindow window;
   private final ErasureRequests erasures;
   private final IngestionMetrics metrics;
+  private final SequencedMap<PartitionExpiry, PartitionExpiry.Result> expiryResults =
+      new LinkedHashMap<>();
+
+  /** Null until the first fence is issued. */
+  private volatile @Nullable FenceHistory fenceHistory;
 
   public IngestionService(NodeRuntime runtime, SiteSettings settings, MeterRegistry registry) {
     this.settings = settings;
@@ -55,6 +67,7 @@ public final class IngestionService {
 
   public void start() {
     loop.execute(() -> {
+      log.addListener(this::observeEpoch);
       window.start();
       log.start();
     });
@@ -91,6 +104,28 @@ public final class IngestionService {
     return log.isPrimary() ? "" : log.getPrimaryUrl();
   }
 
+  /** Returns a fence that follows every acknowledged write, unless this primary is replaced. */
+  public CompletableFuture<Fence> issueFence(long loadId) {
+    FenceHistory history = fenceHistory;
+    if (history != null && log.isPrimary() && log.isReplicating()) {
+      // The write queue would delay it behind the uploads of its load.
+      return CompletableFuture.completedFuture(history.issueFence(log.getIndex(), loadId));
+    }
+    return runCommand(WritePlanner::getFenceHistory)
+        .thenApply(current -> {
+          fenceHistory = current;
+          observeEpoch();
+          return current.issueFence(log.getIndex(), loadId);
+        });
+  }
+
+  private void observeEpoch() {
+    FenceHistory history = fenceHistory;
+    if (history != null) {
+      history.observeEpoch(log.getState().epoch());
+    }
+  }
+
   /** Inserts a batch. A null {@code date} means today. */
   public CompletableFuture<WriteResult> insertBatch(
       String batchId, @Nullable LocalDate date, EncodedBatch batch) {
@@ -100,6 +135,15 @@ public final class IngestionService {
   /** In a load, a null {@code date} means the undated partition. */
   public CompletableFuture<WriteResult> insertBatch(
       String batchId, @Nullable LocalDate date, EncodedBatch batch, InsertOptions options) {
+    return insertBatch(batchId, date, batch, options, WriteConditions.DEFAULT);
+  }
+
+  public CompletableFuture<WriteResult> insertBatch(
+      String batchId,
+      @Nullable LocalDate date,
+      EncodedBatch batch,
+      InsertOptions options,
+      WriteConditions conditions) {
     Load load = options.load();
     IntSupplier epochDay =
         () -> {
@@ -109,22 +153,39 @@ public final class IngestionService {
           checkWindow(load, List.of(DayRange.toEpochDay(date)));
           return DayRange.toEpochDay(date);
         };
-    return submitWrite(new WriteRequest.Insert(batchId, batch, epochDay, date, options));
+    return submitWrite(
+        new WriteRequest.Insert(batchId, batch, epochDay, date, options, conditions));
   }
 
+  /** A repeat with the same fence also reports what the earlier requests have expired. */
   public CompletableFuture<PartitionExpiry.Result> expirePartitions(PartitionExpiry expiry) {
+    return expireGroups(expiry)
+        .thenApply(result ->
+            expiry.fence() == null || expiry.dryRun() ? result : addEarlierResults(expiry, result));
+  }
+
+  private synchronized PartitionExpiry.Result addEarlierResults(
+      PartitionExpiry expiry, PartitionExpiry.Result result) {
+    if (expiryResults.size() > MAX_EXPIRY_RESULT_COUNT) {
+      expiryResults.pollFirstEntry();
+    }
+    return expiryResults.merge(expiry, result, PartitionExpiry.Result::add);
+  }
+
+  private CompletableFuture<PartitionExpiry.Result> expireGroups(PartitionExpiry expiry) {
     return runCommand(planner -> planner.expirePartitions(expiry))
         .thenCompose(result ->
             expiry.isCompletedBy(result)
                 ? CompletableFuture.completedFuture(result)
-                : expirePartitions(expiry).thenApply(result::add));
+                : expireGroups(expiry).thenApply(result::add));
   }
 
   /** Fails with the refusal that a load would get, or returns its action for each epoch day. */
   public CompletableFuture<Map<Integer, LoadAction>> checkLoad(
-      Load load, NavigableMap<Integer, Content> inputs) {
+      Load load, NavigableMap<Integer, Content> inputs, WriteConditions conditions) {
     return log.submitCommand(
-        () -> checkWindow(load, inputs.keySet()), planner -> planner.checkLoad(load, inputs));
+        () -> checkWindow(load, inputs.keySet()),
+        planner -> planner.checkLoad(load, inputs, conditions));
   }
 
   /** Runs {@code command} in log order, and replies once all that it has seen is committed. */
@@ -173,6 +234,16 @@ public final class IngestionService {
 
   public CompletableFuture<RetentionPlan.Result> purgeRetained(DayRange range) {
     return CompletableFuture.completedFuture(range).thenComposeAsync(window::purgeRetained, loop);
+  }
+
+  /** Refuses to purge a batch that was retained after {@code fence}. */
+  public CompletableFuture<RetentionPlan.Result> purgeRetained(DayRange range, Fence fence) {
+    return runCommand(
+            planner -> {
+              planner.checkPurge(range, fence);
+              return range;
+            })
+        .thenCompose(this::purgeRetained);
   }
 
   /** Resumes automatic expiry after a clock jump, and returns the confirmed time. */

@@ -10,6 +10,7 @@ import io.bordermine.site.partitions.Adoption;
 import io.bordermine.site.partitions.Content;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.DayRule;
+import io.bordermine.site.partitions.Fence;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.PartitionExpiry;
 import io.bordermine.site.partitions.WritePlanner;
@@ -56,7 +57,8 @@ final class PartitionHandlers {
     Validation.checkArgument(
         load.operation() != Load.Operation.CLAIM,
         "check a claim with the operation create or append");
-    return site.checkLoad(load, contents)
+    return site.checkLoad(
+            load, contents, WriteParameters.parseConditions(exchange.getQueryParameters()))
         .thenApply(actions ->
             Map.of(
                 "partitions",
@@ -79,13 +81,29 @@ final class PartitionHandlers {
   static CompletableFuture<?> eraseReceipt(IngestionService site, JsonExchange exchange) {
     var parameters =
         new QueryParameters(
-            exchange.getQueryParameters(), "receipt", "fromDate", "toDate", "dryRun");
+            exchange.getQueryParameters(),
+            "receipt",
+            "fromDate",
+            "toDate",
+            "allDates",
+            "fence",
+            "dryRun");
     String receiptId = parameters.findValue("receipt");
     if (receiptId == null || receiptId.isEmpty()) {
       throw Validation.createError("receipt must name the id to erase");
     }
+    DayRange range = parseRange(parameters);
+    boolean allDates = parameters.parseFlag("allDates");
+    Validation.checkArgument(
+        !allDates || range.equals(DayRange.ALL), "allDates excludes fromDate and toDate");
     return site.getErasures()
-        .eraseReceipt(receiptId, parseRange(parameters), parameters.parseFlag("dryRun"));
+        .eraseReceipt(
+            new ErasureRequests.Request(
+                receiptId,
+                range,
+                allDates || hasBothDates(parameters),
+                parameters.parseFlag("dryRun"),
+                parameters.parseFence()));
   }
 
   static CompletableFuture<?> getDayRule(IngestionService site, JsonExchange exchange) {
@@ -109,25 +127,31 @@ final class PartitionHandlers {
             "allDates",
             "source",
             "force",
+            "fence",
             "dryRun");
     DayRange range = parseRange(parameters);
     Set<String> sources = Set.copyOf(parameters.getValues("source"));
     Validation.checkArgument(!sources.contains(""), "source is empty");
-    boolean hasDates =
-        parameters.findValue("fromDate") != null && parameters.findValue("toDate") != null;
     boolean allDates = parameters.parseFlag("allDates");
     Validation.checkArgument(
-        range.equals(DayRange.ALL) ? allDates || !sources.isEmpty() : hasDates && !allDates,
+        range.equals(DayRange.ALL)
+            ? allDates || !sources.isEmpty()
+            : hasBothDates(parameters) && !allDates,
         "pass both fromDate and toDate, or allDates=true, or only a source");
     var expiry =
         new PartitionExpiry(
-            range, sources, parameters.parseFlag("force"), parameters.parseFlag("dryRun"));
+            range,
+            sources,
+            parameters.parseFlag("force"),
+            parameters.parseFlag("dryRun"),
+            parameters.parseFence());
     return site.expirePartitions(expiry);
   }
 
   static CompletableFuture<?> adoptBatches(IngestionService site, JsonExchange exchange) {
     var parameters =
-        new QueryParameters(exchange.getQueryParameters(), "fromDate", "idFields", "dryRun");
+        new QueryParameters(
+            exchange.getQueryParameters(), "fromDate", "idFields", "fence", "dryRun");
     LocalDate fromDate = parameters.parseDate("fromDate");
     if (fromDate == null) {
       throw Validation.createError("an adoption needs the parameter fromDate");
@@ -135,7 +159,12 @@ final class PartitionHandlers {
     var adoption =
         new Adoption(
             fromDate, WriteParameters.parseIdFields(parameters), parameters.parseFlag("dryRun"));
-    return site.runCommand(planner -> planner.adoptBatches(adoption));
+    Fence fence = parameters.parseFence();
+    return site.runCommand(planner -> planner.adoptBatches(adoption, fence));
+  }
+
+  private static boolean hasBothDates(QueryParameters parameters) {
+    return parameters.findValue("fromDate") != null && parameters.findValue("toDate") != null;
   }
 
   static DayRange parseRange(QueryParameters parameters) {

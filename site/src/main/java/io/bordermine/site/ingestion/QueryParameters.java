@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
+import io.bordermine.site.partitions.Fence;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
@@ -57,6 +58,11 @@ final class QueryParameters {
     } catch (DateTimeParseException e) {
       throw createError(name, e.getParsedString(), DATE_FORMAT);
     }
+  }
+
+  @Nullable Fence parseFence() {
+    String text = findValue("fence");
+    return text == null ? null : Fence.parseText(text);
   }
 
   boolean parseFlag(String name) {

@@ -4,6 +4,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.site.log.index.RetainedDate;
 import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.Fence;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,14 +45,16 @@ final class RetentionHandlers {
 
   static CompletableFuture<?> purgeBatches(IngestionService site, JsonExchange exchange) {
     var parameters =
-        new QueryParameters(exchange.getQueryParameters(), "fromDate", "toDate", "allDates");
+        new QueryParameters(
+            exchange.getQueryParameters(), "fromDate", "toDate", "allDates", "fence");
     DayRange range = PartitionHandlers.parseRange(parameters);
     Validation.checkArgument(
         parameters.parseFlag("allDates")
             ? range.equals(DayRange.ALL)
             : parameters.findValue("toDate") != null,
         "pass either toDate, with an optional fromDate, or allDates=true");
-    return site.purgeRetained(range);
+    Fence fence = parameters.parseFence();
+    return fence == null ? site.purgeRetained(range) : site.purgeRetained(range, fence);
   }
 
   private static DayRange parseRange(JsonExchange exchange) {

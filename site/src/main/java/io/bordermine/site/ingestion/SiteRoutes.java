@@ -13,6 +13,7 @@ import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.ReceiptSummary;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.WriteConditions;
 import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.site.replication.WriteRequest;
 import io.javalin.http.Context;
@@ -74,6 +75,7 @@ public final class SiteRoutes {
     addPrimaryRoute(routes, "GET", SITE_PATH + "/partitions", PartitionHandlers::listPartitions);
     addPrimaryRoute(
         routes, "DELETE", SITE_PATH + "/partitions", PartitionHandlers::expirePartitions);
+    addPrimaryRoute(routes, "GET", SITE_PATH + "/fence", SiteRoutes::issueFence);
     addPrimaryRoute(routes, "GET", SITE_PATH + "/day-rule", PartitionHandlers::getDayRule);
     addPrimaryRoute(routes, "POST", SITE_PATH + "/adoptions", PartitionHandlers::adoptBatches);
     addPrimaryRoute(routes, "POST", SITE_PATH + "/erasures", PartitionHandlers::eraseReceipt);
@@ -177,11 +179,19 @@ public final class SiteRoutes {
     return site.confirmClock().thenApply(time -> Map.of("time", time.toString()));
   }
 
+  private static CompletableFuture<?> issueFence(IngestionService site, JsonExchange exchange) {
+    long loadId =
+        new QueryParameters(exchange.getQueryParameters(), "loadId")
+            .parseNumber("loadId", Long.MAX_VALUE, "a random number of up to 18 digits");
+    return site.issueFence(loadId).thenApply(fence -> Map.of("fence", fence.formatText()));
+  }
+
   private CompletableFuture<?> insertBatch(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
     String batchId = checkBatchId(exchange.getPathParameter("batchId"));
     var parameters = WriteParameters.parseInsert(exchange.getQueryParameters());
     InsertOptions options = parameters.options();
+    WriteConditions conditions = WriteParameters.parseConditions(exchange.getQueryParameters());
     EncodedBatch batch = batches.readBatch(BatchReader.Body.of(exchange), options.idFields());
     // A repeat gets its first reply.
     if (site.getLog().getIndex().findInsert(batchId) == null) {
@@ -196,7 +206,7 @@ public final class SiteRoutes {
     CompletableFuture<WriteResult> result =
         options.dryRun() && options.mode() == InsertOptions.Mode.STAGE
             ? CompletableFuture.completedFuture(new WriteResult(0, 0, false))
-            : site.insertBatch(batchId, parameters.date(), batch, options);
+            : site.insertBatch(batchId, parameters.date(), batch, options, conditions);
     return result
         .thenApply(SiteRoutes::formatReply)
         .thenApply(reply -> {
@@ -209,13 +219,15 @@ public final class SiteRoutes {
 
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
     var parameters =
-        new QueryParameters(exchange.getQueryParameters(), "force", "ignore", "ignorePrefix");
+        new QueryParameters(
+            exchange.getQueryParameters(), "force", "ignore", "ignorePrefix", "fence");
     var expiry =
         new WriteRequest.Expiry(
             checkBatchId(exchange.getPathParameter("batchId")),
             parameters.parseFlag("force"),
             Set.copyOf(parameters.getValues("ignore")),
-            Set.copyOf(parameters.getValues("ignorePrefix")));
+            Set.copyOf(parameters.getValues("ignorePrefix")),
+            parameters.parseFence());
     return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
   }
 

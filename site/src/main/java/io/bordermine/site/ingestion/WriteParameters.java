@@ -11,6 +11,7 @@ import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.DayRule;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
+import io.bordermine.site.partitions.WriteConditions;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -37,6 +38,7 @@ final class WriteParameters {
           "stage",
           "parts",
           "idFields",
+          "fence",
           "dryRun");
   private static final List<String> LOAD_NAMES =
       List.of(
@@ -48,13 +50,15 @@ final class WriteParameters {
           "fromDate",
           "toDate",
           "allSites",
+          "allowEmptyDates",
           "named",
           "timeZone",
           "dayStart",
           "datedBy",
           "changeDayRule");
   private static final List<String> LOAD_REQUEST_NAMES =
-      Stream.concat(Stream.of("date", "stage", "parts", "dryRun"), LOAD_NAMES.stream()).toList();
+      Stream.concat(Stream.of("date", "stage", "parts", "fence", "dryRun"), LOAD_NAMES.stream())
+          .toList();
 
   private static final Map<String, InsertOptions.Mode> MODES_BY_FLAG =
       Map.of(
@@ -82,6 +86,12 @@ final class WriteParameters {
 
   static Load parseLoad(Map<String, List<String>> query) {
     return parseLoad(new QueryParameters(query, LOAD_NAMES));
+  }
+
+  /** Ignores the other parameters, whose parsers check all names. */
+  static WriteConditions parseConditions(Map<String, List<String>> query) {
+    var parameters = new QueryParameters(query, List.copyOf(query.keySet()));
+    return new WriteConditions(parameters.parseFence(), parameters.parseFlag("allowEmptyDates"));
   }
 
   static IdFields parseIdFields(QueryParameters parameters) {

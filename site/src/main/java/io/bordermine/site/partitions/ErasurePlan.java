@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -31,8 +32,6 @@ public final class ErasurePlan {
 
   /** The date's batches at the start of the request, the expired ones included. */
   private final List<Long> storedInserts;
-
-  private final boolean dryRun;
 
   /**
    * The outcome on one date.
@@ -53,16 +52,14 @@ public final class ErasurePlan {
    */
   private record Matches(List<Match> exact, List<Match> similar) {}
 
-  private ErasurePlan(ReceiptId receiptId, int epochDay, List<Long> storedInserts, boolean dryRun) {
+  private ErasurePlan(ReceiptId receiptId, int epochDay, List<Long> storedInserts) {
     this.receiptId = receiptId;
     this.epochDay = epochDay;
     this.storedInserts = storedInserts;
-    this.dryRun = dryRun;
   }
 
   /** Returns a plan for each date of {@code range} that has receipts. Any thread may call it. */
-  public static List<ErasurePlan> createPlans(
-      LogIndex index, String receiptText, DayRange range, boolean dryRun) {
+  public static List<ErasurePlan> createPlans(LogIndex index, String receiptText, DayRange range) {
     var receiptId = new ReceiptId(receiptText);
     SortedMap<Integer, List<Long>> insertsByDay = new TreeMap<>();
     for (long sequence = index.getTail().sequence();
@@ -78,7 +75,7 @@ public final class ErasurePlan {
                   .add(insert.getSequence()));
     }
     return insertsByDay.entrySet().stream()
-        .map(day -> new ErasurePlan(receiptId, day.getKey(), day.getValue(), dryRun))
+        .map(day -> new ErasurePlan(receiptId, day.getKey(), day.getValue()))
         .toList();
   }
 
@@ -86,7 +83,9 @@ public final class ErasurePlan {
     return epochDay;
   }
 
-  Result applyTo(PartitionLog log) throws IOException {
+  /** {@code precondition} gets the batches that have the receipt, and throws to keep it. */
+  Result applyTo(PartitionLog log, boolean dryRun, Consumer<List<RecordHeader>> precondition)
+      throws IOException {
     Matches matches = findMatches(log);
     List<String> similarIds =
         matches.similar.stream()
@@ -98,12 +97,16 @@ public final class ErasurePlan {
             .distinct()
             .toList();
     boolean isNew = !matches.exact.stream().allMatch(match -> isRecorded(log, match));
+    if (isNew) {
+      precondition.accept(matches.exact.stream().map(Match::insert).toList());
+    }
     return new Result(
-        !matches.exact.isEmpty(), isNew ? eraseBaskets(log, matches.exact) : 0, similarIds);
+        !matches.exact.isEmpty(), isNew ? eraseBaskets(log, matches.exact, dryRun) : 0, similarIds);
   }
 
   /** Returns the number of baskets that leave the window. */
-  private int eraseBaskets(PartitionLog log, List<Match> matches) throws IOException {
+  private int eraseBaskets(PartitionLog log, List<Match> matches, boolean dryRun)
+      throws IOException {
     Erasure.Builder erasure = Erasure.newBuilder();
     SortedMap<RecordHeader, IntList> indexesByInsert =
         new TreeMap<>(Comparator.comparingLong(RecordHeader::getSequence));

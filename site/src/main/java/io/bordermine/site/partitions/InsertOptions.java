@@ -81,6 +81,11 @@ public record InsertOptions(
         mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, isNamed);
   }
 
+  InsertOptions asDryRun() {
+    return new InsertOptions(
+        mode, additional, checkIdSpellings, partCount, idFields, load, true, named);
+  }
+
   /** Returns whether the insert may change earlier batches. */
   public boolean revisesBatches() {
     return mode == Mode.REPLACE_RECEIPTS || mode == Mode.REPLACE_DATES || partCount > 0;

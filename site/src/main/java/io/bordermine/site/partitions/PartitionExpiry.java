@@ -5,14 +5,17 @@ import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The expiry of the batches of some dates.
  *
  * @param sources selects only their batches, unless it is empty
  * @param force whether a source may take receipts with it that other batches have also brought
+ * @param fence selects only the batches before it
  */
-public record PartitionExpiry(DayRange range, Set<String> sources, boolean force, boolean dryRun) {
+public record PartitionExpiry(
+    DayRange range, Set<String> sources, boolean force, boolean dryRun, @Nullable Fence fence) {
   /** Bounds the memory of one group, and the time for which other writes wait. */
   private static final int MAX_GROUP_BATCHES = 20_000;
 
@@ -33,13 +36,17 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
     }
   }
 
+  public PartitionExpiry(DayRange range, Set<String> sources, boolean force, boolean dryRun) {
+    this(range, sources, force, dryRun, null);
+  }
+
   /** Returns false if the expiry must be applied again for further batches. */
   public boolean isCompletedBy(Result result) {
     return dryRun || result.batchCount < MAX_GROUP_BATCHES;
   }
 
   /** Expires in log order, so that no correction leaves before the batch that it corrects. */
-  Result applyTo(PartitionLog log) throws IOException {
+  Result applyTo(PartitionLog log, FencedWrites fences) throws IOException {
     long[] sequences =
         log.streamBatches(range)
             .filter(this::selectsBatch)
@@ -51,9 +58,12 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
                 log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
             .filter(sequence -> selectsBatch(log.index.getHeader(sequence)))
             .toArray();
+    fences.checkExpiry(fence, sequences);
+    fences.checkExpiry(fence, retainedSequences);
     long basketCount = checkBatches(log, sequences);
     long purgedBasketCount = checkBatches(log, retainedSequences);
     if (!dryRun) {
+      fences.history().addEvent(FenceHistory.Kind.REMOVAL, range, fence);
       LongStream.of(sequences).mapToObj(log.index::getHeader).forEach(log::addExpiry);
       LongStream.of(retainedSequences)
           .mapToObj(log.index::getHeader)
@@ -81,6 +91,7 @@ public record PartitionExpiry(DayRange range, Set<String> sources, boolean force
   }
 
   private boolean selectsBatch(RecordHeader insert) {
-    return sources.isEmpty() || sources.contains(EarlierBatchIds.getSource(insert));
+    return (fence == null || insert.getFirstSequence() <= fence.sequence())
+        && (sources.isEmpty() || sources.contains(EarlierBatchIds.getSource(insert)));
   }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the writes of one group into records. Each method sees the inserts that the group has
@@ -24,6 +25,7 @@ import java.util.function.Predicate;
  */
 public final class WritePlanner {
   private final PartitionLog log;
+  private final FencedWrites fences;
 
   /** An operation on whole partitions. */
   public interface Command<T> {
@@ -32,6 +34,11 @@ public final class WritePlanner {
 
   public WritePlanner(String site, LogStore store) {
     log = new PartitionLog(site, store);
+    fences = new FencedWrites(log, new FenceHistory());
+  }
+
+  public FenceHistory getFenceHistory() {
+    return fences.history();
   }
 
   /** Returns the size of the receipt tables. Any thread may call it. */
@@ -65,10 +72,30 @@ public final class WritePlanner {
       EncodedBatch request,
       int epochDay,
       boolean datedByArrival,
-      InsertOptions options)
+      InsertOptions options,
+      WriteConditions conditions)
       throws IOException {
     RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
-    return new InsertPlan(log, batchId, request, epochDay, datedByArrival, options).executePlan();
+    FencedWrites.InsertExecutor executor =
+        chosen ->
+            new InsertPlan(log, batchId, request, epochDay, datedByArrival, chosen).executePlan();
+    if (options.mode() == InsertOptions.Mode.STAGE) {
+      return executor.executeInsert(options);
+    }
+    Map<Integer, Content> inputs = new Commit(log, batchId, request, epochDay, options).sumInputs();
+    Load load = options.load();
+    DayRange overwritten = load == null ? null : load.range();
+    List<DayRange> ranges =
+        overwritten == null
+            ? inputs.keySet().stream().map(DayRange::of).toList()
+            : List.of(overwritten);
+    fences.checkInsert(conditions.fence(), ranges, options, executor);
+    if (load != null) {
+      conditions.checkEmptiedDates(log, load, inputs);
+    }
+    WriteResult result = executor.executeInsert(options);
+    fences.recordInsert(conditions.fence(), ranges, options, result);
+    return result;
   }
 
   /**
@@ -78,11 +105,16 @@ public final class WritePlanner {
    * @param firstWindowDay the first epoch day that a reinsertion would count again
    */
   public WriteResult expireBatch(
-      RecordHeader insert, boolean force, Predicate<String> ignored, int firstWindowDay)
+      RecordHeader insert,
+      boolean force,
+      Predicate<String> ignored,
+      int firstWindowDay,
+      @Nullable Fence fence)
       throws IOException {
     Validation.checkArgument(
         !Erasures.isErasure(insert),
         "batch " + insert.batchId() + " records an erasure, and never expires");
+    fences.checkBatchExpiry(fence, insert, force);
     RecordHeader retain = log.index.findRetention(insert.getSequence());
     try {
       if (!force) {
@@ -95,6 +127,7 @@ public final class WritePlanner {
       // A till that repeats an automatic expiry was never refused.
       return WriteResult.of(retain).asRepeatOfRetention(WriteResult.Retained.KEPT);
     }
+    fences.recordBatchExpiry(fence, insert);
     if (retain == null) {
       return WriteResult.of(log.addExpiry(insert));
     }
@@ -116,10 +149,14 @@ public final class WritePlanner {
   }
 
   /** Throws the refusal of a load with {@code inputs}, or returns the action for each epoch day. */
-  public Map<Integer, LoadAction> checkLoad(Load load, NavigableMap<Integer, Content> inputs) {
+  public Map<Integer, LoadAction> checkLoad(
+      Load load, NavigableMap<Integer, Content> inputs, WriteConditions conditions) {
     var rules = new LoadRules(log, load);
     rules.resolveDayRule();
-    return rules.decideInputs(inputs);
+    Map<Integer, LoadAction> actions = rules.decideInputs(inputs);
+    conditions.checkEmptiedDates(log, load, inputs);
+    fences.recordCheck(actions);
+    return actions;
   }
 
   public List<PartitionEntry> listPartitions(DayRange range) {
@@ -132,11 +169,18 @@ public final class WritePlanner {
   }
 
   public PartitionExpiry.Result expirePartitions(PartitionExpiry expiry) throws IOException {
-    return expiry.applyTo(log);
+    return expiry.applyTo(log, fences);
   }
 
-  public ErasurePlan.Result eraseReceipt(ErasurePlan plan) throws IOException {
-    return plan.applyTo(log);
+  public ErasurePlan.Result eraseReceipt(ErasurePlan plan, boolean dryRun, @Nullable Fence fence)
+      throws IOException {
+    return plan.applyTo(
+        log, dryRun, inserts -> fences.checkErasure(fence, plan.getEpochDay(), inserts));
+  }
+
+  /** Throws if a batch of {@code range} has been retained since {@code fence}. */
+  public void checkPurge(DayRange range, Fence fence) {
+    fences.checkPurge(fence, range);
   }
 
   public RetentionPlan.Result changeRetention(RetentionPlan plan) {
@@ -144,6 +188,16 @@ public final class WritePlanner {
   }
 
   public Adoption.Result adoptBatches(Adoption adoption) throws IOException {
-    return adoption.applyTo(log);
+    return adoptBatches(adoption, null);
+  }
+
+  public Adoption.Result adoptBatches(Adoption adoption, @Nullable Fence fence) throws IOException {
+    DayRange range = DayRange.of(adoption.fromDate(), null);
+    fences.checkAdoption(fence, range);
+    Adoption.Result result = adoption.applyTo(log);
+    if (!adoption.dryRun()) {
+      fences.history().addEvent(FenceHistory.Kind.ADOPTION, range, fence);
+    }
+    return result;
   }
 }

@@ -124,7 +124,8 @@ final class WriteGroup {
             insert.batch(),
             epochDay,
             insert.statedDate() == null,
-            insert.options());
+            insert.options(),
+            insert.conditions());
   }
 
   private WritePlanner.Command<WriteResult> prepareExpiry(WriteRequest.Expiry expiry) {
@@ -137,7 +138,9 @@ final class WriteGroup {
     hasExpiry = true;
     int firstWindowDay =
         WindowSettings.decode(copy.coordinatorRecord().getSettings()).computeFirstDay(timeMillis);
-    return _ -> planner.expireBatch(insert, expiry.force(), expiry::ignoresBatch, firstWindowDay);
+    return _ ->
+        planner.expireBatch(
+            insert, expiry.force(), expiry::ignoresBatch, firstWindowDay, expiry.fence());
   }
 
   /** Makes the records durable, and returns the callbacks that the event loop must run. */

@@ -1,7 +1,9 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.site.log.format.EncodedBatch;
+import io.bordermine.site.partitions.Fence;
 import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.WriteConditions;
 import io.bordermine.site.partitions.WritePlanner;
 import java.time.LocalDate;
 import java.util.Set;
@@ -24,7 +26,8 @@ public sealed interface WriteRequest {
       EncodedBatch batch,
       IntSupplier epochDay,
       @Nullable LocalDate statedDate,
-      InsertOptions options)
+      InsertOptions options,
+      WriteConditions conditions)
       implements WriteRequest {}
 
   /**
@@ -35,10 +38,14 @@ public sealed interface WriteRequest {
    * @param ignoredPrefixes the starts of the ids of further such batches
    */
   record Expiry(
-      String batchId, boolean force, Set<String> ignoredBatchIds, Set<String> ignoredPrefixes)
+      String batchId,
+      boolean force,
+      Set<String> ignoredBatchIds,
+      Set<String> ignoredPrefixes,
+      @Nullable Fence fence)
       implements WriteRequest {
     public Expiry(String batchId, boolean force, Set<String> ignoredBatchIds) {
-      this(batchId, force, ignoredBatchIds, Set.of());
+      this(batchId, force, ignoredBatchIds, Set.of(), null);
     }
 
     boolean ignoresBatch(String otherId) {

@@ -184,6 +184,8 @@ class LoadContractTest {
     site.assertRefused(
         "outside the overwritten dates", OVERWRITE_MONDAY + "&date=2026-03-01", "tea");
     String overwrite = "operation=overwrite&idFields=id&fromDate=2026-03-02&toDate=2026-03-04";
+    site.assertRefused("allowEmptyDates=true", overwrite + MONDAY, "1=rye");
+    overwrite += "&allowEmptyDates=true";
     site.writeBatch("fix.1?" + overwrite + MONDAY + "&stage=true", "1=rye");
     long sequence = site.getSequence();
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -209,7 +211,8 @@ class LoadContractTest {
 
   @Test
   void overwriteLeavesDatesWithoutBasketsOpenToEveryKind() {
-    String overwrite = "operation=overwrite&idFields=a,b&fromDate=2026-03-02&toDate=2026-03-05";
+    String overwrite =
+        "operation=overwrite&allowEmptyDates=true&idFields=a,b&fromDate=2026-03-02&toDate=2026-03-05";
     site.writeBatch(overwrite + MONDAY, "1,1=tea");
     assertEquals("skipped 1", site.writeBatch(overwrite + MONDAY, "1,1=tea"));
     assertEquals("inserted 1", site.writeBatch("date=2026-03-03", "tea"));
@@ -354,7 +357,10 @@ class LoadContractTest {
     site.assertRefused("--date-column", INSERT + byTime, "1=tea");
     site.assertRefused("--date-column", OVERWRITE_MONDAY + MONDAY + byTime, "tea");
     site.writeBatch(
-        "operation=overwrite&fromDate=2026-03-02&toDate=2026-03-03" + MONDAY + byTime, "tea");
+        "operation=overwrite&allowEmptyDates=true&fromDate=2026-03-02&toDate=2026-03-03"
+            + MONDAY
+            + byTime,
+        "tea");
     String tuesday = "operation=insert&datedBy=date" + TUESDAY;
     site.assertRefused("--time-column", tuesday, "1=tea");
     assertEquals("inserted 1", site.writeBatch(tuesday + "&changeDayRule=true", "2=jam"));

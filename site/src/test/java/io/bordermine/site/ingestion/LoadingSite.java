@@ -85,7 +85,8 @@ final class LoadingSite {
             parts.length == 2 ? parts[0] : "request-" + requestCount++,
             request.date(),
             encodeBatch(request.options().idFields(), baskets),
-            request.options());
+            request.options(),
+            WriteParameters.parseConditions(parseQuery(parts[parts.length - 1])));
   }
 
   /** Returns the positive counts of the reply, such as {@code inserted 2, skipped 1}. */
@@ -127,7 +128,8 @@ final class LoadingSite {
     return getService()
         .checkLoad(
             WriteParameters.parseLoad(parseQuery(query)),
-            new TreeMap<>(Map.of(DayRange.toEpochDay(LocalDate.parse(date)), input)));
+            new TreeMap<>(Map.of(DayRange.toEpochDay(LocalDate.parse(date)), input)),
+            WriteParameters.parseConditions(parseQuery(query)));
   }
 
   CompletableFuture<Adoption.Result> submitAdoption(String fromDate, IdFields idFields) {

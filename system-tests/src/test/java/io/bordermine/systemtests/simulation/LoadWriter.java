@@ -14,6 +14,7 @@ import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.PartitionExpiry;
+import io.bordermine.site.partitions.WriteConditions;
 import io.bordermine.site.partitions.WriteResult;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.LocalDate;
@@ -217,7 +218,10 @@ final class LoadWriter extends ReceiptWriter {
             options.idFields());
     datesByLiveBatch.put(batchId, date);
     operations.add(
-        new Operation(service -> service.insertBatch(batchId, date, batch, options), modelUpdate));
+        new Operation(
+            service ->
+                service.insertBatch(batchId, date, batch, options, new WriteConditions(null, true)),
+            modelUpdate));
   }
 
   private String formatLine(ReceiptKey key, Receipt receipt, IdFields idFields) {

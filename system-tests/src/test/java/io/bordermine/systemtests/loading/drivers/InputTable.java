@@ -112,6 +112,7 @@ final class InputTable {
   private void addOperationOptions() {
     options.put("replace", load.operation() == Operation.UPSERT);
     options.put("replace_dates", load.operation() == Operation.OVERWRITE);
+    options.put("allow_empty_dates", load.operation() == Operation.OVERWRITE);
     options.put("spread", load.isSpread());
     options.put("source", load.key().source());
     options.put("batch_id", load.key().batchId());

@@ -138,6 +138,7 @@ public final class JavaSiteApi implements SiteApi {
             case "idFields" -> load.withIdFields(List.of(value.toString().split(",")));
             case "source" -> load.withSource(value.toString());
             case "additional" -> load.withAdditional();
+            case "allowEmptyDates" -> load.withEmptyDates();
             case "allSites" -> load.withAllSites();
             case "changeDayRule" -> load.withDayRuleChange();
             case "datedBy" -> value.equals("time") ? load.withTimeColumn() : load.withDateColumn();

@@ -239,6 +239,7 @@ public record RequestDriver(String name, Function<Path, SiteApi> connector) impl
     parameters.put(
         "allSites",
         load.operation() == Operation.OVERWRITE && load.sites().size() == LoadingModel.SITE_COUNT);
+    parameters.put("allowEmptyDates", load.operation() == Operation.OVERWRITE);
     if (load.range() != null) {
       parameters.putAll(Map.of("fromDate", load.range().from(), "toDate", load.range().to()));
     }

@@ -1,0 +1,34 @@
+# Fences for late requests
+
+## Problem
+
+A client that gives up on a request closes its connection, but its kernel keeps retransmitting the bytes. The independent test of loading saw such a request run 27 s after a short outage had begun, and
+remove a reload that had been acknowledged meanwhile ([L550](../bugs/loading/l550-late-requests.md)). Batch ids did not help: an expiry of dates has none, a skipped load stores none, and a second command has new ones.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Reset the connection, which discards its unsent bytes | The JDK's client has no such option, a killed process cannot do it, and a proxy may hold the request |
+| A request id that the site remembers | Covers the repeat of a running command, but not the request of one that has failed |
+| Send the sequence of the check, and refuse if the partition has changed | The first plan. A load that finds its baskets present writes no record, so a late expiry would still undo it. And tills change today's partition all the time, so an upsert of it might never pass. |
+| A deadline in the request | Needs clocks that agree, and a client would have to wait for it before it reports a failure |
+| A fence with the sequence, and the primary's memory of what it has promised since | Chosen |
+
+## Design
+
+`GET /fence` returns the end of the log and a counter of the primary's `FenceHistory`. That history has three kinds of event for a range of dates: a removal, a confirmation that stored nothing, and an adoption.
+`FencedWrites` has the conflicts of each request, which [the manual](../../docs/ingestion-api.md#fences) lists. The log answers the precise questions, such as whether a replaced receipt is younger than the fence.
+
+- **A refusal changes nothing.** A client that still waits for it gets a new fence and repeats. An abandoned request has nobody to do that, and this is the whole distinction.
+- **An expiry of dates leaves later batches** instead of being refused, so tills cannot starve it. Its repeat finds nothing, and reports the counts of the first request.
+- **Inserts of loads are fenced too**: a late one would undo an expiry or an overwrite. A till's plain write is not, because it is always stored, so its batch id is known.
+- **The history is in memory**, and bounded. A fence from another process, an earlier epoch or before its oldest event is stale. No format changes, so nothing depends on the cluster version.
+- **Nodes of 0.5.0** answer 404, or refuse the parameter after a failover. The clients then send the request without it, as that release did.
+
+## Cost
+
+One more round trip for each fenced request, which the primary answers from memory. An upsert is compared twice if the log has grown since its fence. A refused request is uploaded again.
+An overwrite of a date to which a till writes during every attempt fails after `--retry-seconds`; before, it removed those writes.
+
+Not covered: requests without `fence`, and the coordinators' documents, whose conditional writes are separate.

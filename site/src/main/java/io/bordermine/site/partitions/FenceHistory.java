@@ -1,0 +1,97 @@
+package io.bordermine.site.partitions;
+
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.site.log.index.LogIndex;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues fences, and remembers the recent requests that a late write must not undo. The log cannot
+ * serve for that, because a skipped load or the expiry of an empty date has no record. A fence from
+ * before this history is stale. Thread-safe.
+ */
+public final class FenceHistory {
+  private static final int MAX_EVENT_COUNT = 1024;
+  private static final long NO_LOAD_ID = 0;
+
+  private final long issuer = ThreadLocalRandom.current().nextLong();
+
+  /** The version of each event's last occurrence, in ascending order. */
+  private final SequencedMap<Event, Long> versions = new LinkedHashMap<>();
+
+  private long version;
+  private long firstVersion;
+  private long epoch;
+
+  /** What a reply has promised about some dates. */
+  enum Kind {
+    /** Baskets that they had are gone. */
+    REMOVAL,
+    /** They have the request's baskets or voids, although it may have stored none. */
+    CONFIRMATION,
+    ADOPTION
+  }
+
+  private record Event(Kind kind, DayRange range, long loadId) {}
+
+  /** {@code index} must have every acknowledged write. Without a load, pass 0. */
+  public synchronized Fence issueFence(LogIndex index, long loadId) {
+    version++;
+    return new Fence(
+        issuer, version, index.getTail().sequence(), loadId == NO_LOAD_ID ? -version : loadId);
+  }
+
+  /** Another primary may have replied between two epochs. */
+  public synchronized void observeEpoch(long currentEpoch) {
+    if (currentEpoch != epoch) {
+      epoch = currentEpoch;
+      firstVersion = ++version;
+      versions.clear();
+    }
+  }
+
+  synchronized void addEvent(Kind kind, DayRange range, @Nullable Fence fence) {
+    versions.putLast(
+        new Event(kind, range, fence == null ? NO_LOAD_ID : fence.loadId()), ++version);
+    if (versions.size() > MAX_EVENT_COUNT) {
+      firstVersion = versions.pollFirstEntry().getValue();
+    }
+  }
+
+  /** Throws unless this history has all events since {@code fence}. */
+  synchronized void checkIssued(Fence fence) {
+    if (fence.issuer() != issuer || fence.version() < firstVersion) {
+      throw createStaleError("the fence is too old, or is from another primary");
+    }
+  }
+
+  /** Throws if another client has caused such an event in {@code range} since {@code fence}. */
+  synchronized void checkNoEvent(Fence fence, Kind kind, DayRange range) {
+    checkIssued(fence);
+    for (Map.Entry<Event, Long> entry : versions.reversed().entrySet()) {
+      if (entry.getValue() <= fence.version()) {
+        return;
+      }
+      Event event = entry.getKey();
+      if (event.kind == kind
+          && event.loadId != fence.loadId()
+          && event.range.firstDay() <= range.lastDay()
+          && range.firstDay() <= event.range.lastDay()) {
+        throw createConflictError();
+      }
+    }
+  }
+
+  static BordermineException createConflictError() {
+    return createStaleError("the request could undo a write that is later than its fence");
+  }
+
+  private static BordermineException createStaleError(String reason) {
+    return new BordermineException(
+        ErrorCode.STALE_FENCE, reason + "; it changed nothing, so repeat it with a new fence");
+  }
+}

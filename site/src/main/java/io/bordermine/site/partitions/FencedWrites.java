@@ -1,0 +1,145 @@
+package io.bordermine.site.partitions;
+
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.wire.Origin;
+import io.bordermine.site.partitions.FenceHistory.Kind;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which later writes each kind of request could undo, and adds each request to the {@link
+ * FenceHistory}. A request without a fence is never refused here.
+ */
+record FencedWrites(PartitionLog log, FenceHistory history) {
+  /** Executes an insert with {@code options}. */
+  interface InsertExecutor {
+    WriteResult executeInsert(InsertOptions options) throws IOException;
+  }
+
+  /** {@code ranges} are the dates that the insert and its parts write to. */
+  void checkInsert(
+      @Nullable Fence fence, List<DayRange> ranges, InsertOptions options, InsertExecutor executor)
+      throws IOException {
+    if (fence == null) {
+      return;
+    }
+    for (DayRange range : ranges) {
+      history.checkNoEvent(fence, Kind.REMOVAL, range);
+      if (options.mode() == InsertOptions.Mode.REPLACE_DATES) {
+        history.checkNoEvent(fence, Kind.CONFIRMATION, range);
+        checkCondition(
+            log.streamBatches(range)
+                .filter(log.index::isActive)
+                .noneMatch(insert -> isChangedSince(fence, insert)));
+      } else if (options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS) {
+        history.checkNoEvent(fence, Kind.CONFIRMATION, range);
+        // Tills may keep adding other receipts to the date.
+        checkCondition(
+            log.getSequence() == fence.sequence()
+                || executor.executeInsert(options.asDryRun()).receipts().revisions().stream()
+                    .noneMatch(revision -> isLaterThan(fence, revision.insertSequence())));
+      }
+    }
+  }
+
+  void recordInsert(
+      @Nullable Fence fence, List<DayRange> ranges, InsertOptions options, WriteResult result) {
+    for (DayRange range : ranges) {
+      if (options.mode() == InsertOptions.Mode.REPLACE_DATES && !options.dryRun()) {
+        history.addEvent(Kind.REMOVAL, range, fence);
+      } else if (result.receipts().skippedCount() > 0
+          || result.receipts().getRemovedCount() > 0
+          || result.unmatchedCount() > 0
+          || result.duplicate()) {
+        history.addEvent(Kind.CONFIRMATION, range, fence);
+      }
+    }
+  }
+
+  /** A client reports a skipped input as loaded, without another request. */
+  void recordCheck(Map<Integer, LoadAction> actions) {
+    actions.forEach((day, action) -> {
+      if (action.isSkipped()) {
+        history.addEvent(Kind.CONFIRMATION, DayRange.of(day), null);
+      }
+    });
+  }
+
+  void checkBatchExpiry(@Nullable Fence fence, RecordHeader insert, boolean force) {
+    if (fence != null) {
+      history.checkIssued(fence);
+      checkCondition(insert.getFirstSequence() <= fence.sequence());
+      // For a till's receipts SharedReceipts decides, so that other tills cause no retries.
+      if (force || !Partition.hasIds(insert) || insert.fields().getOrigin() == Origin.ORIGIN_LOAD) {
+        history.checkNoEvent(fence, Kind.CONFIRMATION, DayRange.of(insert.epochDay()));
+      }
+    }
+  }
+
+  /** Tills may expire as often as they insert, and a late repeat of theirs has a known batch id. */
+  void recordBatchExpiry(@Nullable Fence fence, RecordHeader insert) {
+    if (insert.fields().getOrigin() == Origin.ORIGIN_LOAD) {
+      history.addEvent(Kind.REMOVAL, DayRange.of(insert.epochDay()), fence);
+    }
+  }
+
+  /**
+   * An expiry of dates selects no batch after its fence, so it conflicts only with a write that
+   * rests on one of the selected {@code sequences}.
+   */
+  void checkExpiry(@Nullable Fence fence, long[] sequences) {
+    if (fence != null) {
+      history.checkIssued(fence);
+      List<RecordHeader> inserts = LongStream.of(sequences).mapToObj(log.index::getHeader).toList();
+      checkCondition(inserts.stream().noneMatch(insert -> isChangedSince(fence, insert)));
+      for (int day : inserts.stream().mapToInt(RecordHeader::epochDay).distinct().toArray()) {
+        history.checkNoEvent(fence, Kind.CONFIRMATION, DayRange.of(day));
+        history.checkNoEvent(fence, Kind.REMOVAL, DayRange.of(day));
+      }
+    }
+  }
+
+  /** {@code inserts} have the receipt. */
+  void checkErasure(@Nullable Fence fence, int epochDay, List<RecordHeader> inserts) {
+    if (fence != null) {
+      history.checkNoEvent(fence, Kind.CONFIRMATION, DayRange.of(epochDay));
+      checkCondition(
+          inserts.stream().allMatch(insert -> insert.getFirstSequence() <= fence.sequence()));
+    }
+  }
+
+  void checkPurge(Fence fence, DayRange range) {
+    history.checkIssued(fence);
+    checkCondition(
+        LongStream.of(
+                log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
+            .mapToObj(log.index::findRetention)
+            .allMatch(retain -> retain == null || retain.getSequence() <= fence.sequence()));
+  }
+
+  void checkAdoption(@Nullable Fence fence, DayRange range) {
+    if (fence != null) {
+      history.checkNoEvent(fence, Kind.ADOPTION, range);
+    }
+  }
+
+  private boolean isLaterThan(Fence fence, long insertSequence) {
+    return log.index.getHeader(insertSequence).getFirstSequence() > fence.sequence();
+  }
+
+  private boolean isChangedSince(Fence fence, RecordHeader insert) {
+    long sequence = insert.getSequence();
+    return insert.getFirstSequence() > fence.sequence()
+        || log.index.countRevisionsBefore(sequence, Long.MAX_VALUE)
+            > log.index.countRevisionsBefore(sequence, fence.sequence() + 1);
+  }
+
+  private static void checkCondition(boolean isUnaffected) {
+    if (!isUnaffected) {
+      throw FenceHistory.createConflictError();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.bordermine.site.ingestion;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.log.wire.Transition;
+import io.bordermine.site.partitions.Adoption;
+import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.Fence;
+import io.bordermine.site.partitions.RetentionPlan;
+import java.time.LocalDate;
+import org.junit.jupiter.api.Test;
+
+/** The fences of the requests that {@code LateRequestTest} cannot send, and their lifetime. */
+final class FenceTest {
+  private static final String STALE = "repeat it with a new fence";
+  private static final String DATE = "date=2026-03-02";
+  private static final String UPSERT = "operation=upsert&" + DATE;
+
+  private final LoadingSite site = new LoadingSite(0);
+
+  @Test
+  void correctionOfATillReplacesNoLaterVersion() {
+    site.writeBatch(DATE, "1=tea");
+    String fence = formatFence(0);
+    site.writeBatch(DATE + "&replace=true", "1=jam");
+    site.assertRefused(STALE, DATE + "&replace=true" + fence, "1=oil");
+    site.assertRefused(STALE, DATE + "&replaceDates=true" + fence, "1=oil");
+    assertEquals("inserted 1", site.writeBatch(DATE + "&replace=true" + fence, "2=oil"));
+  }
+
+  @Test
+  void requestsOfOneLoadDoNotFenceEachOther() {
+    site.writeBatch(DATE, "1=tea", "2=tea");
+    String ownFence = formatFence(7);
+    String otherFence = formatFence(8);
+    assertEquals("skipped 1", site.writeBatch(UPSERT + formatFence(7), "1=tea"));
+    site.assertRefused(STALE, UPSERT + otherFence, "1=jam");
+    assertEquals("inserted 1, replaced 1", site.writeBatch(UPSERT + ownFence, "2=jam"));
+  }
+
+  @Test
+  void restartOfEitherCopyEndsAFence() {
+    String fence = formatFence(0);
+    site.site.replica.restartWith(_ -> {});
+    site.site.runSeconds(10);
+    site.site.waitUntilWritable();
+    site.assertRefused(STALE, UPSERT + fence, "1=tea");
+    fence = formatFence(0);
+    site.replacePrimaryDisk();
+    site.assertRefused(STALE, UPSERT + fence, "1=tea");
+    assertEquals("inserted 1", site.writeBatch(UPSERT + formatFence(0), "1=tea"));
+  }
+
+  @Test
+  void purgeDeletesNoBatchThatWasRetainedLater() {
+    site.writeBatch(DATE, "tea");
+    Fence fence = issueFence(0);
+    var retention = new RetentionPlan(Transition.TRANSITION_RETAIN, DayRange.ALL);
+    site.site.waitFor(site.getService().runCommand(planner -> planner.changeRetention(retention)));
+    site.assertFails(STALE, site.getService().purgeRetained(DayRange.ALL, fence));
+    assertEquals(
+        1,
+        site.site
+            .waitFor(site.getService().purgeRetained(DayRange.ALL, issueFence(0)))
+            .batchCount());
+  }
+
+  @Test
+  void adoptionUndoesNoLaterOne() {
+    site.addEarlierBatch("old", "2026-03-02", "3,17=tea");
+    Fence fence = issueFence(0);
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.parse("till,receipt")));
+    var late = new Adoption(LocalDate.parse("2026-03-01"), IdFields.parse("receipt,till"), false);
+    site.assertFails(
+        STALE, site.getService().runCommand(planner -> planner.adoptBatches(late, fence)));
+  }
+
+  private Fence issueFence(long loadId) {
+    return site.site.waitFor(site.getService().issueFence(loadId));
+  }
+
+  private String formatFence(long loadId) {
+    return "&fence=" + issueFence(loadId).formatText();
+  }
+}
