@@ -45,7 +45,6 @@ def test_rows_of_another_site_are_refused(client: Client) -> None:
         lambda client: client.insert_receipts([], batch_id="a", basket_column="a", item_column="b"),
         lambda client: insert_rows(client, "a", ("site-000", "2026-05-04", "tea"), day_start="4"),
         lambda client: insert_rows(client, "a", ("site-000", "2026-05-04", "tea"), unknown=1),
-        lambda client: client.insert_baskets([[1]], site="site-000", additional=True),
         lambda client: client.insert_baskets([[1]], site="site-000", source="a", batch_id="b"),
         lambda client: client.insert_baskets([], site="site-000", replace_dates=True),
         lambda client: client.insert_batch("site-000", "a", pd.DataFrame({"tea": [1]})),

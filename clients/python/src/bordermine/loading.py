@@ -139,8 +139,6 @@ class LoadingClient:
         Each basket gets all of ``tags``.
         """
         has_key = source is not None or batch_id is not None
-        if additional and (replace_dates or not has_key):
-            raise create_input_error("additional needs source or batch_id, and no replace_dates")
         if isinstance(baskets, pd.DataFrame | pd.Series):
             check_no_partition_index(baskets.index)
         rows = read_baskets(

@@ -55,7 +55,9 @@ class SiteLoad:
             compared = set(entries)
         else:
             compared = self._find_compared_dates(entries)
-        compares_hashes = self.batch_id is None and operation in ("create", "append")
+        compares_hashes = "idFields" not in self.parameters and (
+            self.batch_id is None or operation == "overwrite"
+        )
         hashes = dict.fromkeys(compared, 0)
         for batch in self.batches:
             if batch.date in compared:

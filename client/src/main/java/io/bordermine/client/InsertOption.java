@@ -6,9 +6,7 @@ public enum InsertOption {
   REPLACE("replace"),
   /** The baskets are not among those of another kind, or of an overwrite, on their date. */
   ADDITIONAL("additional"),
-  /**
-   * Ids that differ only in padding or invisible characters are one receipt, whatever their items.
-   */
+  /** {@link #REPLACE} may name a receipt by its id with other padding or invisible characters. */
   CHECK_ID_SPELLINGS("checkIdSpellings");
 
   private final String parameterName;

@@ -34,6 +34,7 @@ final class DayRules {
   private final Map<String, CompletableFuture<DayRule>> fetches = new HashMap<>();
   private final Map<String, DayRule> siteRules = new ConcurrentHashMap<>();
   private final Map<String, DayRule> assumedRules = new ConcurrentHashMap<>();
+  private volatile boolean hasFileDates;
   private DayRule lastRule = new DayRule(null, LocalTime.MIDNIGHT);
 
   /**
@@ -75,8 +76,8 @@ final class DayRules {
   }
 
   /**
-   * Returns {@code load} with the kind of column that an option names, and with the rule of {@code
-   * site} if the input has times or an option states one.
+   * Returns {@code load} with the kind of column that has dated it, named or detected, and with the
+   * rule of {@code site} if the input has times or an option states one.
    */
   Load addRule(Load load, String site, SiteRequests requests) {
     DayRule assumed = assumedRules.get(site);
@@ -86,7 +87,7 @@ final class DayRules {
             || options.getTimeZone() != null
             || options.getDayStart() != null;
     if (!stated) {
-      return options.hasDateColumn() ? load.withDateColumn() : load;
+      return options.hasDateColumn() || hasFileDates ? load.withDateColumn() : load;
     }
     DayRule rule = siteRules.get(site);
     rule = rule != null ? rule : requests.sendRequest(createRequest(site));
@@ -97,6 +98,10 @@ final class DayRules {
               .formatted(rule.timeZone(), rule.dayStart()));
     }
     return (options.hasTimeColumn() ? load.withTimeColumn() : load).withDayRule(rule);
+  }
+
+  void setHasFileDates(boolean value) {
+    hasFileDates = value;
   }
 
   List<String> listAssumedSites() {

@@ -34,6 +34,7 @@ final class InputCollector {
               .thenComparing(Key::date, Comparator.nullsFirst(Comparator.naturalOrder())));
   private final Map<Key, Long> returnCounts = new HashMap<>();
   private @Nullable Path firstPath;
+  private boolean hasFileDates;
   private List<String> idFields = List.of();
 
   InputCollector(
@@ -60,6 +61,11 @@ final class InputCollector {
   /** Returns the fields as {@code NAME:TYPE}; none if the ids are absent or discarded. */
   List<String> getIdFields() {
     return idFields;
+  }
+
+  /** Returns whether a column or a directory has dated any basket. */
+  boolean hasFileDates() {
+    return hasFileDates;
   }
 
   /** Returns the number of receipts that only return items. */
@@ -89,6 +95,7 @@ final class InputCollector {
 
   private void addBaskets(@Nullable String cell, @Nullable LocalDate date, Runnable spoolWrite) {
     String site = options.spread ? requireNonNullElse(cell, "") : siteSelector.selectSite(cell);
+    hasFileDates |= date != null;
     IntList baskets =
         basketsByKey.computeIfAbsent(
             new Key(site, date == null ? statedDate : date), _ -> new IntArrayList());

@@ -57,6 +57,7 @@ record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String
         (blockedSites == null ? reader.getReport() : reader.getLogReport())
             .forEach(System.err::println);
       }
+      dayRules.setHasFileDates(collector.hasFileDates());
       return new LoadPlanner(options, source, sites, spool.finishInput(), dayRules)
           .planLoads(collector, options.input.hasSeparateTables());
     } catch (BordermineException e) {

@@ -50,7 +50,7 @@ final class LoadOptions {
 
   @Option(
       names = "--additional",
-      description = "The input repeats none of the baskets without ids that its dates have.")
+      description = "The input repeats no stored baskets without ids, even if it equals them.")
   private boolean additional;
 
   @Option(
@@ -93,8 +93,8 @@ final class LoadOptions {
     Validation.checkArgument(
         !spread || (site == null && !replace), "--spread excludes --site and --replace");
     Validation.checkArgument(
-        !replaceDates || (!replace && !additional && source == null),
-        "--replace-dates excludes --replace, --additional and --source");
+        !replaceDates || (!replace && source == null),
+        "--replace-dates excludes --replace and --source");
     Validation.checkArgument(
         replaceDates || !allowsEmptyDates, "--allow-empty-dates needs --replace-dates");
     Validation.checkArgument(
@@ -131,12 +131,6 @@ final class LoadOptions {
     Validation.checkArgument(
         !replace,
         "--replace needs a basket column, and excludes --separate-tables; for other input, pass --replace-dates");
-    if (source != null || batchId != null) {
-      return Operation.APPEND;
-    }
-    Validation.checkArgument(
-        !additional,
-        "the input has no ids, so a repeated command could not recognize it; pass --source NAME in place of --additional");
-    return Operation.CREATE;
+    return source != null || batchId != null ? Operation.APPEND : Operation.CREATE;
   }
 }

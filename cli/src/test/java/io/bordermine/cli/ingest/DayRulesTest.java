@@ -54,6 +54,18 @@ final class DayRulesTest extends CommandFixture {
     assertBaskets("tea");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "--site=a, --site=a --time-column=Sold --day-start=04:00",
+    "--site=a --time-column=Sold --day-start=04:00, --site=a"
+  })
+  void detectedDateColumnConflictsWithATimeColumn(String firstOptions, String secondOptions) {
+    String ingest = "ingest x.csv --basket-column=Receipt --item-column=Item ";
+    writeFile("x.csv", "Date,Sold,Receipt,Item\n2024-03-02,2024-03-02 01:30:00,1,tea\n");
+    runCommand(ingest + firstOptions);
+    assertRefused("--change-day-rule", ingest + secondOptions);
+  }
+
   /** W148. */
   @Test
   void namedDateColumnIsAcceptedBesideAnUnusedTimeColumn() throws IOException {

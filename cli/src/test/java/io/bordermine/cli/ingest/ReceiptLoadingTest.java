@@ -69,9 +69,13 @@ final class ReceiptLoadingTest extends CommandFixture {
   }
 
   @Test
-  void voidWithoutReplaceIsReportedAndNotStored() {
+  void voidWithoutReplaceKeepsTheSaleOut() throws IOException {
+    writeFile("sales.csv", SALES);
     writeFile("void.csv", VOID);
-    assertUnchanged("0 already present, 1 voids without a receipt", "ingest void.csv");
+    assertOutput("1 voids without a receipt", "ingest void.csv");
+    assertUnchanged("1 voids without a receipt", "ingest void.csv");
+    assertOutput("1 skipped as corrected or voided", "ingest sales.csv");
+    assertBaskets("jam tea");
   }
 
   /** W137. */

@@ -134,7 +134,7 @@ final class SeveralSitesTest extends CommandFixture {
       replaced.stopReplica("a");
       assertOutput("200 baskets inserted", "ingest x.dat --source=monday" + DATED);
       assertBaskets(formatBaskets(0, 200));
-      runCommand("ingest x.dat --source=tuesday" + DATED);
+      runCommand("ingest x.dat --source=tuesday --additional" + DATED);
       runCommand("expire --source=monday --source=tuesday");
       assertBaskets("");
     }

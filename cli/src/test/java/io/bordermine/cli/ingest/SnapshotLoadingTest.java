@@ -37,12 +37,34 @@ final class SnapshotLoadingTest extends CommandFixture {
   }
 
   @Test
-  void equalBasketsOfAnotherSiteOrDateCount() throws IOException {
+  void equalBasketsCountAtAnotherSiteButNeedAdditionalOnAnotherDate() throws IOException {
     writeFile("x.dat", "tea\n".repeat(100));
     runCommand("ingest x.dat" + DATED);
     runCommand("ingest x.dat" + DATED.replace("=a", "=b"));
-    runCommand("ingest x.dat" + DATED.replace("03-01", "03-02"));
+    String nextDate = "ingest x.dat" + DATED.replace("03-01", "03-02");
+    for (String option : List.of("", " --source=again", " --batch-id=again", " --replace-dates")) {
+      assertRefused("--additional", nextDate + option);
+    }
+    runCommand(nextDate + " --additional");
+    assertUnchanged("100 already present", nextDate);
     assertBaskets("tea\n".repeat(300));
+  }
+
+  @Test
+  void equalDatesOfOneInputAreRefusedBeforeAnyWrite() {
+    writeFile("days/date=2024-03-01/x.dat", formatBaskets(0, 20));
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(0, 20));
+    assertRefused("--additional", "ingest days/ --site=a" + FIMI);
+  }
+
+  @Test
+  void sourceOfSeveralDatesIsRefusedUnderOneDate() {
+    writeFile("days/date=2024-03-02/x.dat", formatBaskets(0, 10));
+    writeFile("days/date=2024-03-03/x.dat", formatBaskets(10, 20));
+    writeFile("all.dat", formatBaskets(0, 20));
+    runCommand("ingest days/ --source=week --site=a" + FIMI);
+    assertRefused("in source week", "ingest days/ --source=again --site=a" + FIMI);
+    assertRefused("in source week", "ingest all.dat" + DATED);
   }
 
   @Test
@@ -54,7 +76,8 @@ final class SnapshotLoadingTest extends CommandFixture {
     assertUnchanged("400 already present", "ingest day/2.dat day/1.dat" + DATED);
     assertUnchanged("400 already present", "ingest all.dat" + DATED);
     assertRefused("--source NAME", "ingest day/2.dat" + DATED);
-    assertRefused("--source NAME", "ingest day/1.dat day/2.dat --additional" + DATED);
+    assertRefused("--source NAME", "ingest day/2.dat --additional" + DATED);
+    assertUnchanged("400 already present", "ingest day/1.dat day/2.dat --additional" + DATED);
     assertBaskets(formatBaskets(0, 400));
   }
 

@@ -130,6 +130,13 @@ public record BasketHashes(
     return ReceiptKeys.combineCounts(keys.valueCount(), absentKeys.valueCount());
   }
 
+  /** Returns the first basket or, beyond those, absent id with an invalid time field, or -1. */
+  public int findInvalidTime() {
+    return keys.invalidTimeIndex() >= 0 || absentKeys.invalidTimeIndex() < 0
+        ? keys.invalidTimeIndex()
+        : itemHashes.length + absentKeys.invalidTimeIndex();
+  }
+
   /** Returns the hash of a basket's id and items, or 0 if it has no id. */
   public long getReceiptHash(int basket) {
     return idHashes.length == 0 || idHashes[basket] == NO_ID

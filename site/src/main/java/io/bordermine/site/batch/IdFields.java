@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The names and types of the values of a receipt id.
@@ -75,7 +76,15 @@ public record IdFields(List<String> fields) {
   }
 
   private boolean isSingleText() {
-    return size() == 1 && !fields.getFirst().contains(":");
+    return size() == 1 && !hasTime();
+  }
+
+  public boolean hasTime() {
+    return IntStream.range(0, size()).anyMatch(this::isTime);
+  }
+
+  boolean isTime(int index) {
+    return fields.get(index).contains(":");
   }
 
   /** Returns the indexes of the values by their names, or none if they are in that order. */

@@ -17,7 +17,10 @@ final class IdNormalization {
   private static final int DATE_LENGTH = "2026-03-02".length();
   private static final int MINUTE_LENGTH = "10:41".length();
 
+  private final IdFields fields;
+  private final boolean hasTime;
   private final int[] order;
+  private boolean hasInvalidTime;
 
   /** The offset of each value of the current id, and then one beyond its end. */
   private final IntArrayList valueStarts = new IntArrayList();
@@ -27,6 +30,8 @@ final class IdNormalization {
   private int size;
 
   IdNormalization(IdFields fields) {
+    this.fields = fields;
+    hasTime = fields.hasTime();
     order = fields.computeOrder();
   }
 
@@ -36,7 +41,8 @@ final class IdNormalization {
   boolean normalizeId(byte[] bytes, int start, int end) {
     valueStarts.clear();
     valueStarts.add(start);
-    boolean plain = true;
+    hasInvalidTime = false;
+    boolean plain = !hasTime;
     for (int offset = start; offset < end; offset++) {
       byte character = bytes[offset];
       if (character == ReceiptKeys.SEPARATOR) {
@@ -53,10 +59,17 @@ final class IdNormalization {
     size = 0;
     for (int rank = 0; rank < getValueCount(); rank++) {
       int value = order.length == getValueCount() ? order[rank] : rank;
-      appendValue(bytes, valueStarts.getInt(value), valueStarts.getInt(value + 1) - 1, plain);
+      boolean isTime = hasTime && fields.size() == getValueCount() && fields.isTime(value);
+      appendValue(
+          bytes, valueStarts.getInt(value), valueStarts.getInt(value + 1) - 1, plain, isTime);
     }
     size--;
     return !Arrays.equals(output, 0, size, bytes, start, end);
+  }
+
+  /** Returns whether a time field of the last id has no time, and so is compared as text. */
+  boolean hasInvalidTime() {
+    return hasInvalidTime;
   }
 
   int getValueCount() {
@@ -74,9 +87,12 @@ final class IdNormalization {
   }
 
   /** In a {@code plain} value only leading zeros can be padding, which needs no string. */
-  private void appendValue(byte[] bytes, int start, int end, boolean plain) {
+  private void appendValue(byte[] bytes, int start, int end, boolean plain, boolean isTime) {
     if (!plain || (start < end && bytes[start] == '-')) {
-      byte[] value = normalizeValue(new String(bytes, start, end - start, UTF_8)).getBytes(UTF_8);
+      String text = removeInvisible(new String(bytes, start, end - start, UTF_8));
+      String time = isTime ? IsoTimes.convertToExtended(text) : text;
+      hasInvalidTime |= time == null;
+      byte[] value = normalizeValue(time == null ? text : time).getBytes(UTF_8);
       appendBytes(value, 0, value.length);
       return;
     }
@@ -102,16 +118,16 @@ final class IdNormalization {
     output[size++] = ReceiptKeys.SEPARATOR;
   }
 
-  /**
-   * Removes invisible characters and padding, and unifies the spellings of an ISO time or
-   * date-time.
-   */
-  private static String normalizeValue(String value) {
+  private static String removeInvisible(String value) {
     String visible =
         TextNormalization.hasFormatting(value)
             ? TextNormalization.removeFormatting(value)
             : TextNormalization.normalizeText(value);
-    String text = visible.replace("\uFEFF", "").replace('\u0085', ' ').strip();
+    return visible.replace("\uFEFF", "").replace('\u0085', ' ').strip();
+  }
+
+  /** Removes padding, and unifies the extended spellings of an ISO time or date-time. */
+  private static String normalizeValue(String text) {
     if (startsWithDate(text) && hasTimeAt(text, DATE_LENGTH + 1)) {
       String date = text.substring(0, DATE_LENGTH) + 'T';
       return normalizeTime(date + text.substring(date.length()), date.length());

@@ -11,14 +11,15 @@ import io.bordermine.counting.PackedNames;
  *     it has changed none
  * @param valueCount the values of each id; 0 without ids, and {@link #UNEQUAL_COUNTS} if they
  *     differ
+ * @param invalidTimeIndex the first id with a time field that has no time, or -1
  */
-public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
+public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount, int invalidTimeIndex) {
   public static final int UNEQUAL_COUNTS = -1;
 
   /** Separates the values of an id. */
   public static final char SEPARATOR = '\u001F';
 
-  static final ReceiptKeys NONE = new ReceiptKeys(new long[0], new byte[0], 0);
+  static final ReceiptKeys NONE = new ReceiptKeys(new long[0], new byte[0], 0, -1);
 
   public static ReceiptKeys of(PackedNames ids, IdFields fields) {
     return of(ids, BasketHashes.hashIds(ids), fields);
@@ -32,6 +33,7 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
     long[] keys = idHashes;
     byte[] paddings = new byte[0];
     int commonCount = 0;
+    int invalidTimeIndex = -1;
     for (int index = 0; index < ids.size(); index++) {
       int start = offsets[index];
       int end = offsets[index + 1];
@@ -46,9 +48,12 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount) {
         keys[index] = normalization.computeHash();
         paddings[index] = (byte) (end - start - normalization.getSize());
       }
+      if (invalidTimeIndex < 0 && normalization.hasInvalidTime()) {
+        invalidTimeIndex = index;
+      }
       commonCount = combineCounts(commonCount, normalization.getValueCount());
     }
-    return new ReceiptKeys(keys, paddings, commonCount);
+    return new ReceiptKeys(keys, paddings, commonCount, invalidTimeIndex);
   }
 
   /** Returns the {@link #valueCount} of the ids of two lists together. */

@@ -145,13 +145,13 @@ final class Commit {
     if (own == null && dayParts.size() == 1) {
       return;
     }
-    LongSet ids = new LongOpenHashSet(own == null ? new long[0] : selectIds(own));
+    LongSet ids = new LongOpenHashSet(own == null ? new long[0] : own.keys().keys());
     for (RecordHeader part : dayParts) {
       if (!Partition.hasIds(part)) {
         continue;
       }
       var idFields = new IdFields(part.fields().getIdFieldsList());
-      for (long id : selectIds(log.store.requireHashes(part.getSequence(), idFields))) {
+      for (long id : log.store.requireHashes(part.getSequence(), idFields).keys().keys()) {
         if (id != BasketHashes.NO_ID && !ids.add(id)) {
           throw log.createConflict(
               part.epochDay(),
@@ -159,9 +159,5 @@ final class Commit {
         }
       }
     }
-  }
-
-  private long[] selectIds(BasketHashes hashes) {
-    return ReceiptComparison.ignoresPadding(options) ? hashes.keys().keys() : hashes.idHashes();
   }
 }

@@ -32,6 +32,10 @@ public record Content(long basketCount, @Nullable Long contentHash, long receipt
         : equals(stored);
   }
 
+  Content withoutIds() {
+    return new Content(basketCount, contentHash, 0);
+  }
+
   boolean isKnown() {
     return contentHash != null || basketCount == 0;
   }

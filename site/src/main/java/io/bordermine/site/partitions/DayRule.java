@@ -1,6 +1,8 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.log.wire.StoredDayRule;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -36,6 +38,18 @@ public record DayRule(@Nullable ZoneId timeZone, LocalTime dayStart) {
   /** Returns whether a time can get another date than the one that it shows. */
   public boolean canMoveDates() {
     return timeZone != null || !dayStart.equals(LocalTime.MIDNIGHT);
+  }
+
+  /** Returns by how many dates the rule can move a time with any offset near {@code epochDay}. */
+  int computeMaxShiftDays(int epochDay) {
+    if (timeZone == null) {
+      return 1;
+    }
+    int zoneSeconds =
+        LocalDate.ofEpochDay(epochDay).atStartOfDay(timeZone).getOffset().getTotalSeconds();
+    long shiftSeconds =
+        Math.abs(zoneSeconds - dayStart.toSecondOfDay()) + ZoneOffset.MAX.getTotalSeconds();
+    return (int) Math.ceilDiv(shiftSeconds, Duration.ofDays(1).toSeconds());
   }
 
   /** A zone may have several names. */

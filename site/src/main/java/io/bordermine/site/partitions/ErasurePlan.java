@@ -7,6 +7,7 @@ import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.format.Revision;
+import io.bordermine.site.log.index.Erasures;
 import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.log.wire.Erasure;
 import io.bordermine.site.log.wire.Transition;
@@ -19,6 +20,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -48,7 +50,7 @@ public final class ErasurePlan {
   /**
    * The baskets of a date that have the id's values.
    *
-   * @param similar those with other field names, or with a padding that their till tells apart
+   * @param similar those with other field names, or of a second receipt with another padding
    */
   private record Matches(List<Match> exact, List<Match> similar) {}
 
@@ -67,7 +69,9 @@ public final class ErasurePlan {
         sequence--) {
       index
           .findHeader(sequence)
-          .filter(header -> header.isInsert() && header.summary().receipts().hasIds())
+          .filter(header ->
+              header.isInsert()
+                  && (header.summary().receipts().hasIds() || Erasures.isErasure(header)))
           .filter(insert -> range.containsDay(insert.epochDay()))
           .ifPresent(insert ->
               insertsByDay
@@ -100,8 +104,26 @@ public final class ErasurePlan {
     if (isNew) {
       precondition.accept(matches.exact.stream().map(Match::insert).toList());
     }
-    return new Result(
-        !matches.exact.isEmpty(), isNew ? eraseBaskets(log, matches.exact, dryRun) : 0, similarIds);
+    int removedCount = isNew ? eraseBaskets(log, matches.exact, dryRun) : 0;
+    boolean found = !matches.exact.isEmpty() || nameErasedId(log, dryRun);
+    return new Result(found, removedCount, similarIds);
+  }
+
+  /** Returns whether the id gives field names to one that was erased without them. */
+  private boolean nameErasedId(PartitionLog log, boolean dryRun) {
+    var erased = new ErasedReceipts(log, epochDay);
+    OptionalLong key = receiptId.findNamedKey();
+    if (key.isEmpty()) {
+      return false;
+    }
+    if (erased.hasKey(key.getAsLong())) {
+      return true;
+    }
+    boolean isAmbiguous = erased.findAmbiguousKeys().contains(key.getAsLong());
+    if (isAmbiguous && !dryRun) {
+      log.addErasure(epochDay, Erasure.newBuilder().addKeys(key.getAsLong()).build(), List.of());
+    }
+    return isAmbiguous;
   }
 
   /** Returns the number of baskets that leave the window. */
@@ -207,27 +229,49 @@ public final class ErasurePlan {
         addMatches(partition, insert, ids, matches);
       }
     }
-    if (!matches.exact.isEmpty()) {
-      // A till that has stored both paddings has two receipts.
-      matches.similar.removeIf(match -> receiptId.isComparable(match.fields));
-    }
+    separatePaddings(log, matches);
     return matches;
+  }
+
+  /** Before 0.6.0, a till could store "1" and "01" as two receipts. The spelling then selects. */
+  private void separatePaddings(PartitionLog log, Matches matches) {
+    long spellingCount =
+        matches.exact.stream()
+            .filter(match -> match.fields.size() <= 1)
+            .filter(match -> isPresent(log, match) || isRecorded(log, match))
+            .mapToLong(Match::idHash)
+            .distinct()
+            .count();
+    if (spellingCount < 2) {
+      return;
+    }
+    List<Match> others =
+        matches.exact.stream()
+            .filter(match ->
+                !ReceiptId.hashIds(receiptId.listSpellings(match.fields), match.fields, false)
+                    .contains(match.idHash))
+            .toList();
+    matches.exact.removeAll(others);
+    if (matches.exact.isEmpty()) {
+      matches.similar.addAll(others);
+    }
+  }
+
+  private static boolean isPresent(PartitionLog log, Match match) {
+    long sequence = match.insert.getSequence();
+    return !log.index.isExpiredAt(sequence, Long.MAX_VALUE)
+        && !log.index.findAbsentBaskets(sequence, Integer.MAX_VALUE).get(match.index);
   }
 
   private void addMatches(
       Partition partition, RecordHeader insert, PackedNames ids, Matches matches) {
     IdFields fields = partition.getIdFields(insert);
-    boolean ignoresPadding = partition.hasLoad || fields.isStated();
-    List<String> spellings = receiptId.listSpellings(fields);
-    LongSet exactIds = ReceiptId.hashIds(spellings, fields, ignoresPadding);
-    LongSet similarKeys =
-        receiptId.isComparable(fields)
-            ? ReceiptId.hashIds(spellings, fields, true)
-            : receiptId.getPermutedKeys();
+    LongSet exactKeys = ReceiptId.hashIds(receiptId.listSpellings(fields), fields, true);
+    LongSet similarKeys = receiptId.isComparable(fields) ? exactKeys : receiptId.getPermutedKeys();
     long[] keys = ReceiptKeys.of(ids, fields).keys();
     long[] idHashes = BasketHashes.hashIds(ids);
     for (int index = 0; index < keys.length; index++) {
-      boolean exact = exactIds.contains(ignoresPadding ? keys[index] : idHashes[index]);
+      boolean exact = exactKeys.contains(keys[index]);
       if (keys[index] != BasketHashes.NO_ID && (exact || similarKeys.contains(keys[index]))) {
         String id = ids.selectNames(new int[] {index}).getStrings()[0];
         (exact ? matches.exact : matches.similar)

@@ -7,13 +7,15 @@ import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.PartitionKind;
 import io.bordermine.site.log.wire.RecordFields;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How an insert treats the batches of its date.
  *
  * @param additional whether the baskets are known to differ from those of another kind
- * @param checkIdSpellings whether ids that differ in padding are one receipt, even between tills
+ * @param checkIdSpellings whether a till may correct a receipt by another spelling of its id
  * @param partCount the staged batches that the insert activates, whose ids are its own with {@code
  *     .1}, {@code .2} and so on
  * @param load null for a till's write
@@ -109,7 +111,28 @@ public record InsertOptions(
                   ? PartitionKind.PARTITION_KIND_SNAPSHOT
                   : PartitionKind.PARTITION_KIND_BATCHES);
     }
-    return fields.setUpsert(mode == Mode.REPLACE_RECEIPTS).setNamed(named);
+    return fields
+        .setUpsert(mode == Mode.REPLACE_RECEIPTS)
+        .setNamed(named)
+        .setRequestFingerprint(computeFingerprint(request));
+  }
+
+  /**
+   * Hashes all that a request states about other batches, which a header keeps only until its
+   * relocation. Returns 0 for a request that only adds its baskets. Records store the result.
+   */
+  long computeFingerprint(EncodedBatch request) {
+    if (mode == Mode.ADD && partCount == 0) {
+      return 0;
+    }
+    DayRange range = load == null || load.range() == null ? DayRange.ALL : load.range();
+    return LongStream.of(
+            mode.name().hashCode(),
+            partCount,
+            range.firstDay(),
+            range.lastDay(),
+            request.hourHash())
+        .reduce(0, (hash, value) -> HashCommon.murmurHash3(hash + value));
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the ids of {@code request} are as stated. */

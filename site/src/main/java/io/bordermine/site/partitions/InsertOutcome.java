@@ -2,21 +2,18 @@ package io.bordermine.site.partitions;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.format.BatchSummary;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.ReceiptSummary;
-import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.format.Revision;
-import io.bordermine.site.log.wire.Erasure;
 import io.bordermine.site.log.wire.RecordFields;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,6 +26,9 @@ final class InsertOutcome {
   private static final int MAX_HEADER_BYTES = 8_000_000;
 
   final EncodedBatch request;
+
+  /** The fields that order the request's keys. */
+  final IdFields idFields;
 
   /** The indexes of the baskets that are not stored. */
   final BitSet skipped = new BitSet();
@@ -45,22 +45,19 @@ final class InsertOutcome {
 
   private final boolean staged;
 
-  InsertOutcome(EncodedBatch request, boolean staged) {
+  InsertOutcome(EncodedBatch request, IdFields idFields, boolean staged) {
     this.request = request;
+    this.idFields = idFields;
     this.staged = staged;
   }
 
-  /**
-   * Skips the baskets that repeat an earlier receipt of the request.
-   *
-   * @param ignoresPadding whether ids with one key are always one receipt
-   */
-  void skipRepeatedReceipts(boolean ignoresPadding) throws IOException {
+  /** Skips the baskets that repeat an earlier receipt of the request. */
+  void skipRepeatedReceipts() throws IOException {
     BasketHashes hashes = request.hashes();
     if (hashes == null) {
       return;
     }
-    long[] ids = ignoresPadding ? hashes.keys().keys() : hashes.idHashes();
+    long[] ids = hashes.keys().keys();
     var firstBaskets = new Long2IntOpenHashMap(ids.length, Hash.FAST_LOAD_FACTOR);
     firstBaskets.defaultReturnValue(-1);
     for (int basket = 0; basket < ids.length; basket++) {
@@ -72,12 +69,12 @@ final class InsertOutcome {
       if (hashes.itemHashes()[first] != hashes.itemHashes()[basket]) {
         throw new BordermineException(
             ErrorCode.BATCH_CONFLICT,
-            "baskets %d and %d of the batch have the id '%s' but other items, values or tags"
+            "baskets %d and %d of the batch have the id '%s', in any padding, but other items, values or tags"
                 .formatted(first + 1, basket + 1, request.readId(basket)));
       }
       skipped.set(basket);
     }
-    for (long id : ignoresPadding ? hashes.absentKeys().keys() : hashes.absentIdHashes()) {
+    for (long id : hashes.absentKeys().keys()) {
       if (firstBaskets.containsKey(id)) {
         throw new BordermineException(
             ErrorCode.BATCH_CONFLICT,
@@ -87,39 +84,15 @@ final class InsertOutcome {
     }
   }
 
-  /**
-   * Skips the receipts that the erasures of {@code epochDay} name, and counts them as voided.
-   *
-   * @param idFields those that order the request's keys
-   */
-  void skipErasedReceipts(
-      PartitionLog log, int epochDay, IdFields idFields, boolean ignoresPadding) {
+  /** Throws if an id has a time that the site cannot compare with other spellings. */
+  void checkTimeIds() throws IOException {
     BasketHashes hashes = request.hashes();
-    List<RecordHeader> erasures = log.index.getErasures().listRecords(epochDay);
-    if (hashes == null || erasures.isEmpty()) {
-      return;
-    }
-    LongSet erasedIds = new LongOpenHashSet();
-    List<String> unnamedIds = new ArrayList<>();
-    for (RecordHeader record : erasures) {
-      Erasure erasure = record.fields().getErasure();
-      erasedIds.addAll(ignoresPadding ? erasure.getKeysList() : erasure.getIdHashesList());
-      unnamedIds.addAll(erasure.getUnnamedIdsList());
-    }
-    if (ignoresPadding && !unnamedIds.isEmpty()) {
-      IdFields unnamedFields =
-          idFields.size() > 1 ? log.getPartition(epochDay).adoptedIdFields : idFields;
-      // Without their names, the values could be those of another receipt in another order.
-      if (unnamedFields.size() == idFields.size()) {
-        erasedIds.addAll(ReceiptId.hashIds(unnamedIds, unnamedFields, true));
-      }
-    }
-    long[] ids = ignoresPadding ? hashes.keys().keys() : hashes.idHashes();
-    for (int basket = 0; basket < ids.length; basket++) {
-      if (!skipped.get(basket) && erasedIds.contains(ids[basket])) {
-        skipped.set(basket);
-        voidedCount++;
-      }
+    int index = hashes == null ? -1 : hashes.findInvalidTime();
+    if (index >= 0) {
+      throw Validation.createError(
+          ("the id '%s' has a :time field that is no ISO 8601 date or time, such as 2026-03-02T10:41:00+01:00;"
+                  + " convert it, or name the field without :time to compare it as text")
+              .formatted(request.readId(index)));
     }
   }
 
@@ -154,7 +127,7 @@ final class InsertOutcome {
   }
 
   /** Returns what the log stores for the request. */
-  EncodedBatch createBatch(IdFields idFields) throws IOException {
+  EncodedBatch createBatch() throws IOException {
     int[] tombstones =
         IntStream.concat(matchedVoids.intStream(), unmatchedVoids.intStream()).toArray();
     EncodedBatch stored = request.skipBaskets(skipped, tombstones, idFields);

@@ -6,8 +6,10 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.ReceiptSummary;
+import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.log.wire.StoredDayRule;
 import io.bordermine.site.log.wire.TagHashes;
@@ -79,29 +81,43 @@ final class InsertPlan {
     }
     BasketHashes hashes = request.hashes();
     if (hashes == null) {
-      return addRecord(new InsertOutcome(request, false));
+      return addRecord(startOutcome());
     }
     resolveIdFields(partition, hashes.getValueCount());
-    return writeReceipts(partition);
+    return writeReceipts(partition, false);
   }
 
-  /** A till that names no fields takes the partition's, if its ids have as many values. */
+  /** A till that names no fields takes the partition's only if their order is no guess. */
   private void resolveIdFields(Partition partition, int valueCount) throws IOException {
     IdFields stored = partition.idFields;
     if (options.idFields().isStated()) {
       if (stored.isStated() && !stored.matchesFields(options.idFields())) {
         throw LoadRules.createIdFieldsError(log, partition, options.idFields(), "correct idFields");
       }
-    } else if (stored.size() > 1 && stored.size() == valueCount) {
-      fields.addAllIdFields(stored.fields());
-      request = request.withIdFields(stored);
-    } else if (stored.size() > 1 && !options.additional()) {
-      throw LoadRules.createIdFieldsError(
-          log,
-          partition,
-          IdFields.SCALAR,
-          "send each id as an array with idFields, or pass additional=true for other receipts");
+    } else if (valueCount > 1
+        && partition.adoptedIdFields.size() == valueCount
+        && partition.adoptedIdFields.matchesFields(stored)) {
+      // The adoption states the order of the ids without names.
+      applyIdFields(partition.adoptedIdFields);
+    } else if (stored.size() > 1) {
+      // Such an array could get the key of another receipt, so it is never additional.
+      boolean mayCollide = valueCount == stored.size() || valueCount == ReceiptKeys.UNEQUAL_COUNTS;
+      if (mayCollide || !options.additional()) {
+        throw LoadRules.createIdFieldsError(
+            log,
+            partition,
+            IdFields.SCALAR,
+            "send each id as an array with idFields in the order of its values"
+                + (mayCollide ? "" : ", or pass additional=true for other receipts"));
+      }
+    } else if (valueCount == 1 && stored.hasTime() && !options.additional()) {
+      applyIdFields(stored);
     }
+  }
+
+  private void applyIdFields(IdFields idFields) throws IOException {
+    fields.addAllIdFields(idFields.fields());
+    request = request.withIdFields(idFields);
   }
 
   private WriteResult executeLoad(Load load, Commit commit) throws IOException {
@@ -119,11 +135,12 @@ final class InsertPlan {
     Validation.checkArgument(
         inputs.size() == 1 || load.range() != null || !load.source().isEmpty(),
         "the parts have several dates, which needs an overwrite or a source");
+    rules.checkBatchIdIsNoSource(batchId);
     LoadAction action = rules.decideInputs(inputs).get(epochDay);
     if (load.operation().isKeyedByReceipt()) {
       return request.hashes() == null
-          ? createSkipResult(0)
-          : writeReceipts(log.getPartition(epochDay));
+          ? createSkipResult(0, true)
+          : writeReceipts(log.getPartition(epochDay), rules.addsDating(epochDay));
     }
     DayRange range = load.range();
     if (requireNonNull(action).isSkipped()
@@ -133,7 +150,7 @@ final class InsertPlan {
       if (!options.dryRun()) {
         commit.discardParts();
       }
-      return createSkipResult(inputs.values().stream().mapToLong(Content::basketCount).sum());
+      return skipInputs(load, rules, inputs);
     }
     InsertOutcome outcome = createOutcome(commit);
     if (range != null) {
@@ -149,27 +166,56 @@ final class InsertPlan {
     return addRecord(outcome);
   }
 
+  /** Stores only how the inputs were dated, as an empty batch on each date that lacks it. */
+  private WriteResult skipInputs(Load load, LoadRules rules, NavigableMap<Integer, Content> inputs)
+      throws IOException {
+    List<Integer> markedDays = rules.listDaysWithoutDating(inputs);
+    RecordFields.Builder marker =
+        RecordFields.newBuilder()
+            .setOrigin(Origin.ORIGIN_LOAD)
+            .setSource(load.getDatingSource())
+            .setDating(load.dating());
+    if (load.dayRule() != null) {
+      marker.setDayRule(fields.getDayRule());
+    }
+    for (int day : options.dryRun() ? List.<Integer>of() : markedDays) {
+      log.addMarker("dating", day, marker.build(), false);
+    }
+    return createSkipResult(
+        inputs.values().stream().mapToLong(Content::basketCount).sum(), markedDays.isEmpty());
+  }
+
+  private InsertOutcome startOutcome() {
+    return new InsertOutcome(
+        request,
+        new IdFields(fields.getIdFieldsList()),
+        options.mode() == InsertOptions.Mode.STAGE);
+  }
+
   /** Starts the outcome of a write that is not compared with the stored receipts. */
   private InsertOutcome createOutcome(Commit commit) throws IOException {
-    var outcome = new InsertOutcome(request, options.mode() == InsertOptions.Mode.STAGE);
-    outcome.skipRepeatedReceipts(ReceiptComparison.ignoresPadding(options));
-    outcome.skipErasedReceipts(
-        log, epochDay, options.idFields(), ReceiptComparison.ignoresPadding(options));
+    InsertOutcome outcome = startOutcome();
+    outcome.checkTimeIds();
+    outcome.skipRepeatedReceipts();
+    new ErasedReceipts(log, epochDay).skipReceipts(outcome);
     commit.activateParts(outcome);
     return outcome;
   }
 
-  private WriteResult writeReceipts(Partition partition) throws IOException {
-    var outcome = new InsertOutcome(request, false);
+  private WriteResult writeReceipts(Partition partition, boolean addsDating) throws IOException {
+    InsertOutcome outcome = startOutcome();
     var comparison = new ReceiptComparison(log, partition, options, outcome);
     comparison.compareRequest();
     // A till's batch is stored anyway, because the till may expire it by its id.
-    if (options.load() != null && outcome.changesNothing()) {
-      if (!new SharedReceipts(log).needsRecord(epochDay, fields, outcome)) {
+    Load load = options.load();
+    if (load != null && outcome.changesNothing()) {
+      if (!addsDating && !new SharedReceipts(log).needsRecord(epochDay, fields, outcome)) {
         return previewResult(outcome).asDuplicate();
       }
-      // The rule has dated no stored basket.
-      fields.clearDayRule();
+      if (load.dayRule() == null) {
+        // The site's rule has dated nothing of this batch.
+        fields.clearDayRule();
+      }
     }
     if (!options.dryRun()) {
       comparison.removeReceipts();
@@ -184,7 +230,7 @@ final class InsertPlan {
       return previewResult(outcome);
     }
     RecordFields stored = outcome.completeFields(fields);
-    EncodedBatch batch = outcome.createBatch(new IdFields(stored.getIdFieldsList()));
+    EncodedBatch batch = outcome.createBatch();
     return WriteResult.of(log.addInsert(batchId, epochDay, batch, stored));
   }
 
@@ -193,10 +239,10 @@ final class InsertPlan {
         log.getSequence(), outcome.createSummary(request), outcome.completeFields(fields));
   }
 
-  private WriteResult createSkipResult(long skippedCount) {
+  private WriteResult createSkipResult(long skippedCount, boolean duplicate) {
     var receipts =
         new ReceiptSummary(
             0, Math.toIntExact(skippedCount), List.of(), ReceiptSummary.NONE.corrections());
-    return new WriteResult(log.getSequence(), 0, true, receipts, 0, 0, null);
+    return new WriteResult(log.getSequence(), 0, duplicate, receipts, 0, 0, null);
   }
 }

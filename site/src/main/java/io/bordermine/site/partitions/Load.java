@@ -56,11 +56,16 @@ public record Load(
   }
 
   /**
-   * An earlier release chose the keys of its batches, so a source that is new beside them does not
-   * imply new baskets.
+   * The user has not chosen the keys of adopted batches, so a source that is new beside them does
+   * not imply new baskets.
    */
   boolean isAdditionalTo(Partition partition) {
     return partition.earlierBatchWithoutIds == null ? isAdditional() : statesAdditional;
+  }
+
+  /** A batch of a spread source would need its claim, which would reserve the partition again. */
+  String getDatingSource() {
+    return claim.isEmpty() ? source : "";
   }
 
   PartitionKind getKind() {

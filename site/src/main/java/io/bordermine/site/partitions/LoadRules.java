@@ -20,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a load from its parameters and the sums of its baskets, as the site is now. */
@@ -58,6 +59,30 @@ final class LoadRules {
               .formatted(log.site, DayRule.decode(stored).formatOptions(), stated.formatOptions()));
     }
     return stated.encode(log.getSequence() + 1);
+  }
+
+  /**
+   * Returns whether the load states a rule or a kind of column that its own batches of {@code
+   * epochDay} lack. Those of another source may expire before it.
+   */
+  boolean addsDating(int epochDay) {
+    boolean statesDating = load.dating() != Dating.DATING_UNSTATED;
+    if (!statesDating && load.dayRule() == null) {
+      return false;
+    }
+    StoredDayRule rule = resolveDayRule();
+    return log.getPartition(epochDay).datings.stream()
+        .noneMatch(stored ->
+            (load.source().equals(stored.source())
+                    || load.getDatingSource().equals(stored.source()))
+                && (!statesDating || stored.dating() == load.dating())
+                && (load.dayRule() == null || Objects.equals(stored.rule(), rule)));
+  }
+
+  List<Integer> listDaysWithoutDating(NavigableMap<Integer, Content> inputs) {
+    return inputs.keySet().stream()
+        .filter(day -> requireNonNull(inputs.get(day)).basketCount() > 0 && addsDating(day))
+        .toList();
   }
 
   /** Throws if the site may hold the baskets of {@code days} under another date. */
@@ -99,7 +124,7 @@ final class LoadRules {
     }
   }
 
-  /** A date column and a time column put a night sale on adjacent dates. */
+  /** A date column and a time column put a night sale on nearby dates. */
   private void checkDating(Partition other, Set<Integer> days) {
     if (load.dating() == Dating.DATING_UNSTATED || load.changesDayRule()) {
       return;
@@ -108,16 +133,26 @@ final class LoadRules {
     DayRange range = load.range();
     IntPredicate isWritten = range == null ? days::contains : range::containsDay;
     int day = other.epochDay;
-    if (other.datings.contains(byTime ? Dating.DATING_DATE : Dating.DATING_TIME)
-        && (isWritten.test(day - 1) || isWritten.test(day + 1))
-        && (range == null || !range.containsDay(day))) {
+    if (day == RecordHeader.UNDATED || (range != null && range.containsDay(day))) {
+      return;
+    }
+    int maxShift =
+        other.datings.stream()
+            .filter(stored -> stored.dating() == (byTime ? Dating.DATING_DATE : Dating.DATING_TIME))
+            // Release 0.5.0 stored no rule with a skipped load.
+            .map(stored ->
+                byTime || stored.rule() == null ? load.dayRule() : DayRule.decode(stored.rule()))
+            .mapToInt(rule -> rule == null ? 1 : rule.computeMaxShiftDays(day))
+            .reduce(0, Math::max);
+    if (IntStream.rangeClosed(1, maxShift)
+        .anyMatch(shift -> isWritten.test(day - shift) || isWritten.test(day + shift))) {
       throw log.createConflict(
           day,
-          ("was loaded with %s, and %s may put the same sales on an adjacent date; keep that option,"
+          ("was loaded with %s, and %s may put the same sales on another date; keep that option,"
                   + " replace all dates of the export with --replace-dates, or pass --change-day-rule if the input repeats no stored sale")
               .formatted(
-                  byTime ? "--date-column" : "--time-column",
-                  byTime ? "--time-column" : "--date-column"));
+                  byTime ? "a date column (--date-column)" : "--time-column",
+                  byTime ? "--time-column" : "a date column"));
     }
   }
 
@@ -142,6 +177,7 @@ final class LoadRules {
             case OVERWRITE -> LoadAction.WRITE;
           });
     });
+    new EqualInputs(log, load, partitions).checkInputs(inputs, actions);
     return actions;
   }
 
@@ -343,12 +379,27 @@ final class LoadRules {
     }
   }
 
+  /** The key of an append without a source is its batch id, which must not be a source's name. */
+  void checkBatchIdIsNoSource(String batchId) {
+    if (load.operation() != Load.Operation.APPEND || !load.source().isEmpty()) {
+      return;
+    }
+    for (Partition partition : partitions) {
+      if (partition.sources.containsKey(batchId)) {
+        throw log.createConflict(
+            partition.epochDay,
+            "has the source %s, which may be this input; pass --source %1$s to compare them, or another --batch-id"
+                .formatted(batchId));
+      }
+    }
+  }
+
   private void checkEarlierBaskets(int epochDay, Content input) {
     Partition partition = log.getPartition(epochDay);
     if ((input.basketCount() > 0 || !load.claim().isEmpty()) && !load.isAdditionalTo(partition)) {
       throw log.createConflict(
           epochDay,
-          ("has batch %s of an earlier release, which may be this input under another name; pass the --source"
+          ("has the adopted batch %s, which may be this input under another name; pass the --source"
                   + " of its first load, or --additional (additional=true) if the date has none of its baskets")
               .formatted(partition.earlierBatchWithoutIds));
     }

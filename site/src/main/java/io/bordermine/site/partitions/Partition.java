@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -57,11 +56,11 @@ final class Partition {
   /** The latest batch without ids that new receipts may repeat. */
   @Nullable String batchWithoutIds;
 
-  /** The latest batch without ids that an earlier release has stored. */
+  /** The latest batch without ids that an earlier release has stored, or that had no date. */
   @Nullable String earlierBatchWithoutIds;
 
-  /** The kinds of column by which loads have dated the baskets. */
-  final Set<Dating> datings = EnumSet.noneOf(Dating.class);
+  /** How the active loads have dated their baskets, skipped ones included. */
+  final Set<LoadDating> datings = new HashSet<>();
 
   /** The latest batch whose date awaits an adoption. */
   @Nullable String unconfirmedBatch;
@@ -76,8 +75,14 @@ final class Partition {
 
   final SortedMap<String, KeyState> sources = new TreeMap<>();
 
+  /** The sum of the requests of the active batches. */
+  Content activeContent = Content.EMPTY;
+
+  /** By batch id, the requests of the active batches that may each be a whole file. */
+  final Map<String, Content> namedContents = new HashMap<>();
+
   /** The hashes of the values of each tag; see {@link TagLimits}. */
-  final Map<String, Set<Integer>> tagHashes = new HashMap<>();
+  final Map<String, Set<TagLimits.ValueHash>> tagHashes = new HashMap<>();
 
   /** The staged parts of loads, by their sequences. */
   final LongList waitingParts = new LongArrayList();
@@ -98,6 +103,13 @@ final class Partition {
 
   /** Whether a batch has expired since the state was read; see {@link #removeBatch}. */
   private boolean approximate;
+
+  /**
+   * How the batches that expire together were dated.
+   *
+   * @param source null for a batch whose id its user has chosen
+   */
+  record LoadDating(@Nullable String source, Dating dating, @Nullable StoredDayRule rule) {}
 
   /** What is stored under the key of a create or an append. */
   static final class KeyState {
@@ -145,7 +157,15 @@ final class Partition {
                 insert,
                 index.countRemainingBaskets(insert),
                 index.awaitsActivation(insert),
-                index.isActive(insert)));
+                index.isActive(insert),
+                isClearedByExpiredOverwrite(insert, index)));
+  }
+
+  /** Nothing stands for the baskets of such a batch any more, so it makes no load a repeat. */
+  static boolean isClearedByExpiredOverwrite(RecordHeader insert, LogIndex index) {
+    return !index.isActive(insert)
+        && !index.awaitsActivation(insert)
+        && !index.isOutdatedAt(insert, Long.MAX_VALUE);
   }
 
   /** Returns whether a batch stores receipts, skipped ids or tombstones. */
@@ -168,7 +188,8 @@ final class Partition {
   void addInsert(RecordHeader insert) {
     ReceiptSummary receipts = insert.summary().receipts();
     basketCount -= receipts.getReplacedCount() + receipts.getRemovedCount();
-    addBatch(insert, insert.summary().basketCount(), receipts.isStaged(), !receipts.isStaged());
+    addBatch(
+        insert, insert.summary().basketCount(), receipts.isStaged(), !receipts.isStaged(), false);
   }
 
   /**
@@ -226,7 +247,8 @@ final class Partition {
     }
   }
 
-  private void addBatch(RecordHeader insert, int remainingCount, boolean waiting, boolean active) {
+  private void addBatch(
+      RecordHeader insert, int remainingCount, boolean waiting, boolean active, boolean obsolete) {
     RecordFields fields = insert.fields();
     batchCount++;
     basketCount += remainingCount;
@@ -237,7 +259,7 @@ final class Partition {
           .forEach(tag ->
               tagHashes
                   .computeIfAbsent(tag.getName(), _ -> new HashSet<>())
-                  .addAll(tag.getValueHashesList()));
+                  .addAll(TagLimits.decodeHashes(tag)));
     }
     if (waiting) {
       if (fields.getOrigin() == Origin.ORIGIN_LOAD) {
@@ -251,7 +273,10 @@ final class Partition {
         fields.getOrigin() == Origin.ORIGIN_LOAD || fields.getOrigin() == Origin.ORIGIN_CLAIM;
     hasReceipts |= hasIds(insert);
     String source = EarlierBatchIds.getSource(insert);
-    if (!source.isEmpty()) {
+    boolean holdsOnlyDating =
+        fields.getOrigin() == Origin.ORIGIN_LOAD
+            && fields.getKind() == PartitionKind.PARTITION_KIND_NONE;
+    if (!source.isEmpty() && !obsolete && !holdsOnlyDating) {
       KeyState state = sources.computeIfAbsent(source, _ -> new KeyState());
       state.addBatch(insert);
       state.superseded |= !active;
@@ -261,6 +286,16 @@ final class Partition {
             || countTombstones(fields) > 0
             || fields.getOverwrite()
             || !fields.getClaim().isEmpty();
+    // An overwrite has dated nothing on a date that it leaves empty.
+    if (active
+        && fields.getOrigin() == Origin.ORIGIN_LOAD
+        && (!fields.getOverwrite() || insert.summary().getRequestCount() > 0)) {
+      datings.add(
+          new LoadDating(
+              fields.getNamed() ? null : source,
+              fields.getDating(),
+              fields.hasDayRule() ? fields.getDayRule() : null));
+    }
     if (active && hasEffect) {
       addActiveBatch(insert);
     }
@@ -271,6 +306,10 @@ final class Partition {
     claimed |= !fields.getClaim().isEmpty();
     overwrite = !fields.getOverwrite() ? null : hasActiveBatch ? overwrite : new KeyState();
     hasActiveBatch = true;
+    activeContent = activeContent.add(Content.of(insert.summary()));
+    if (fields.getNamed() || fields.getOrigin() == Origin.ORIGIN_EARLIER_RELEASE) {
+      namedContents.put(insert.batchId(), Content.of(insert.summary()));
+    }
     if (overwrite != null) {
       overwrite.addBatch(insert);
     }
@@ -291,12 +330,9 @@ final class Partition {
     } else if ((hasBaskets || !fields.getClaim().isEmpty())
         && !(fields.getAdditional() && kind == PartitionKind.PARTITION_KIND_RECEIPTS)) {
       batchWithoutIds = insert.batchId();
-      if (fields.getOrigin() == Origin.ORIGIN_EARLIER_RELEASE) {
+      if (needsAdoption(insert)) {
         earlierBatchWithoutIds = insert.batchId();
       }
-    }
-    if (hasBaskets) {
-      datings.add(fields.getDating());
     }
     if (hasBaskets && isUnconfirmed(insert)) {
       unconfirmedBatch = insert.batchId();

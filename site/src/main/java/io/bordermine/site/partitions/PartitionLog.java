@@ -164,7 +164,7 @@ final class PartitionLog {
     return addInsert(
         createBatchId(purpose, epochDay),
         epochDay,
-        new InsertOutcome(createEmptyBatch(), staged).createBatch(IdFields.UNSTATED),
+        new InsertOutcome(createEmptyBatch(), IdFields.UNSTATED, staged).createBatch(),
         fields);
   }
 

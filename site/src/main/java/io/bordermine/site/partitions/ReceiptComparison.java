@@ -26,12 +26,14 @@ final class ReceiptComparison {
   private final InsertOutcome outcome;
   private final BasketHashes hashes;
   private final boolean replaces;
-  private final boolean ignoresPadding;
 
   /** For the location of each receipt to remove, the request's basket or, beyond those, void. */
   private final Long2IntMap changed = new Long2IntLinkedOpenHashMap();
 
   private boolean hasNewKey;
+
+  /** The first value of {@link #changed} whose id has another padding than the stored one. */
+  private int respelledIndex = -1;
 
   ReceiptComparison(
       PartitionLog log, Partition partition, InsertOptions options, InsertOutcome outcome)
@@ -43,19 +45,12 @@ final class ReceiptComparison {
     table = log.receipts.getTable(partition, log.getTimeMillis());
     hashes = requireNonNull(outcome.request.hashes());
     replaces = options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS;
-    ignoresPadding = ignoresPadding(options) || partition.hasLoad;
-  }
-
-  /** Release 0.4.0 promised tills that "01" and "1" are two ids. */
-  static boolean ignoresPadding(InsertOptions options) {
-    return options.checkIdSpellings() || options.idFields().isStated();
   }
 
   /** Completes the outcome or throws the refusal, and changes nothing. */
   void compareRequest() throws IOException {
-    outcome.skipRepeatedReceipts(ignoresPadding);
-    outcome.skipErasedReceipts(
-        log, partition.epochDay, options.idFields().orElse(partition.idFields), ignoresPadding);
+    outcome.skipRepeatedReceipts();
+    new ErasedReceipts(log, partition.epochDay).skipReceipts(outcome);
     long[] keys = hashes.keys().keys();
     boolean[] candidates = table.findCandidates(keys);
     for (int basket = 0; basket < keys.length; basket++) {
@@ -71,6 +66,10 @@ final class ReceiptComparison {
     if (hasNewKey && batchWithoutIds != null && !additional) {
       throw LoadRules.createMissingIdsError(log, partition, batchWithoutIds);
     }
+    if (hasNewKey) {
+      outcome.checkTimeIds();
+    }
+    checkSpelling();
     if (!changed.isEmpty() && !replaces) {
       throw createConflictError();
     }
@@ -91,7 +90,7 @@ final class ReceiptComparison {
     long itemHash = hashes.itemHashes()[basket];
     long slot =
         mayBeStored
-            ? table.findReceipt(key, hashes.keys().getPadding(basket), itemHash, ignoresPadding)
+            ? table.findReceipt(key, hashes.keys().getPadding(basket), itemHash)
             : ReceiptTable.ABSENT;
     if (slot != ReceiptTable.ABSENT
         && table.hasItems(slot, itemHash)
@@ -101,8 +100,8 @@ final class ReceiptComparison {
       outcome.skipped.set(basket);
       outcome.outdatedCount++;
     } else if (slot != ReceiptTable.ABSENT) {
-      changed.put(table.getLocation(slot), basket);
-    } else if (isVoided(key, itemHash)) {
+      changeReceipt(slot, basket, hashes.keys().getPadding(basket));
+    } else if (isVoided(key)) {
       outcome.skipped.set(basket);
       outcome.voidedCount++;
     } else {
@@ -111,12 +110,12 @@ final class ReceiptComparison {
   }
 
   /**
-   * An upsert reinstates a voided receipt unless it may be the voided sale: the first that arrives
-   * after its void, or a stored version in a file that is read again. A till sends each write once.
+   * A file may be read again with any content, so no load lifts a tombstone. A till sends each
+   * write once, so its upsert reinstates a receipt, unless it is the sale that the void awaits.
    */
-  private boolean isVoided(long key, long itemHash) {
+  private boolean isVoided(long key) {
     return table.matchedTombstones.contains(key)
-        ? !replaces || (options.load() != null && table.isSuperseded(key, itemHash))
+        ? !replaces || options.load() != null
         : table.unmatchedTombstones.contains(key);
   }
 
@@ -125,21 +124,42 @@ final class ReceiptComparison {
     LongSet unmatchedKeys = new LongOpenHashSet();
     for (int index = 0; index < voids.keys().length; index++) {
       long key = voids.keys()[index];
-      long slot = table.findReceipt(key, voids.getPadding(index), 0, ignoresPadding);
+      long slot = table.findReceipt(key, voids.getPadding(index), 0);
       if (slot != ReceiptTable.ABSENT) {
         if (!changed.containsKey(table.getLocation(slot))) {
-          changed.put(table.getLocation(slot), hashes.idHashes().length + index);
+          changeReceipt(slot, hashes.idHashes().length + index, voids.getPadding(index));
           outcome.matchedVoids.add(index);
         }
       } else if ((replaces || options.load() != null)
           && !table.matchedTombstones.contains(key)
           && unmatchedKeys.add(key)) {
         outcome.unmatchedCount++;
-        if (replaces && !table.unmatchedTombstones.contains(key)) {
+        if (!table.unmatchedTombstones.contains(key)) {
           outcome.unmatchedVoids.add(index);
           hasNewKey = true;
         }
       }
+    }
+  }
+
+  private void changeReceipt(long slot, int index, int padding) {
+    changed.put(table.getLocation(slot), index);
+    if (respelledIndex < 0 && !table.hasPadding(slot, padding)) {
+      respelledIndex = index;
+    }
+  }
+
+  /** A till of an earlier release may use "01" and "1" for two receipts, and must not lose one. */
+  private void checkSpelling() throws IOException {
+    if (respelledIndex >= 0
+        && !options.checkIdSpellings()
+        && !options.idFields().isStated()
+        && !partition.hasLoad) {
+      throw log.createConflict(
+          partition.epochDay,
+          ("has the id '%s' in another spelling, with other items; to correct that receipt, pass replace=true and"
+                  + " checkIdSpellings=true; another receipt needs an id that differs in more than its padding")
+              .formatted(outcome.request.readId(respelledIndex)));
     }
   }
 

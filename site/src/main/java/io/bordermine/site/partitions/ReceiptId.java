@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,14 +37,30 @@ final class ReceiptId {
     if (valuesByName.size() < pairs.size()) {
       valuesByName.clear();
     }
-    List<String> values =
-        new ArrayList<>(
-            valuesByName.isEmpty() ? List.of(text.split(",", -1)) : valuesByName.values());
+    permutedKeys =
+        hashPermutations(
+            valuesByName.isEmpty()
+                ? text.replace(",", SEPARATOR)
+                : String.join(SEPARATOR, valuesByName.values()));
+  }
+
+  /** Returns the keys that the values of {@code storedId} have in any order. */
+  static LongSet hashPermutations(String storedId) {
+    List<String> values = new ArrayList<>(List.of(storedId.split(SEPARATOR, -1)));
     List<String> permutations = new ArrayList<>();
     if (values.size() <= IdFields.MAX_FIELD_COUNT) {
       addPermutations(values, 0, permutations);
     }
-    permutedKeys = hashIds(permutations, IdFields.UNSTATED, true);
+    return hashIds(permutations, IdFields.UNSTATED, true);
+  }
+
+  /** Returns the key of an id with several named values, and nothing for any other. */
+  OptionalLong findNamedKey() {
+    if (valuesByName.size() < 2) {
+      return OptionalLong.empty();
+    }
+    var fields = new IdFields(List.copyOf(valuesByName.keySet()));
+    return hashIds(listSpellings(fields), fields, true).longStream().findFirst();
   }
 
   /** Returns the text that names {@code storedId} in a batch with {@code fields}. */

@@ -41,8 +41,8 @@ final class ReceiptTable {
   private final LogIndex index;
 
   /**
-   * Tills may store several paddings of one key. Receipts of expired batches remain until they are
-   * half of the table.
+   * Releases before 0.6.0 stored several paddings of one key. Receipts of expired batches remain
+   * until they are half of the table.
    */
   private final NativeHashTable receipts = new NativeHashTable(2, null);
 
@@ -117,10 +117,8 @@ final class ReceiptTable {
   /**
    * Returns the slot of a receipt in the window, or {@link #ABSENT}. One with the same {@code
    * padding} has precedence, and then one with the same items.
-   *
-   * @param ignoresPadding whether a receipt counts that has neither
    */
-  long findReceipt(long key, int padding, long itemHash, boolean ignoresPadding) {
+  long findReceipt(long key, int padding, long itemHash) {
     long equalSlot = ABSENT;
     long earliestSlot = ABSENT;
     for (long slot = receipts.findSlot(key);
@@ -129,7 +127,7 @@ final class ReceiptTable {
       if (index.isExpiredAt(getInsertSequence(getLocation(slot)), Long.MAX_VALUE)) {
         continue;
       }
-      if ((receipts.getValue(slot, VERSION) & PADDING_MASK) == padding) {
+      if (hasPadding(slot, padding)) {
         return slot;
       }
       equalSlot = hasItems(slot, itemHash) ? slot : equalSlot;
@@ -139,7 +137,11 @@ final class ReceiptTable {
               ? slot
               : earliestSlot;
     }
-    return equalSlot == ABSENT && ignoresPadding ? earliestSlot : equalSlot;
+    return equalSlot == ABSENT ? earliestSlot : equalSlot;
+  }
+
+  boolean hasPadding(long slot, int padding) {
+    return (receipts.getValue(slot, VERSION) & PADDING_MASK) == padding;
   }
 
   boolean hasItems(long slot, long itemHash) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.log.format.BatchSummary;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.log.wire.Origin;
@@ -30,7 +31,11 @@ record SharedReceipts(PartitionLog log) {
    */
   void checkExpiry(RecordHeader insert, Predicate<RecordHeader> ignored) throws IOException {
     LogIndex index = log.index;
-    if (!insert.summary().receipts().hasIds() || index.countRemainingBaskets(insert) == 0) {
+    if (index.countRemainingBaskets(insert) == 0) {
+      return;
+    }
+    if (!insert.summary().receipts().hasIds()) {
+      checkOverwrittenBatches(insert, ignored);
       return;
     }
     List<RecordHeader> candidates =
@@ -69,10 +74,30 @@ record SharedReceipts(PartitionLog log) {
     }
   }
 
+  /** Without ids, a file that has overwritten a date may hold any basket that it has removed. */
+  private void checkOverwrittenBatches(RecordHeader insert, Predicate<RecordHeader> ignored) {
+    if (!insert.fields().getOverwrite() || insert.fields().getOrigin() != Origin.ORIGIN_LOAD) {
+      return;
+    }
+    streamStoredSequences(insert.epochDay())
+        .filter(sequence -> !log.isEndedByGroup(sequence))
+        .mapToObj(log.index::getHeader)
+        .filter(other -> other.summary().getStoredCount() > 0 && !ignored.test(other))
+        .filter(other -> log.index.isOutdatedAt(other, Long.MAX_VALUE))
+        .findFirst()
+        .ifPresent(other -> {
+          throw log.createConflict(
+              insert.epochDay(),
+              ("was overwritten by batch %s, whose expiry would not restore the baskets of batch %s; load the right"
+                      + " input with --replace-dates, or remove the baskets regardless with force=true (expire --force)")
+                  .formatted(insert.batchId(), other.batchId()));
+        });
+  }
+
   /**
    * Returns whether a load that has skipped all its receipts must be stored, so that {@link
    * #checkExpiry} finds their ids. It need not be if earlier loads of its source have brought each
-   * one. The loads without a source count as one input, unless their batch ids are the user's.
+   * one. Without a source, only an earlier request with the same receipts stands for it.
    */
   boolean needsRecord(int epochDay, RecordFieldsOrBuilder fields, InsertOutcome outcome)
       throws IOException {
@@ -88,7 +113,17 @@ record SharedReceipts(PartitionLog log) {
             .toList();
     List<RecordHeader> ownBatches =
         batches.stream().filter(batch -> isLoadOf(batch, fields.getSource())).toList();
-    if (ownBatches.size() == batches.size() && outcome.voidedCount == 0) {
+    BatchSummary request = outcome.request.summary();
+    boolean isCovered = ownBatches.size() == batches.size() && outcome.voidedCount == 0;
+    if (fields.getSource().isEmpty()) {
+      ownBatches =
+          ownBatches.stream()
+              .filter(batch -> batch.summary().contentHash() == request.contentHash())
+              .toList();
+      // Unequal hashes may still be other spellings of the same ids.
+      isCovered = ownBatches.stream().anyMatch(batch -> request.hasSameContent(batch.summary()));
+    }
+    if (isCovered) {
       return false;
     }
     Partition partition = log.getPartition(epochDay);

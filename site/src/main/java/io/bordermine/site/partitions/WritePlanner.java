@@ -156,6 +156,10 @@ public final class WritePlanner {
     Map<Integer, LoadAction> actions = rules.decideInputs(inputs);
     conditions.checkEmptiedDates(log, load, inputs);
     fences.recordCheck(actions);
+    // The site skips those baskets, but stores how they were dated.
+    for (int day : rules.listDaysWithoutDating(inputs)) {
+      actions.computeIfPresent(day, (_, action) -> action.isSkipped() ? LoadAction.WRITE : action);
+    }
     return actions;
   }
 

@@ -159,14 +159,13 @@ final class WriteQueue {
     if (record == null || record.getSequence() > confirmedSequence || !write.inExchange) {
       return false;
     }
-    if (write.request instanceof WriteRequest.Insert insert
-        && !new RepeatCheck(index, record)
-            .isRepeatedBy(insert.batch().summary(), insert.statedDate(), insert.options())) {
-      String message =
-          "batch %s was inserted at sequence %d with other content or parameters; use a new batch id"
-              .formatted(record.batchId(), record.getFirstSequence());
-      write.future.completeExceptionally(
-          new BordermineException(ErrorCode.BATCH_CONFLICT, message));
+    BordermineException conflict =
+        write.request instanceof WriteRequest.Insert insert
+            ? new RepeatCheck(index, record)
+                .findConflict(insert.batch(), insert.statedDate(), insert.options())
+            : null;
+    if (conflict != null) {
+      write.future.completeExceptionally(conflict);
     } else {
       write.future.complete(WriteResult.of(index.resolvePurge(record)).asDuplicate());
     }

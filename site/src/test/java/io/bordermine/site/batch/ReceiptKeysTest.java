@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiptKeysTest {
   @ParameterizedTest
@@ -47,6 +48,30 @@ class ReceiptKeysTest {
   })
   void otherIdsHaveOtherKeys(String first, String second) {
     assertNotEquals(computeKey("id", first), computeKey("id", second));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2026-03-02T10:41:00+0100",
+        "2026-03-02T10:41+01",
+        "2026-03-02 10:41:00 +01:00",
+        "2026-03-02T09:41:00,000Z",
+        "20260302T094100Z",
+        "20260302T0441-0500"
+      })
+  void onlyATimeFieldHasEverySpellingOfAnIsoTime(String spelling) {
+    String extended = "2026-03-02T09:41:00Z";
+    assertEquals(computeKey("at", extended), computeKey("at:time", spelling));
+    assertEquals(computeKey("at", extended), computeKey("at:time", extended));
+    assertNotEquals(computeKey("at", extended), computeKey("at", spelling));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2026-03-02", "10:41", "10:41:00.120", "2026-03-02 10:41:07.000001", "2026-02-30"})
+  void timeFieldKeepsTheKeyThatItsTextHas(String spelling) {
+    assertEquals(computeKey("at", spelling), computeKey("at:time", spelling));
   }
 
   @Test

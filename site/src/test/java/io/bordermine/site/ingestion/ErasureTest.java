@@ -109,12 +109,15 @@ class ErasureTest {
   @Test
   void matchesIdsAsTheirWritersDo() throws IOException {
     loader.writeBatch(INSERT + "&idFields=till,receipt", "3,17=secret", "17,3=tea");
-    loader.writeBatch("date=2026-03-05", "1=secret", "01=jam");
+    loader.addEarlierBatch("earlier", "2026-03-05", "1=secret", "01=jam");
     loader.assertFails("NAME=VALUE", submitErasure("17", false));
     assertEquals(1, eraseReceipt("Receipt=17,till=03", false).basketCount());
+    loader.assertFails("'01' on 2026-03-05", submitErasure("001", false));
     assertEquals(1, eraseReceipt("1", false).basketCount());
+    assertEquals(0, eraseReceipt("1", false).basketCount());
     assertEquals(
-        "skipped 1, voided 1", loader.writeBatch(INSERT + "&idFields=receipt,till", "17,3=secret"));
+        "skipped 1, voided 1",
+        loader.writeBatch("date=2026-03-02&idFields=receipt,till", "17,3=secret"));
     assertEquals(List.of("jam", "tea"), StoredItems.readWindow(site.primary));
   }
 
@@ -146,11 +149,25 @@ class ErasureTest {
   }
 
   @Test
-  void failsWhileATillsIdWithOtherPaddingRemains() {
-    loader.writeBatch(INSERT + "&idFields=receipt", "0017=secret");
-    loader.writeBatch("date=2026-03-03", "0017=secret-next");
-    loader.assertFails("'0017' on 2026-03-03", submitErasure("17", false));
-    assertEquals(1, eraseReceipt("0017", false).basketCount());
+  void erasesAndKeepsOutEveryPaddingOfATillsId() throws IOException {
+    loader.writeBatch("date=2026-03-02", "0017=secret", "1=tea");
+    loader.writeBatch("date=2026-03-02&replace=true&checkIdSpellings=true", "017=secret-next");
+    assertEquals(1, eraseReceipt("17", false).basketCount());
+    for (String flags : List.of("", "&replace=true", "&replaceDates=true")) {
+      for (String id : List.of("17", "17 ", "17.0", "00017")) {
+        loader.writeBatch("date=2026-03-02" + flags, id + "=secret", "1=tea");
+      }
+    }
+    assertEquals(Set.of("tea", "-"), StoredItems.readItems(site.primary.disk));
+  }
+
+  @Test
+  void idArrayWithoutFieldsIsRefusedBesideAnErasure() {
+    loader.writeBatch(INSERT + "&idFields=till,receipt", "3,17=secret");
+    eraseReceipt("till=3,receipt=17", false);
+    loader.assertRefused("pass idFields", "date=2026-03-02&replaceDates=true", "03,17=secret");
+    site.waitFor(loader.submitExpiry(DayRange.ALL));
+    loader.assertRefused("pass idFields", "date=2026-03-02", "3,17=secret");
   }
 
   @Test
@@ -170,16 +187,18 @@ class ErasureTest {
     assertEquals(List.of("jam"), StoredItems.readWindow(site.primary));
   }
 
-  /** The stated limit: without an adoption, either receipt of the load may be the erased one. */
+  /** Without an adoption, either receipt of the load may be the erased one. */
   @Test
-  void receiptErasedWithoutFieldNamesIsErasedAgainAfterALoadThatNamesThem() throws IOException {
+  void receiptErasedWithoutFieldNamesRefusesALoadUntilAnErasureNamesThem() throws IOException {
     loader.addEarlierBatch("earlier", "2026-03-02", "3,5=secret", "5,3=tea");
     eraseReceipt("3,5", false);
     site.waitFor(loader.submitExpiry(DayRange.ALL));
     String load = INSERT + "&idFields=till,receipt";
-    assertEquals("inserted 2", loader.writeBatch(load, "3,5=secret", "5,3=tea"));
+    loader.assertRefused("NAME=VALUE", load, "3,5=secret", "5,3=tea");
+    assertEquals("inserted 1", loader.writeBatch(load, "3,6=tea"));
     loader.assertFails("'5,3' on 2026-03-02", submitErasure("till=3,receipt=5", false));
-    assertEquals("skipped 2, voided 1", loader.writeBatch(load, "3,5=secret", "5,3=tea"));
+    assertEquals(
+        "inserted 1, skipped 1, voided 1", loader.writeBatch(load, "3,5=secret", "5,3=tea"));
     assertEquals(Set.of("tea"), StoredItems.readItems(site.primary.disk));
   }
 

@@ -1,6 +1,7 @@
 package io.bordermine.site.ingestion;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.site.batch.IdFields;
@@ -15,6 +16,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each rule of docs/ingestion-api.md for loads, and for tills beside them. */
 class LoadContractTest {
@@ -69,13 +72,46 @@ class LoadContractTest {
   }
 
   @Test
-  void tillTakesThePartitionsIdFields() {
-    site.writeBatch(INSERT + "&idFields=till,receipt", "3,1=tea");
+  void idArrayWithoutFieldsIsRefusedBesideNamedOnes() {
+    site.writeBatch(INSERT + "&idFields=receipt,till", "17,3=tea", "3,17=gin");
+    site.replacePrimaryDisk();
+    for (String flags : List.of("", "&replace=true", "&replace=true&additional=true")) {
+      site.assertRefused("idFields in the order", TILL + flags, "3,17=jam");
+    }
+    site.assertRefused("idFields", TILL + "&replace=true&additional=true", "1=oat", "3,17=");
+    assertEquals("skipped 1", site.writeBatch(TILL + "&idFields=till,receipt", "3,17=tea"));
+    site.assertRefused("additional=true", TILL, "1=tea");
+    assertEquals("inserted 1", site.writeBatch(TILL + "&additional=true", "1=tea"));
+  }
+
+  @Test
+  void tillTakesTheAdoptedOrderOfIdFields() {
+    site.addEarlierBatch("monday", "2026-03-02", "3,1=tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.parse("till,receipt")));
+    site.writeBatch(INSERT + "&idFields=receipt,till", "3,1=gin");
     assertEquals("inserted 1, skipped 1", site.writeBatch(TILL, "3,1=tea", "3,2=jam"));
     site.replacePrimaryDisk();
     assertEquals("skipped 1", site.writeBatch(INSERT + "&idFields=receipt,till", "2,3=jam"));
-    site.assertRefused("additional=true", TILL, "1=tea");
-    assertEquals("inserted 1", site.writeBatch(TILL + "&additional=true", "1=tea"));
+  }
+
+  @Test
+  void timeFieldMatchesEverySpellingAndRefusesOtherText() {
+    String fields = "&idFields=at:time";
+    site.writeBatch(TILL + fields, "2026-03-02T10:41:00+0100=tea");
+    assertEquals("skipped 1", site.writeBatch(INSERT + fields, "2026-03-02T10:41+01:00=tea"));
+    assertEquals("skipped 1", site.writeBatch(TILL, "20260302T094100Z=tea"));
+    for (String query : List.of(TILL, UPSERT, OVERWRITE_MONDAY + MONDAY)) {
+      site.assertRefused("'02.03.2026 10:41' has a :time", query + fields, "02.03.2026 10:41=tea");
+    }
+    site.assertRefused("'yesterday' has a :time", UPSERT + fields, "10:41=tea", "yesterday=");
+  }
+
+  @Test
+  void storedIdWithAnInvalidTimeIsStillRecognized() {
+    site.addEarlierBatch("monday", "2026-03-02", "02.03.2026 10:41=tea");
+    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.parse("at:time")));
+    assertEquals(
+        "skipped 1", site.writeBatch(INSERT + "&idFields=at:time", "02.03.2026 10:41=tea"));
   }
 
   @Test
@@ -88,11 +124,34 @@ class LoadContractTest {
   }
 
   @Test
-  void tillsKeepPaddedIdsWithOtherItemsApartUntilALoad() {
-    assertEquals("inserted 2", site.writeBatch(TILL, "1=tea", "01=jam"));
-    assertEquals("inserted 1, skipped 1", site.writeBatch(TILL, "001=rye", "0001=jam"));
-    assertEquals("inserted 1, skipped 1", site.writeBatch(INSERT, "01=jam", "2=tea"));
-    site.assertRefused("other items", TILL, "00001=oat");
+  void paddingNeverMakesASecondReceipt() {
+    site.assertRefused("in any padding", TILL, "1=tea", "01=jam");
+    site.writeBatch(TILL, "1=tea");
+    assertEquals("skipped 1", site.writeBatch(TILL, "01=tea"));
+    for (String flags : List.of("", "&replace=true")) {
+      site.assertRefused("checkIdSpellings=true", TILL + flags, "01=jam");
+      site.assertRefused("checkIdSpellings=true", TILL + flags, "01=");
+    }
+    assertEquals(
+        "inserted 1, replaced 1",
+        site.writeBatch(TILL + "&replace=true&checkIdSpellings=true", "01=jam"));
+  }
+
+  @Test
+  void paddingsThatAnEarlierReleaseHasStoredStayTwoReceipts() {
+    site.addEarlierBatch("monday", "2026-03-02", "1=tea", "01=jam");
+    assertEquals("skipped 1", site.writeBatch(TILL, "01=jam"));
+    assertEquals("inserted 1, replaced 1", site.writeBatch(TILL + "&replace=true", "01=rye"));
+    assertEquals("skipped 1", site.writeBatch(TILL, "1=tea"));
+    assertEquals(2, site.countBaskets());
+  }
+
+  @Test
+  void voidOfALoadWithoutReplaceKeepsTheSaleOut() {
+    assertEquals("unmatched 1", site.writeBatch(INSERT, "1="));
+    site.replacePrimaryDisk();
+    assertEquals("skipped 1, voided 1", site.writeBatch(INSERT, "1=tea"));
+    assertEquals("skipped 1, voided 1", site.writeBatch(TILL, "1=tea"));
   }
 
   @Test
@@ -116,7 +175,9 @@ class LoadContractTest {
     assertEquals("skipped 1, outdated 1", site.writeBatch(INSERT, "1=tea"));
     assertEquals("skipped 1, voided 1", site.writeBatch(INSERT, "1=rye"));
     assertEquals("", site.writeBatch(UPSERT, "1="));
-    assertEquals("inserted 1", site.writeBatch(UPSERT, "1=rye"));
+    assertEquals("skipped 1, voided 1", site.writeBatch(UPSERT, "1=rye"));
+    assertEquals("skipped 1, voided 1", site.writeBatch(UPSERT, "1=tea #segment:new"));
+    assertEquals("inserted 1", site.writeBatch(TILL + "&replace=true", "1=rye"));
   }
 
   @Test
@@ -369,10 +430,50 @@ class LoadContractTest {
   }
 
   @Test
-  void adoptionKeepsPaddedIdsOfTillsApart() {
-    site.addEarlierBatch("monday", "2026-03-02", "01=tea");
-    site.site.waitFor(site.submitAdoption("2026-03-02", IdFields.UNSTATED));
-    assertEquals("inserted 1", site.writeBatch(TILL, "1=jam"));
+  void newSourceNeedsAdditionalBesideAdoptedBasketsOfATill() {
+    site.writeBatch("", "tea");
+    String today = String.valueOf(site.listPartitions().getFirst().date());
+    site.site.waitFor(site.submitAdoption(today, IdFields.UNSTATED));
+    site.assertRefused("--additional", "operation=append&source=night&date=" + today, "tea");
+  }
+
+  @Test
+  void ruleThatCanMoveASaleByTwoDatesConflictsWithADateColumnThere() {
+    String byTime = "&datedBy=time&timeZone=Pacific/Honolulu&dayStart=06:00";
+    site.writeBatch("operation=insert&datedBy=date&date=2026-03-04", "1=tea");
+    site.assertRefused("--date-column", INSERT + byTime, "1=tea");
+    site.writeBatch("operation=insert&date=2026-03-01" + byTime, "1=tea");
+    site.assertRefused("--time-column", "operation=insert&datedBy=date" + TUESDAY, "1=tea");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "date=2026-03-02, operation=insert, 1=tea",
+    "operation=create&date=2026-03-02, operation=create, tea",
+    "operation=append&source=s&date=2026-03-02, operation=append&source=s, tea"
+  })
+  void skippedLoadStoresHowItWasDatedOnce(String firstWrite, String operation, String basket) {
+    site.writeBatch(firstWrite, basket);
+    String load = operation + "&datedBy=time&dayStart=04:00";
+    assertFalse(
+        site.site.waitFor(site.submitWrite(load + MONDAY + "&dryRun=true", basket)).duplicate());
+    assertEquals("skipped 1", site.writeBatch(load + MONDAY, basket));
+    site.replacePrimaryDisk();
+    long sequence = site.getSequence();
+    assertEquals("skipped 1", site.writeBatch(load + MONDAY, basket));
+    assertEquals(sequence, site.getSequence());
+    site.assertRefused("--day-start 04:00", "operation=insert&dayStart=00:00" + TUESDAY, "1=tea");
+    site.assertRefused("--time-column", "operation=insert&datedBy=date" + TUESDAY, "1=tea");
+  }
+
+  @Test
+  void checkAsksForASkippedLoadWhoseDatingIsNew() {
+    site.writeBatch(CREATE, "tea");
+    long hash = LoadingSite.encodeBatch(IdFields.UNSTATED, "tea").summary().contentHash();
+    String load = "operation=create&dayStart=04:00";
+    assertAction(LoadAction.WRITE, load, "2026-03-02", new Content(1, hash, 0));
+    site.writeBatch(load + MONDAY, "tea");
+    assertAction(LoadAction.SKIP, load, "2026-03-02", new Content(1, hash, 0));
   }
 
   @Test
@@ -439,7 +540,8 @@ class LoadContractTest {
     for (String target : List.of(INSERT + "&source=second", INSERT)) {
       assertEquals("skipped 2", site.writeBatch(target, "1=tea", "2=jam"));
       long sequence = site.getSequence();
-      site.writeBatch(target, "02=jam");
+      site.writeBatch(target, "2=jam", "1=tea");
+      site.writeBatch(INSERT + "&source=first", "02=jam");
       site.writeBatch(INSERT + "&source=first", "1=tea");
       assertEquals(sequence, site.getSequence());
       site.assertFails("also brought", site.submitExpiry(DayRange.ALL, "first"));

@@ -68,6 +68,20 @@ class TaggedLoadTest {
   }
 
   @Test
+  void valuesWithOneStringHashCountSeparately() {
+    site.writeBatch(
+        "date=2026-03-01",
+        IntStream.range(1, TagRules.MAX_VALUE_COUNT)
+            .mapToObj(value -> "tea #card:" + value)
+            .toArray(String[]::new));
+    assertEquals("AP".hashCode(), "B1".hashCode());
+    site.writeBatch(MONDAY, "tea #card:AP");
+    site.replacePrimaryDisk();
+    site.assertRefused("limit of 128 values", MONDAY, "tea #card:B1");
+    assertEquals("inserted 1", site.writeBatch("date=2026-03-03", "tea #card:AP"));
+  }
+
+  @Test
   void limitsApplyToAllDatesOfASiteAndSurviveItsDisk() {
     String[] baskets =
         IntStream.range(0, TagRules.MAX_VALUE_COUNT)

@@ -34,8 +34,9 @@ class DateReplacementTest {
         ErrorCode.BATCH_CONFLICT, submitReceipts("fix.1", DATE.minusDays(2), Mode.STAGE, 0, 2));
     assertTrue(site.waitFor(submitReceipts("fix.1", DATE, Mode.STAGE, 0, 2)).duplicate());
     site.waitFor(submitReceipts("fix", DATE.plusDays(1), Mode.REPLACE_DATES, 1, 1));
-    assertTrue(
-        site.waitFor(submitReceipts("fix.1", DATE.minusDays(2), Mode.STAGE, 0, 2)).duplicate());
+    site.assertRefused(
+        ErrorCode.BATCH_CONFLICT, submitReceipts("fix.1", DATE.minusDays(2), Mode.STAGE, 0, 2));
+    assertTrue(site.waitFor(submitReceipts("fix.1", DATE, Mode.STAGE, 0, 2)).duplicate());
   }
 
   @ParameterizedTest

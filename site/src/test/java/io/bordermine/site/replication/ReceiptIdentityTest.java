@@ -190,9 +190,7 @@ class ReceiptIdentityTest {
     site.expireBatch("marked");
     assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(plain))));
     var unchecked = new Request("unchecked", DATE, marked.items, false);
-    assertEquals(List.of(1, 0, 0, 0), getCounts(site.waitFor(submitRequest(unchecked))));
-    var repeat = new Request("repeat", DATE, marked.items, options);
-    assertEquals(List.of(0, 1, 0, 0), getCounts(site.waitFor(submitRequest(repeat))));
+    site.assertRefused(ErrorCode.BATCH_CONFLICT, submitRequest(unchecked));
   }
 
   @Test

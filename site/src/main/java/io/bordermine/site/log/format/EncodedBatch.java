@@ -94,13 +94,18 @@ public record EncodedBatch(
 
   /** Returns the id of a basket, or beyond the baskets that of a receipt without items. */
   public String readId(int index) throws IOException {
+    return readStoredId(index).replace(ReceiptKeys.SEPARATOR, ',');
+  }
+
+  /** Like {@link #readId}, with {@link ReceiptKeys#SEPARATOR} between the values. */
+  public String readStoredId(int index) throws IOException {
     BatchContent content = BatchCodec.decodeBatch(payload);
     int basketCount = content.baskets().getBasketCount();
     PackedNames id =
         index < basketCount
             ? requireNonNull(content.ids()).selectNames(new int[] {index})
             : content.absentIds().selectNames(new int[] {index - basketCount});
-    return id.getStrings()[0].replace(ReceiptKeys.SEPARATOR, ',');
+    return id.getStrings()[0];
   }
 
   public PackedNames decodeItemNames() {

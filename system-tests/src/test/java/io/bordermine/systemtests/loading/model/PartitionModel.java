@@ -35,10 +35,10 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
         .orElse(null);
   }
 
-  /** A source does not imply new baskets beside those without ids of an earlier release. */
+  /** A source does not imply new baskets beside adopted ones without ids. */
   boolean isAdditional(Command.LoadKey key) {
     return streamCurrentWrites()
-            .anyMatch(write -> write.isFromEarlierRelease && write.hasBasketsWithoutIds())
+            .anyMatch(write -> write.needsAdoption && write.hasBasketsWithoutIds())
         ? key.statesAdditional()
         : key.isAdditional();
   }
@@ -122,6 +122,9 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
         .filter(other -> !other.isOverwritten)
         .flatMap(other -> other.versions.stream())
         .forEach(version -> version.overwrite = write);
+    writes.stream()
+        .filter(other -> !other.isObsolete())
+        .forEach(other -> other.overwrites.add(write));
     writes.forEach(other -> other.isOverwritten = true);
     write.isOverwrite = true;
     baskets.forEach(write::addBasket);
@@ -163,9 +166,8 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
       write.skippedIds.add(receipt.id());
       return Counts.PRESENT;
     }
-    if (replaces
-        ? hasMatchedVoid != null && (!hasMatchedVoid || (isSuperseded && !isTill))
-        : hasMatchedVoid != null || isSuperseded) {
+    boolean reinstates = isTill && replaces && Boolean.TRUE.equals(hasMatchedVoid);
+    if ((hasMatchedVoid != null && !reinstates) || (isSuperseded && !replaces)) {
       write.skippedIds.add(receipt.id());
       return Counts.CORRECTED;
     }
@@ -182,13 +184,12 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
 
   private Counts writeVoid(Write write, List<String> id, boolean replaces, boolean isTill) {
     Version live = findLiveVersion(id).orElse(null);
-    if (!replaces) {
-      if (live != null) {
-        refusals.add(Refusal.OTHER_ITEMS);
-      }
-      return isTill || live != null || findTombstone(id).orElse(false)
-          ? Counts.ZERO
-          : Counts.UNMATCHED;
+    if (live != null && !replaces) {
+      refusals.add(Refusal.OTHER_ITEMS);
+    }
+    // In a till's write, only replace=true makes a receipt without items a void.
+    if (isTill && !replaces) {
+      return Counts.ZERO;
     }
     if (live != null) {
       live.correction = write;

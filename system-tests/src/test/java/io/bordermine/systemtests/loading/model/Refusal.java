@@ -13,6 +13,7 @@ public enum Refusal {
   OTHER_DAY_RULE("change.day.rule"),
   OTHER_DATING("change.day.rule"),
   EARLIER_BASKETS("additional"),
+  EQUAL_BASKETS("additional"),
   SOURCE_IN_USE("source"),
   BATCH_ID_IN_USE("batch"),
   OVERWRITTEN_DATE("additional"),

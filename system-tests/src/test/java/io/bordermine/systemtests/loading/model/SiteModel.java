@@ -28,6 +28,8 @@ public final class SiteModel {
   /** Stands for the day of a write's arrival, which is after all dates of the inputs. */
   public static final LocalDate ARRIVAL_DATE = LocalDate.of(2025, 1, 1);
 
+  private static final int MIN_EQUAL_BASKET_COUNT = 20;
+
   private final String site;
   private final List<Write> writes = new ArrayList<>();
   private final Set<Refusal> refusals = EnumSet.noneOf(Refusal.class);
@@ -52,7 +54,6 @@ public final class SiteModel {
 
   @Nullable DayRule getDayRule() {
     return writes.stream()
-        .filter(Write::hasContent)
         .flatMap(write -> Stream.ofNullable(write.dayRule))
         .reduce((_, last) -> last)
         .orElse(null);
@@ -64,7 +65,7 @@ public final class SiteModel {
     var write = new Write(date, load.key(), null);
     write.idFields = load.idFields();
     write.lastBlockedDate = date.plusDays(1);
-    write.isFromEarlierRelease = true;
+    write.needsAdoption = true;
     load.baskets().forEach(write::addBasket);
     writes.add(write);
   }
@@ -86,10 +87,18 @@ public final class SiteModel {
 
   private @Nullable Counts applyLoad(Load load) {
     List<Basket> baskets = load.selectBaskets(site);
-    if (isRepeat(
-        load.key().batchId(),
-        baskets.stream().map(Basket::items).map(List::toString).sorted().toList())) {
+    String batchId = load.key().batchId();
+    List<String> request =
+        baskets.stream().map(basket -> basket.date() + "=" + basket.items()).sorted().toList();
+    if (isRepeat(batchId, request)) {
+      if (writes.stream()
+          .anyMatch(write -> Objects.equals(write.key.batchId(), batchId) && write.isObsolete())) {
+        refusals.add(Refusal.BATCH_ID_IN_USE);
+      }
       return null;
+    }
+    if (batchId != null && !selectSourceWrites(batchId).isEmpty()) {
+      refusals.add(Refusal.SOURCE_IN_USE);
     }
     List<@Nullable LocalDate> dates = new ArrayList<>();
     baskets.stream().map(Basket::date).distinct().forEach(dates::add);
@@ -116,10 +125,13 @@ public final class SiteModel {
     }
     List<Basket> sales = baskets.stream().filter(basket -> !basket.items().isEmpty()).toList();
     if (dates.isEmpty() || isStoredSource(load, sales)) {
+      storeDating(load, sales, statedRule);
       return Counts.ofPresent(sales.size());
     }
+    checkEqualBaskets(load, dates, sales);
     boolean isEqualOverwrite = isStoredOverwrite(load, dates, sales);
     if (isEqualOverwrite && (statedRule == null || statedRule.equals(storedRule))) {
+      storeDating(load, sales, statedRule);
       // With another spelling of its ids, the site may write the equal content again.
       return load.idFields().isEmpty() ? Counts.ofPresent(sales.size()) : null;
     }
@@ -134,8 +146,69 @@ public final class SiteModel {
     if (statedRule != null) {
       writes.subList(writeCount, writes.size()).forEach(write -> write.dayRule = statedRule);
     }
+    storeDating(load, sales, statedRule);
     // Equal content is written again for its new day rule, unless a staged part has brought that.
     return isEqualOverwrite ? null : counts;
+  }
+
+  /** Every accepted load stores how it has dated its sales, whatever has become of them. */
+  private void storeDating(Load load, List<Basket> sales, @Nullable DayRule statedRule) {
+    for (List<Basket> partition : Basket.groupByPartition(sales)) {
+      var write = new Write(partition.getFirst().date(), load.key(), null);
+      write.holdsOnlyDating = true;
+      write.dayRule = statedRule;
+      write.dateOption = getDateOption(load);
+      writes.add(write);
+    }
+  }
+
+  /** Compares an input without ids with each date, source and named batch that stays stored. */
+  private void checkEqualBaskets(Load load, List<@Nullable LocalDate> dates, List<Basket> sales) {
+    if (!load.idFields().isEmpty() || load.key().statesAdditional()) {
+      return;
+    }
+    List<Write> stored =
+        selectWrites(write ->
+            !write.isOverwritten
+                && !(load.operation() == Operation.OVERWRITE && dates.contains(write.date)));
+    List<List<String>> storedInputs = new ArrayList<>();
+    for (Write write : stored) {
+      for (Predicate<Write> isPart :
+          List.<Predicate<Write>>of(
+              other -> Objects.equals(other.date, write.date),
+              other -> Objects.equals(other.date, write.date) && other.kind == Kind.SNAPSHOT,
+              other -> write.key.source() != null && write.key.source().equals(other.key.source()),
+              other -> other == write && (write.key.source() != null || write.isNamedLoad))) {
+        storedInputs.add(
+            listItems(
+                stored.stream()
+                    .filter(isPart)
+                    .flatMap(other -> other.listLiveVersions().stream())
+                    .map(version -> version.basket)));
+      }
+    }
+    for (List<Basket> input : Basket.groupByPartition(sales)) {
+      boolean hasSnapshot =
+          load.operation() == Operation.CREATE
+              && getPartition(input.getFirst().date()).getKind() == Kind.SNAPSHOT;
+      if (input.size() >= MIN_EQUAL_BASKET_COUNT
+          && !hasSnapshot
+          && storedInputs.contains(listItems(input.stream()))) {
+        refusals.add(Refusal.EQUAL_BASKETS);
+      }
+    }
+  }
+
+  private static List<String> listItems(Stream<Basket> baskets) {
+    return baskets.map(basket -> basket.items().toString()).sorted().toList();
+  }
+
+  private List<Write> selectSourceWrites(@Nullable String source) {
+    return selectWrites(write ->
+        source != null
+            && source.equals(write.key.source())
+            && !write.holdsOnlyDating
+            && !write.isObsolete());
   }
 
   private Counts loadPartition(Load load, @Nullable LocalDate date, List<Basket> baskets) {
@@ -192,6 +265,7 @@ public final class SiteModel {
     write.claim = getClaim(load);
     write.dayRule = getDayRule();
     write.dateOption = getDateOption(load);
+    write.isNamedLoad = load.key().batchId() != null;
     return write;
   }
 
@@ -207,7 +281,7 @@ public final class SiteModel {
     if (option == DateOption.DATE || load.dating().changesRule()) {
       return;
     }
-    for (Write write : selectWrites(write -> !write.isOverwritten && !write.versions.isEmpty())) {
+    for (Write write : selectWrites(write -> !write.isOverwritten && write.hasDatedBaskets())) {
       if (write.date != null
           && write.dateOption != DateOption.DATE
           && write.dateOption != option
@@ -223,6 +297,10 @@ public final class SiteModel {
   }
 
   private void storeUnlessEmpty(Write write) {
+    if (!write.hasContent()) {
+      // It has dated nothing by a rule that it does not state.
+      write.dayRule = null;
+    }
     if (write.hasContent() || !write.skippedIds.isEmpty()) {
       writes.add(write);
     }
@@ -251,7 +329,7 @@ public final class SiteModel {
 
   private boolean isStoredSource(Load load, List<Basket> baskets) {
     String source = load.key().source();
-    List<Write> stored = selectWrites(write -> source != null && source.equals(write.key.source()));
+    List<Write> stored = selectSourceWrites(source);
     if (stored.isEmpty()) {
       return false;
     }
@@ -305,6 +383,7 @@ public final class SiteModel {
     write.idFields = hasIds ? PartitionModel.UNNAMED_FIELD : List.of();
     if (request.date().equals(ARRIVAL_DATE)) {
       write.lastBlockedDate = ARRIVAL_DATE;
+      write.needsAdoption = true;
     }
     writes.add(write);
     if (request.operation() == Operation.OVERWRITE) {

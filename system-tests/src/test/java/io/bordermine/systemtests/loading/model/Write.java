@@ -24,6 +24,9 @@ final class Write {
   /** The ids of the receipts that the command brought, but did not store. */
   final Set<List<String>> skippedIds = new HashSet<>();
 
+  /** The overwrite that has replaced this write, and those that have replaced that one. */
+  final List<Write> overwrites = new ArrayList<>();
+
   /** Tells for each voided id whether its void has matched a receipt. */
   final Map<List<String>, Boolean> tombstones = new HashMap<>();
 
@@ -38,7 +41,11 @@ final class Write {
   /** The last date for which this write blocks files, while its own date is unconfirmed. */
   @Nullable LocalDate lastBlockedDate;
 
-  boolean isFromEarlierRelease;
+  boolean needsAdoption;
+
+  boolean isNamedLoad;
+  boolean holdsOnlyDating;
+
   boolean isOverwrite;
   boolean isOverwritten;
   boolean isExpired;
@@ -74,6 +81,10 @@ final class Write {
     return !versions.isEmpty() || !tombstones.isEmpty() || claim != null || isOverwrite;
   }
 
+  boolean hasDatedBaskets() {
+    return holdsOnlyDating || !versions.isEmpty() || !tombstones.isEmpty();
+  }
+
   boolean hasBasketsWithoutIds() {
     return claim != null || versions.stream().anyMatch(version -> version.basket.id().isEmpty());
   }
@@ -89,6 +100,11 @@ final class Write {
 
   private static boolean isUnexpired(@Nullable Write write) {
     return write != null && !write.isExpired;
+  }
+
+  /** Returns whether an overwrite has replaced this write, and none stands for it any more. */
+  boolean isObsolete() {
+    return isOverwritten && overwrites.stream().allMatch(overwrite -> overwrite.isExpired);
   }
 
   boolean hasSubmitted(List<String> id) {
