@@ -49,12 +49,12 @@ public final class ItemDictionary {
   }
 
   private long estimateBytes(int code) {
-    int length = indexes.getLongKeyLength(code - 1);
-    return BYTES_PER_NAME + (length == 0 ? 0L : ARRAY_HEADER_BYTES + length);
+    return estimateBytes(indexes, code - 1);
   }
 
-  public boolean containsNames(PackedNames names) {
-    return Arrays.stream(findCodes(names)).noneMatch(code -> code == SEPARATOR);
+  static long estimateBytes(ByteStringIndex names, int index) {
+    int length = names.getLongKeyLength(index);
+    return BYTES_PER_NAME + (length == 0 ? 0L : ARRAY_HEADER_BYTES + length);
   }
 
   /** Returns the highest code. */

@@ -36,6 +36,10 @@ public final class SiteNode {
     return ingestion.close();
   }
 
+  public long getLoadedSequence() {
+    return border.getLoadedSequence();
+  }
+
   public IngestionService getIngestion() {
     return ingestion;
   }

@@ -29,12 +29,17 @@ public final class ItemExcessCodec {
 
   /** Throws {@link IllegalArgumentException} if an entry of {@code reply} is malformed. */
   public static Map<String, Long> decode(Reply reply) {
-    if (reply.getItemExcessesCount() == 0) {
+    return decode(reply.getItemExcessesList());
+  }
+
+  /** Decodes some {@code entries} of a reply. */
+  public static Map<String, Long> decode(List<ByteString> entries) {
+    if (entries.isEmpty()) {
       return Map.of();
     }
-    Map<String, Long> excesses = HashMap.newHashMap(reply.getItemExcessesCount());
+    Map<String, Long> excesses = HashMap.newHashMap(entries.size());
     try {
-      for (ByteString bytes : reply.getItemExcessesList()) {
+      for (ByteString bytes : entries) {
         ItemExcess entry = ItemExcess.parseFrom(bytes);
         excesses.put(entry.getItem(), entry.getExcess());
       }

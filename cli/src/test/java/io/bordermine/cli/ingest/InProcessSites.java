@@ -83,7 +83,7 @@ final class InProcessSites implements AutoCloseable {
                     ZoneOffset.UTC,
                     LogSettings.DEFAULT),
                 new CompositeMeterRegistry());
-        host.routes.addSite(service);
+        host.routes.addSite(service, () -> Long.MAX_VALUE);
         host.services.put(site, service);
         service.start();
         runtime.loop().execute(() -> service.getLog().assign(assignment));

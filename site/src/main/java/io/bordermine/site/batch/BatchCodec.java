@@ -153,25 +153,18 @@ public final class BatchCodec {
     ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
     try {
       ByteBuffer input = ByteBuffer.wrap(payload);
-      StoredTags fields =
-          input.getInt(0) == TAGS_MARKER
-              ? readFields(input, decompressor)
-              : StoredTags.getDefaultInstance();
+      Prefix prefix = readPrefix(input, decompressor);
+      StoredTags fields = prefix.fields;
+      PackedNames names = prefix.names;
+      int basketCount = prefix.basketLengths.length;
+      int itemCount = prefix.itemCount;
       BasketTags tags = fields.getColumnsCount() == 0 ? BasketTags.NONE : decodeTags(fields);
-      int basketCount = input.getInt();
       checkFormat(
           tags.columns().stream().allMatch(column -> column.codes().length == basketCount),
           "tag count");
-      int nameCount = input.getInt();
-      int nameByteCount = input.getInt();
-      int itemCount = input.getInt();
-      int[] basketLengths = readIntegers(input, basketCount, decompressor);
-      int[] nameLengths = readIntegers(input, nameCount, decompressor);
-      byte[] nameBytes = readFrame(input, nameByteCount, decompressor);
       int[] items = readIntegers(input, itemCount, decompressor);
 
-      int[] offsets = computeOffsets(basketLengths, 1, itemCount);
-      var names = new PackedNames(nameBytes, computeOffsets(nameLengths, 0, nameByteCount));
+      int[] offsets = computeOffsets(prefix.basketLengths, 1, itemCount);
       int nextCode = 0;
       for (int index = 0; index < itemCount; index++) {
         int symbol = items[index];
@@ -180,7 +173,7 @@ public final class BatchCodec {
         nextCode -= firstOccurrenceMask;
         items[index] = symbol - 1 + (nextCode & firstOccurrenceMask);
       }
-      checkFormat(nextCode == nameCount, "name count");
+      checkFormat(nextCode == names.size(), "name count");
       long[] amounts =
           fields.getAmountUnit() == 0
               ? null
@@ -202,6 +195,38 @@ public final class BatchCodec {
     } finally {
       DECOMPRESSORS.releaseContext(decompressor);
     }
+  }
+
+  /** Decodes only as far as the distinct items' names. */
+  public static PackedNames decodeItemNames(byte[] payload) throws IOException {
+    ZstdDecompressCtx decompressor = DECOMPRESSORS.acquireContext();
+    try {
+      return readPrefix(ByteBuffer.wrap(payload), decompressor).names;
+    } catch (ZstdException | BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IOException("malformed batch payload of " + payload.length + " bytes", e);
+    } finally {
+      DECOMPRESSORS.releaseContext(decompressor);
+    }
+  }
+
+  /** The sections of a payload that precede its item occurrences. */
+  private record Prefix(StoredTags fields, int[] basketLengths, PackedNames names, int itemCount) {}
+
+  private static Prefix readPrefix(ByteBuffer input, ZstdDecompressCtx decompressor)
+      throws IOException {
+    StoredTags fields =
+        input.getInt(0) == TAGS_MARKER
+            ? readFields(input, decompressor)
+            : StoredTags.getDefaultInstance();
+    int basketCount = input.getInt();
+    int nameCount = input.getInt();
+    int nameByteCount = input.getInt();
+    int itemCount = input.getInt();
+    int[] basketLengths = readIntegers(input, basketCount, decompressor);
+    int[] nameLengths = readIntegers(input, nameCount, decompressor);
+    byte[] nameBytes = readFrame(input, nameByteCount, decompressor);
+    var names = new PackedNames(nameBytes, computeOffsets(nameLengths, 0, nameByteCount));
+    return new Prefix(fields, basketLengths, names, itemCount);
   }
 
   private static List<byte[]> encodeFields(

@@ -109,6 +109,11 @@ public final class BorderService {
     runner.close();
   }
 
+  /** Returns the sequence up to which the dictionary has the window's items. It is thread-safe. */
+  public long getLoadedSequence() {
+    return runner.maintenance.getLoadedSequence();
+  }
+
   private void scheduleMaintenance() {
     if (!maintenanceScheduled) {
       maintenanceScheduled = true;

@@ -3,20 +3,92 @@ package io.bordermine.site.ingestion;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.ItemDictionary;
-import io.bordermine.site.log.format.EncodedBatch;
+import io.bordermine.counting.NewNames;
+import io.bordermine.counting.PackedNames;
+import io.bordermine.site.replication.ReplicatedLog;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
- * Refuses new items once the names in a process's windows take {@code maxBytes} of heap. A stored
- * batch must be loaded, also after a restart, so only its insert can be refused.
+ * Keeps the item names of a process's windows within {@code maxBytes} of heap. A stored batch must
+ * be loaded, also after a restart, so only its insert can be refused. An accepted insert reserves
+ * its new names until the window has loaded it. Thread-safe.
  */
-record ItemLimit(ItemDictionary dictionary, long maxBytes) {
-  void checkBatch(EncodedBatch batch) {
-    if (dictionary.estimateReusableBytes() > maxBytes
-        && !dictionary.containsNames(batch.decodeItemNames())) {
-      throw new BordermineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the batch has new items, and the distinct items of the site's process exceed their limit of %d bytes, a quarter of its heap; expire batches whose items are ids or other unique values, or enlarge the heap"
-              .formatted(maxBytes));
+final class ItemLimit {
+  private final ItemDictionary dictionary;
+  private final long maxBytes;
+  private final Set<Reservation> reservations = new HashSet<>();
+
+  /** The new names of one write. */
+  static final class Reservation {
+    private final ReplicatedLog log;
+    private final LongSupplier loadedSequence;
+    private final long byteCount;
+    private volatile long sequence = Long.MAX_VALUE;
+
+    private Reservation(ReplicatedLog log, LongSupplier loadedSequence, long byteCount) {
+      this.log = log;
+      this.loadedSequence = loadedSequence;
+      this.byteCount = byteCount;
     }
+
+    /** Call it after a failure too, since such a write may be in the log. */
+    void completeWrite() {
+      sequence = log.getIndex().getTail().sequence();
+    }
+
+    private boolean isReleased() {
+      return sequence != Long.MAX_VALUE
+          && (!log.isPrimary()
+              || loadedSequence.getAsLong()
+                  >= Math.min(sequence, log.getIndex().getTail().sequence()));
+    }
+  }
+
+  ItemLimit(ItemDictionary dictionary, long maxBytes) {
+    this.dictionary = dictionary;
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Returns the heap that the new names of {@code batches} need together, or throws {@code
+   * LIMIT_EXCEEDED}. It reads no batch beyond the limit.
+   */
+  long checkNames(Stream<PackedNames> batches) {
+    var names = new NewNames(dictionary);
+    long freeBytes = Math.max(0, maxBytes - dictionary.estimateReusableBytes());
+    for (Iterator<PackedNames> iterator = batches.iterator(); iterator.hasNext(); ) {
+      names.addNames(iterator.next());
+      if (names.getByteCount() > freeBytes) {
+        throw new BordermineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "with its new items, the distinct items of the site's process would exceed their limit of %d bytes, a quarter of its heap; remove ids and other unique values from the items, expire batches that have them, or enlarge the heap"
+                .formatted(maxBytes));
+      }
+    }
+    return names.getByteCount();
+  }
+
+  /**
+   * Throws {@code OVERLOADED} if earlier writes may need the memory. They may share their names.
+   */
+  synchronized Reservation reserveBytes(
+      long byteCount, ReplicatedLog log, LongSupplier loadedSequence) {
+    var reservation = new Reservation(log, loadedSequence, byteCount);
+    reservations.removeIf(Reservation::isReleased);
+    if (byteCount == 0) {
+      return reservation;
+    }
+    long reservedBytes = reservations.stream().mapToLong(other -> other.byteCount).sum();
+    if (dictionary.estimateReusableBytes() + reservedBytes + byteCount > maxBytes) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "the site is loading the new items of earlier batches, which may reach its limit of distinct items; repeat the request");
+    }
+    reservations.add(reservation);
+    return reservation;
   }
 }

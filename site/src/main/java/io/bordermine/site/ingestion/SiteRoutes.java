@@ -1,10 +1,12 @@
 package io.bordermine.site.ingestion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.counting.PackedNames;
 import io.bordermine.server.Access;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.server.Requests;
@@ -15,6 +17,7 @@ import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.InsertOptions;
 import io.bordermine.site.partitions.WriteConditions;
 import io.bordermine.site.partitions.WriteResult;
+import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.replication.WriteRequest;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -28,6 +31,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The HTTP endpoints of all site copies in one process. */
 public final class SiteRoutes {
@@ -39,6 +45,7 @@ public final class SiteRoutes {
 
   private final Map<String, IngestionService> sites = new ConcurrentHashMap<>();
   private final BatchReader batches;
+  private final Map<String, LongSupplier> loadedSequences = new ConcurrentHashMap<>();
   private final ItemLimit itemLimit;
 
   /** A request that only the primary serves. */
@@ -63,7 +70,9 @@ public final class SiteRoutes {
     batches = new BatchReader(heapBytes);
   }
 
-  public void addSite(IngestionService site) {
+  /** {@code loadedSequence} is the sequence up to which the dictionary has the site's items. */
+  public void addSite(IngestionService site, LongSupplier loadedSequence) {
+    loadedSequences.put(site.getSite(), loadedSequence);
     sites.put(site.getSite(), site);
   }
 
@@ -193,21 +202,14 @@ public final class SiteRoutes {
     InsertOptions options = parameters.options();
     WriteConditions conditions = WriteParameters.parseConditions(exchange.getQueryParameters());
     EncodedBatch batch = batches.readBatch(BatchReader.Body.of(exchange), options.idFields());
-    // A repeat gets its first reply.
-    if (site.getLog().getIndex().findInsert(batchId) == null) {
-      try {
-        itemLimit.checkBatch(batch);
-      } catch (BordermineException e) {
-        requireCurrentPrimary(site);
-        throw e;
-      }
-    }
+    ItemLimit.Reservation reservation = reserveItems(site, batchId, batch, options);
     // Such a part depends on nothing in the log.
     CompletableFuture<WriteResult> result =
         options.dryRun() && options.mode() == InsertOptions.Mode.STAGE
             ? CompletableFuture.completedFuture(new WriteResult(0, 0, false))
             : site.insertBatch(batchId, parameters.date(), batch, options, conditions);
     return result
+        .whenComplete((_, _) -> reservation.completeWrite())
         .thenApply(SiteRoutes::formatReply)
         .thenApply(reply -> {
           if (options.dryRun()) {
@@ -215,6 +217,29 @@ public final class SiteRoutes {
           }
           return reply;
         });
+  }
+
+  /** The items of staged parts enter the window with the batch that commits them. */
+  private ItemLimit.Reservation reserveItems(
+      IngestionService site, String batchId, EncodedBatch batch, InsertOptions options)
+      throws InterruptedException {
+    ReplicatedLog log = site.getLog();
+    Stream<PackedNames> names =
+        Stream.concat(
+            Stream.of(batch).map(EncodedBatch::decodeItemNames),
+            IntStream.rangeClosed(1, options.partCount())
+                .mapToObj(number -> log.readItemNames(batchId + "." + number)));
+    try {
+      // A repeat gets its first reply.
+      long byteCount = log.getIndex().findInsert(batchId) == null ? itemLimit.checkNames(names) : 0;
+      return itemLimit.reserveBytes(
+          options.dryRun() || options.mode() == InsertOptions.Mode.STAGE ? 0 : byteCount,
+          log,
+          requireNonNull(loadedSequences.get(site.getSite())));
+    } catch (BordermineException e) {
+      requireCurrentPrimary(site);
+      throw e;
+    }
   }
 
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {

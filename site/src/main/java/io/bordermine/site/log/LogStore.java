@@ -3,6 +3,7 @@ package io.bordermine.site.log;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
 import io.bordermine.runtime.Disk;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.BatchCodec;
@@ -276,6 +277,12 @@ public final class LogStore implements Closeable {
       throws IOException {
     BatchContent content = readContent(insertSequence);
     return content == null ? null : BasketHashes.of(content, idFields);
+  }
+
+  /** Returns the item names of a batch, whatever its revisions; null if it has no payload. */
+  public @Nullable PackedNames readItemNames(long insertSequence) throws IOException {
+    byte[] payload = files.readPayload(insertSequence);
+    return payload == null ? null : BatchCodec.decodeItemNames(Redaction.of(payload).content());
   }
 
   /** Decodes the whole payload of a batch, whatever its revisions; null if it has none. */

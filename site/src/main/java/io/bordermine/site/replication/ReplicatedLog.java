@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.counting.PackedNames;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.CopyStatus;
@@ -162,6 +163,18 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   /** Returns the off-heap size of the indexes of records, batch ids and receipts. */
+  /** Reads the item names of the batch {@code batchId} from disk; none if it has no payload. */
+  public PackedNames readItemNames(String batchId) {
+    RecordHeader insert = getIndex().findInsert(batchId);
+    try {
+      PackedNames names = insert == null ? null : copy.store().readItemNames(insert.getSequence());
+      return names == null ? PackedNames.of(new String[0]) : names;
+    } catch (IOException e) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE, "cannot read batch " + batchId + ": " + e);
+    }
+  }
+
   public long getIndexBytes() {
     return index.getOffHeapBytes() + writes.getReceiptIndexBytes();
   }

@@ -36,6 +36,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +54,7 @@ class SiteRoutesTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<IngestionService> services = new ArrayList<>();
+  private final AtomicLong loadedSequence = new AtomicLong(Long.MAX_VALUE);
   private final Host primary = new Host("primary");
   private final Host replica = new Host("replica");
 
@@ -92,7 +95,7 @@ class SiteRoutesTest {
       var service =
           new IngestionService(
               runtime, TestDirectives.createSettings(SITE, endpoint, nodes), host.metrics);
-      host.routes.addSite(service);
+      host.routes.addSite(service, loadedSequence::get);
       services.add(service);
       service.start();
       runtime.loop().execute(() -> service.getLog().assign(assignment));
@@ -226,6 +229,51 @@ class SiteRoutesTest {
     primary.dictionary.addReferences(codes, -1);
     assertEquals(0, primary.dictionary.estimateReusableBytes());
     assertReply(200, "\"sequence\":3", putText("new", "item-1 milk\n"));
+  }
+
+  /** Sends a batch whose 15,000 names take 0.75 MB of the limit of 8.4 MB. */
+  private HttpResponse<String> putUniqueItems(String path, int number) throws Exception {
+    return putText(
+        path,
+        IntStream.range(0, 15_000)
+            .mapToObj(index -> number + "-" + index + "\n")
+            .collect(Collectors.joining()));
+  }
+
+  private void fillUnchargedCodes() {
+    primary.dictionary.encodeNames(
+        IntStream.range(1, ItemDictionary.FIRST_WIDE_CODE)
+            .mapToObj(Integer::toString)
+            .toArray(String[]::new));
+  }
+
+  @Test
+  void commitIsRefusedIfItsPartsTogetherHaveTooManyItems() throws Exception {
+    fillUnchargedCodes();
+    for (int part = 1; part <= 12; part++) {
+      assertReply(
+          200, "sequence", putUniqueItems("many." + part + "?date=2020-01-01&stage=true", part));
+      assertReply(
+          200, "sequence", putUniqueItems("equal." + part + "?date=2020-01-02&stage=true", 0));
+    }
+    assertReply(
+        413, "distinct items", putText("many?date=2020-01-01&replaceDates=true&parts=12", "1\n"));
+    assertReply(
+        200, "sequence", putText("equal?date=2020-01-02&replaceDates=true&parts=12", "1\n"));
+  }
+
+  @Test
+  void batchWaitsWhileUnloadedOnesMayReachTheItemLimit() throws Exception {
+    fillUnchargedCodes();
+    loadedSequence.set(0);
+    for (int number = 1; number <= 11; number++) {
+      assertReply(200, "sequence", putUniqueItems("batch-" + number, number));
+    }
+    assertReply(503, "OVERLOADED", putUniqueItems("last", 0));
+    assertReply(200, "sequence", putText("known", "1 2\n"));
+
+    loadedSequence.set(11);
+    assertReply(200, "sequence", putUniqueItems("last", 0));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.engine.contributions;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.sites.Call;
@@ -452,7 +453,10 @@ public final class SiteAdvancer {
 
   private Call createStep(PlanVersion base, PlanVersion newest, Priority priority) {
     AdvanceTask.Builder task =
-        AdvanceTask.newBuilder().setBaseVersion(base.id()).setPlanVersion(newest.id());
+        AdvanceTask.newBuilder()
+            .setBaseVersion(base.id())
+            .setPlanVersion(newest.id())
+            .setMaxNamedItemCount(CountSums.computeMaxNamedItemCount(context.settings()));
 
     Request.Builder request = priority.createRequest();
     if (newest.id() != preparedVersion && base.equals(counts.getSettled())) {

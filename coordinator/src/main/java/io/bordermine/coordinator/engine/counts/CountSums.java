@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.counts;
 
+import com.google.protobuf.ByteString;
+import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.routing.CountChanges;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
@@ -27,6 +29,13 @@ public final class CountSums {
 
   private static final int MIN_PART_SIZE = 1 << 15;
 
+  /**
+   * An item's name and sum, and their copies in a planner, three trend samples and a checkpoint.
+   */
+  private static final int BYTES_PER_NAMED_ITEM = 400;
+
+  private static final int ITEMS_PER_SIZE_CHECK = 512;
+
   final Totals totals;
   private final ExcessTable excesses;
   private final Map<String, Long> itemExcesses;
@@ -45,6 +54,11 @@ public final class CountSums {
     this.totals = totals;
     this.excesses = excesses;
     this.itemExcesses = new ConcurrentHashMap<>(itemExcesses);
+  }
+
+  /** Returns the most items that fit in a tier. A reply is parsed before the sums can refuse it. */
+  public static long computeMaxNamedItemCount(EngineSettings settings) {
+    return settings.tuning().memoryBytes() / BYTES_PER_NAMED_ITEM;
   }
 
   public CountSums copy() {
@@ -105,7 +119,13 @@ public final class CountSums {
           excesses.add(part, 1);
           checkSize();
         });
-    CountChanges.addItemExcesses(ItemExcessCodec.decode(reply), 1, itemExcesses);
+    List<ByteString> entries = reply.getItemExcessesList();
+    for (int start = 0; start < entries.size(); start += ITEMS_PER_SIZE_CHECK) {
+      int end = Math.min(entries.size(), start + ITEMS_PER_SIZE_CHECK);
+      CountChanges.addItemExcesses(
+          ItemExcessCodec.decode(entries.subList(start, end)), 1, itemExcesses);
+      checkSize();
+    }
   }
 
   /** Applies the reply with which a site has moved from version {@code base} to {@code target}. */
@@ -136,7 +156,9 @@ public final class CountSums {
 
   /** It may overlap with additions. */
   long countExcessBytes() {
-    return excesses.getByteSize() + polledExcesses.getByteSize();
+    return excesses.getByteSize()
+        + polledExcesses.getByteSize()
+        + (long) BYTES_PER_NAMED_ITEM * itemExcesses.size();
   }
 
   private void retractPolledExcesses() {

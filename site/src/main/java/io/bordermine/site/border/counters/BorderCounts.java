@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -35,11 +36,12 @@ public final class BorderCounts {
   /** The number of explicit candidates after the last {@link #raiseWatermark}. */
   private long retainedCount;
 
-  public BorderCounts(long quota, ItemDictionary dictionary) {
+  /** {@code maxItemBytes} limits the {@link Report#estimateItemBytes} of one report's items. */
+  public BorderCounts(long quota, ItemDictionary dictionary, LongSupplier maxItemBytes) {
     this(
         quota,
         new PagedCounters(),
-        new ItemCounts(dictionary),
+        new ItemCounts(dictionary, maxItemBytes),
         new CandidateTable(),
         new ImplicitBounds());
   }
@@ -258,6 +260,13 @@ public final class BorderCounts {
   }
 
   /** Returns the number of explicit joins of the children of {@code prefix}. */
+  /** Returns the number of untracked items above the quota. */
+  public long countItemExcesses() {
+    long[] total = {0};
+    untrackedItems.visitCountsAbove(quota, (_, _) -> total[0]++);
+    return total[0];
+  }
+
   private long countJoins(Plan plan, int prefix) {
     return IntStream.range(plan.getChildStart(prefix), plan.getChildEnd(prefix))
         .mapToLong(offset -> explicit.getRowSize(plan.getChild(offset)))
@@ -310,9 +319,9 @@ public final class BorderCounts {
     implicit.writeTo(output);
   }
 
-  public static BorderCounts readFrom(DataInput input, ItemDictionary dictionary)
-      throws IOException {
-    ItemCounts untrackedItems = ItemCounts.readFrom(input, dictionary);
+  public static BorderCounts readFrom(
+      DataInput input, ItemDictionary dictionary, LongSupplier maxItemBytes) throws IOException {
+    ItemCounts untrackedItems = ItemCounts.readFrom(input, dictionary, maxItemBytes);
     return new BorderCounts(
         input.readLong(),
         PagedCounters.readFrom(input),

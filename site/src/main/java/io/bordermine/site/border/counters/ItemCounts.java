@@ -4,15 +4,17 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.site.border.resources.RefusalException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * The counts of the items that a plan does not track, by dictionary code. Counts can be older than
@@ -24,15 +26,19 @@ final class ItemCounts {
 
   private final ItemDictionary dictionary;
   private final PagedCounters counters;
+  private final LongSupplier maxReportBytes;
   private final Cleaner.Cleanable references;
   private boolean released;
 
-  ItemCounts(ItemDictionary dictionary) {
-    this(dictionary, new PagedCounters());
+  /** {@code maxReportBytes} limits the heap of the names in one report. */
+  ItemCounts(ItemDictionary dictionary, LongSupplier maxReportBytes) {
+    this(dictionary, maxReportBytes, new PagedCounters());
   }
 
-  private ItemCounts(ItemDictionary dictionary, PagedCounters counters) {
+  private ItemCounts(
+      ItemDictionary dictionary, LongSupplier maxReportBytes, PagedCounters counters) {
     this.dictionary = dictionary;
+    this.maxReportBytes = maxReportBytes;
     this.counters = counters;
     addReferences(dictionary, counters, 1);
     references = CLEANER.register(this, () -> addReferences(dictionary, counters, -1));
@@ -81,44 +87,55 @@ final class ItemCounts {
 
   /** Adds {@code sign} times the {@code differences}, and returns the changes of the excesses. */
   SortedMap<String, Long> updateCounts(CountList differences, int sign, long quota) {
-    SortedMap<String, Long> changes = new TreeMap<>();
+    var changes = new ExcessChanges();
     for (int index = 0; index < differences.size(); index++) {
       int code = (int) differences.getKey(index);
       int difference = sign * (int) differences.getCount(index);
       long previous = addCount(code, difference);
-      long change =
-          Plan.computeExcess(previous + difference, quota) - Plan.computeExcess(previous, quota);
-      if (change != 0) {
-        changes.put(dictionary.getName(code), change);
-      }
+      changes.addChange(
+          code,
+          Plan.computeExcess(previous + difference, quota) - Plan.computeExcess(previous, quota));
     }
-    return changes;
+    return changes.byName;
   }
 
   /** Returns the excesses under {@code quota} minus those of {@code base} under its quota. */
   SortedMap<String, Long> subtractExcesses(long quota, ItemCounts base, long baseQuota) {
-    SortedMap<String, Long> changes = new TreeMap<>();
+    var changes = new ExcessChanges();
     visitCountsAbove(
         quota,
         (code, count) ->
-            addChange(
+            changes.addChange(
                 code,
                 Plan.computeExcess(count, quota)
-                    - Plan.computeExcess(base.counters.get((int) code), baseQuota),
-                changes));
+                    - Plan.computeExcess(base.counters.get((int) code), baseQuota)));
     base.visitCountsAbove(
         baseQuota,
         (code, count) ->
-            addChange(
+            changes.addChange(
                 code,
-                counters.get((int) code) > quota ? 0 : -Plan.computeExcess(count, baseQuota),
-                changes));
-    return changes;
+                counters.get((int) code) > quota ? 0 : -Plan.computeExcess(count, baseQuota)));
+    return changes.byName;
   }
 
-  private void addChange(long code, long difference, Map<String, Long> changes) {
-    if (difference != 0) {
-      Report.addItemExcess(changes, dictionary.getName((int) code), difference);
+  /** The item excesses of one report, which is refused before they outgrow its limit. */
+  private final class ExcessChanges {
+    final SortedMap<String, Long> byName = new TreeMap<>();
+    private long freeBytes = maxReportBytes.getAsLong();
+
+    void addChange(long code, long difference) {
+      if (difference == 0) {
+        return;
+      }
+      String name = dictionary.getName((int) code);
+      freeBytes -= Report.estimateItemBytes(name);
+      if (freeBytes < 0) {
+        throw new RefusalException(
+            RefusalReason.TOO_MANY_CANDIDATES,
+            "over %d items exceed the quota, more than the site's heap holds"
+                .formatted(byName.size()));
+      }
+      Report.addItemExcess(byName, name, difference);
     }
   }
 
@@ -147,8 +164,9 @@ final class ItemCounts {
     }
   }
 
-  static ItemCounts readFrom(DataInput input, ItemDictionary dictionary) throws IOException {
-    ItemCounts counts = new ItemCounts(dictionary);
+  static ItemCounts readFrom(
+      DataInput input, ItemDictionary dictionary, LongSupplier maxReportBytes) throws IOException {
+    ItemCounts counts = new ItemCounts(dictionary, maxReportBytes);
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       int[] codes = dictionary.encodeNames(new String[] {input.readUTF()});
       counts.addCount(codes[0], input.readInt());
@@ -160,7 +178,7 @@ final class ItemCounts {
   ItemCounts copy() {
     checkRetained();
     try {
-      return new ItemCounts(dictionary, counters.copy());
+      return new ItemCounts(dictionary, maxReportBytes, counters.copy());
     } finally {
       Reference.reachabilityFence(this);
     }

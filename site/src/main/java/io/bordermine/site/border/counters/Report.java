@@ -22,6 +22,14 @@ public record Report(
     return new Report(SparseVector.EMPTY, excesses, Collections.emptySortedMap());
   }
 
+  /**
+   * Estimates the heap of an item in a report or a plan: its name as a string, encoded and in a
+   * message, and its entries in maps and lists.
+   */
+  public static long estimateItemBytes(String name) {
+    return 240 + 4L * name.length();
+  }
+
   /** Adds to an entry of {@code itemExcesses}, and omits zeros. */
   public static void addItemExcess(Map<String, Long> itemExcesses, String name, long difference) {
     if (itemExcesses.merge(name, difference, Long::sum) == 0) {

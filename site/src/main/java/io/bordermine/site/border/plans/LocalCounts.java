@@ -7,6 +7,7 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
+import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.border.baskets.BatchSet;
 import io.bordermine.site.border.baskets.NewestSegments;
@@ -88,7 +89,7 @@ public final class LocalCounts {
     this.copy = copy;
     this.window = copy.window();
     this.budget = copy.budget();
-    this.counts = new BorderCounts(0, window.getDictionary());
+    this.counts = new BorderCounts(0, window.getDictionary(), budget::getItemByteLimit);
     this.prepared = prepared;
   }
 
@@ -159,7 +160,7 @@ public final class LocalCounts {
       return false;
     }
     peakQuota = input.readLong();
-    counts = BorderCounts.readFrom(input, window.getDictionary());
+    counts = BorderCounts.readFrom(input, window.getDictionary(), budget::getItemByteLimit);
     position = storedPosition;
     return true;
   }
@@ -438,7 +439,10 @@ public final class LocalCounts {
             segments -> {
               long basketCount = Segment.countBaskets(segments);
               BorderCounts result =
-                  new BorderCounts(getPlan().getQuota(basketCount), window.getDictionary());
+                  new BorderCounts(
+                      getPlan().getQuota(basketCount),
+                      window.getDictionary(),
+                      budget::getItemByteLimit);
               result.addScanResult(
                   prepared
                       .counter()
@@ -570,9 +574,18 @@ public final class LocalCounts {
     return unknownIndexes;
   }
 
-  /** Refuses if this plan has more than {@code maxExcessCount} excesses that {@code base} lacks. */
-  void checkExcessCount(Plan base, long maxExcessCount) {
-    checkExcessCount(counts, base, maxExcessCount);
+  /**
+   * Refuses if the reply to {@code task}, which starts at {@code base}, would exceed its limits.
+   */
+  void checkExcessCount(Plan base, AdvanceTask task) {
+    checkExcessCount(counts, base, Integer.toUnsignedLong(task.getMaxExcessCount()));
+    if (task.getMaxNamedItemCount() > 0
+        && counts.countItemExcesses() > task.getMaxNamedItemCount()) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "more than max_named_item_count=%d items exceed the quota of %d"
+              .formatted(task.getMaxNamedItemCount(), counts.getQuota()));
+    }
   }
 
   private void checkExcessCount(BorderCounts checked, Plan base, long maxExcessCount) {
@@ -594,7 +607,8 @@ public final class LocalCounts {
   /** Returns the reply to an advance from {@code base}, or from the empty plan if it is null. */
   Report reportAdvance(@Nullable LocalCounts base) {
     if (base == null) {
-      return counts.subtractReport(new BorderCounts(0, window.getDictionary()));
+      return counts.subtractReport(
+          new BorderCounts(0, window.getDictionary(), budget::getItemByteLimit));
     }
     return base.position.equals(position) && base.counts.getQuota() == counts.getQuota()
         ? counts.reportAdditions(base.counts)

@@ -2,8 +2,10 @@ package io.bordermine.site.border.plans;
 
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.border.counters.BorderCounts;
+import io.bordermine.site.border.counters.Report;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.RefusalException;
+import java.util.stream.Stream;
 
 /** Keeps one copy's counts within its memory budget by raising their watermarks. Thread-safe. */
 public final class MemoryBudget {
@@ -90,6 +92,23 @@ public final class MemoryBudget {
   long getExcessLimit() {
     return Math.max(
         MIN_LIMIT, Math.max(budgetBytes, getProcessBytes() / parallelism) / BYTES_PER_EXCESS);
+  }
+
+  /** Returns the heap that the items of one report may take. */
+  long getItemByteLimit() {
+    return getExcessLimit() * BYTES_PER_EXCESS;
+  }
+
+  /** Refuses a plan with the items {@code names} if they would not fit. The copies share a plan. */
+  void checkPlanItems(Stream<String> names) {
+    long limit = Math.max(MIN_LIMIT * BYTES_PER_EXCESS, getProcessBytes());
+    long byteCount = names.mapToLong(Report::estimateItemBytes).sum();
+    if (byteCount > limit) {
+      throw new RefusalException(
+          RefusalReason.TOO_MANY_CANDIDATES,
+          "the plan's items take %d bytes, but the site's heap holds %d"
+              .formatted(byteCount, limit));
+    }
   }
 
   private long getMaxEntries() {

@@ -41,6 +41,7 @@ public final class PlanMaintenance {
   private CompletableFuture<?> checkpointWrite = completedFuture(true);
   private CompletableFuture<?> windowUpdate = completedFuture(true);
   private long cachedSequence;
+  private volatile long loadedSequence;
   private long lastQuietNanos;
 
   public PlanMaintenance(CopyContext copy, PlanRegistry registry, PlanOperations operations) {
@@ -84,6 +85,11 @@ public final class PlanMaintenance {
     return (now - lastQuietNanos) / tuning.standbyInterval().toNanos() % 2 == 1;
   }
 
+  /** Returns the sequence up to which the window's batches were loaded. Any thread may call it. */
+  public long getLoadedSequence() {
+    return loadedSequence;
+  }
+
   public void forgetDroppedSlots() {
     slots.forEach((slot, maintenance) -> {
       if (slot.isDropped() && maintenance.runningJob != null) {
@@ -101,7 +107,8 @@ public final class PlanMaintenance {
       windowUpdate =
           job.submitUpdate(0, _ -> copy.window().evictExpired())
               .thenCompose(missing ->
-                  job.submitScan(0, context -> copy.window().loadBatches(missing, context)));
+                  job.submitScan(0, context -> copy.window().loadBatches(missing, context)))
+              .whenComplete((_, _) -> loadedSequence = sequence);
     }
   }
 

@@ -138,9 +138,7 @@ public final class PlanOperations {
                             job.submitPass(
                                 comparisonSize,
                                 () -> {
-                                  counts.checkExcessCount(
-                                      base.getPlan(),
-                                      Integer.toUnsignedLong(task.getMaxExcessCount()));
+                                  counts.checkExcessCount(base.getPlan(), task);
                                   Report report =
                                       task.getPrepareOnly()
                                           ? Report.EMPTY

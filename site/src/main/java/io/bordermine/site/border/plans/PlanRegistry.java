@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The plan versions of one copy: fetches their plans and drops them. Confined to the loop. */
@@ -261,6 +262,11 @@ public final class PlanRegistry {
       long planSize = (long) plan.size() + delta.itemNames().size() + delta.candidateKeys().length;
       copy.budget().checkPlanSize(planSize);
       copy.shared().memory.checkPlanSize(planSize);
+      if (!delta.itemNames().isEmpty()) {
+        copy.budget()
+            .checkPlanItems(
+                Stream.concat(plan.getItemNames().stream(), delta.itemNames().stream()));
+      }
       plan = plan.extend(delta);
     }
     return plan;

@@ -110,7 +110,7 @@ public record EncodedBatch(
 
   public PackedNames decodeItemNames() {
     try {
-      return BatchCodec.decodeBatch(payload, false).baskets().packedNames();
+      return BatchCodec.decodeItemNames(payload);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

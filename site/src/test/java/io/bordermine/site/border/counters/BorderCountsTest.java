@@ -16,7 +16,8 @@ class BorderCountsTest {
   private static final SparseVector CANDIDATE =
       new SparseVector(new long[] {Plan.createKey(2, 0)}, new long[] {QUOTA + 1});
 
-  private final BorderCounts counts = new BorderCounts(QUOTA, new ItemDictionary());
+  private final BorderCounts counts =
+      new BorderCounts(QUOTA, new ItemDictionary(), () -> Long.MAX_VALUE);
 
   @Test
   void reportedExcessSurvivesAWatermarkAboveTheQuota() {

@@ -43,7 +43,7 @@ class MemoryBudgetTest {
   private static int enforceExhaustedBudget(int candidateCount) {
     MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 1, BorderTuning.DEFAULT);
     budget.setUsedBytes(2 * BUDGET_BYTES, 0);
-    BorderCounts counts = new BorderCounts(QUOTA, new ItemDictionary());
+    BorderCounts counts = new BorderCounts(QUOTA, new ItemDictionary(), () -> Long.MAX_VALUE);
     counts.addCandidates(
         new SparseVector(
             LongStream.range(0, candidateCount).map(item -> 1L << 32 | item).toArray(),
