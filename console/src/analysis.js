@@ -13,7 +13,7 @@ import { getPageNumber, replacePageNumber } from "./pagination.js";
 import { ProgressLine } from "./progress.js";
 import { QuerySession } from "./query-session.js";
 import { readQuestion } from "./question.js";
-import { hasTotalOrder, readSelection, waitForExactRules } from "./result-rows.js";
+import { hasTotalOrder, readSelection, waitForCompleteRows } from "./result-rows.js";
 import { clearResult, renderResult, selectView } from "./result-view.js";
 import { convertToFields, describeSavedResult } from "./saved-view.js";
 import { getSavedScope, getScopeDefinitions } from "./scope.js";
@@ -38,6 +38,8 @@ let settledContentKey = "";
 let settledAnswer;
 /** The answer whose rows the table has. @type {Answer | undefined} */
 let displayedAnswer;
+/** The sites that the measures of those rows lack. */
+let displayedUncountedSites = "";
 /** Whether the user has left the page that the session started with. */
 let hasTurnedPage = false;
 const progressLine = new ProgressLine("answer-progress");
@@ -105,10 +107,11 @@ function reportReplacement(answer, previous) {
   }
 }
 
-function renderSummary(lacksSubsets = false) {
+/** @param {import("./answer-summary.js").RowCoverage} rowCoverage */
+function renderSummary(rowCoverage = {}) {
   if (!session?.answer || session.failed) return;
   const { answer, question } = session;
-  renderAnswerSummary(answer, !answer.savedAt && question.allowLag !== "unreachable", lacksSubsets);
+  renderAnswerSummary(answer, !answer.savedAt && question.allowLag !== "unreachable", rowCoverage);
 }
 
 /** @param {Answer} answer */
@@ -161,13 +164,26 @@ function startSession() {
 }
 
 /** @param {Answer} answer @param {AbortSignal} signal aborts when the table changes */
-async function refreshRulesWhenExact(answer, signal) {
+async function refreshRowsWhenComplete(answer, signal) {
   const selection = readSelection(selectView(answer), answer);
   // The table's own request handles a failure, such as an expired result.
-  await waitForExactRules(answer, selection, signal).catch(() => {});
+  await waitForCompleteRows(answer, selection, signal).catch(() => {});
   if (signal.aborted) return;
-  if (getPageNumber() > 1) reportNewRows("the rules were counted again");
+  if (displayedUncountedSites) reportNewRows("the rows were counted again");
+  else if (getPageNumber() > 1) reportNewRows("the rules were counted again");
   runResultTask(refreshResult);
+}
+
+/** Measures that lack other sites than the last page's give the rows another order. @param {Answer} answer @param {AbortSignal} signal */
+async function renderConsistentPage(answer, signal) {
+  let page = await renderResult(answer, signal);
+  const hasOtherSites = `${page.uncountedSites ?? ""}` !== displayedUncountedSites;
+  if (hasOtherSites && answer === displayedAnswer && page.pageNumber > 1) {
+    reportNewRows("the rows were counted again");
+    page = await renderResult(answer, signal);
+  }
+  displayedUncountedSites = `${page.uncountedSites ?? ""}`;
+  return page;
 }
 
 /** @param {AbortSignal} signal */
@@ -176,10 +192,11 @@ async function refreshResult(signal) {
   try {
     const pageNumber = await session.useLatestAnswer(async (answer) => {
       reportRefinement(answer);
-      const { pageNumber, lacksSubsets } = await renderResult(answer, signal);
+      const { pageNumber, ...rowCoverage } = await renderConsistentPage(answer, signal);
       displayedAnswer = answer;
-      renderSummary(lacksSubsets);
-      if (lacksSubsets && !answer.savedAt) refreshRulesWhenExact(answer, signal);
+      renderSummary(rowCoverage);
+      if ((rowCoverage.lacksSubsets || displayedUncountedSites) && !answer.savedAt)
+        refreshRowsWhenComplete(answer, signal);
       return pageNumber;
     });
     // `renderResult` replaces a page number beyond the last.

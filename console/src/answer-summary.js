@@ -11,8 +11,15 @@ import {
 } from "./format.js";
 import { formatInterval, readBasketInterval, readCountInterval } from "./interval.js";
 import { describeScope } from "./scope.js";
+import { getValue } from "./state.js";
 
 /** @import { Answer, Coverage, ScopeFields } from "./answers.js" */
+/**
+ * What the displayed rows lack, beyond what their answer does.
+ * @typedef {object} RowCoverage
+ * @property {boolean} [lacksSubsets] whether the rules of an exact answer are intervals
+ * @property {string[]} [uncountedSites] the sites that the values or the adjusted lift lack
+ */
 
 const SUBSETS_WARNING =
   "A site has not counted the subsets that these rules need. Each range contains the true value.";
@@ -47,6 +54,22 @@ export function describeAbsentSites(answer) {
   return sentences.length > 0
     ? `${sentences.join(" ")} The newest baskets from there are not counted.`
     : "";
+}
+
+/**
+ * Returns the notes on counts that the sites were just asked for.
+ * @param {Coverage} counts @param {boolean} hasIntervals @param {string} [absenceNote]
+ */
+export function describeCounts(counts, hasIntervals, absenceNote = "") {
+  const absence = describeAbsentSites(counts);
+  const maskNote =
+    hasIntervals && "Ranges hide small counts, and the counts that would reveal them.";
+  return [
+    ...(absence ? [absence, absenceNote] : [maskNote]),
+    getValue("saved") && "These are the current counts, which may differ from the saved ones.",
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** A comparison can have the status `exact` even if absent sites widen its counts. @param {Answer} answer */
@@ -136,10 +159,12 @@ function listFacts(answer, elapsedMs) {
 
 /**
  * @param {Answer} answer @param {boolean} waitsForSites whether an answer follows when absent sites return
- * @param {boolean} lacksSubsets whether the displayed rules of an exact answer are intervals
+ * @param {RowCoverage} rowCoverage
  */
-export function renderAnswerSummary(answer, waitsForSites, lacksSubsets) {
-  resetAnswerSummary(lacksSubsets ? "approximate" : getDisplayedStatus(answer));
+export function renderAnswerSummary(answer, waitsForSites, rowCoverage) {
+  const { lacksSubsets, uncountedSites = [] } = rowCoverage;
+  const lacksMeasures = uncountedSites.length > 0;
+  resetAnswerSummary(lacksSubsets || lacksMeasures ? "approximate" : getDisplayedStatus(answer));
   const { receivedAt = Date.now() } = answer;
   const renderFacts = () =>
     getElement("answer-facts").replaceChildren(
@@ -149,6 +174,8 @@ export function renderAnswerSummary(answer, waitsForSites, lacksSubsets) {
   ageTimer = window.setInterval(renderFacts, 1000);
   getElement("answer-warning").textContent = [
     lacksSubsets && SUBSETS_WARNING,
+    lacksMeasures &&
+      `The columns marked ≈ lack ${formatQuantity(uncountedSites.length, "site")}: ${formatNames(uncountedSites)}.`,
     describeUncertainty(answer, waitsForSites),
     describeEmptySites(answer),
     describeMixedValues(answer),

@@ -85,13 +85,18 @@ export function fetchJson(path, options) {
 
 /** @param {string} path @param {RequestOptions} options */
 export function fetchRows(path, options) {
-  return sendRequest(path, options, async (response) => ({
-    rows: (await monitorReply(response.text()))
+  return sendRequest(path, options, async (response) => {
+    const rows = (await monitorReply(response.text()))
       .split("\n")
-      .flatMap((line) => (line ? [JSON.parse(line)] : [])),
-    totalCount: Number(response.headers.get("X-Total-Count")),
-    unvaluedBasketCount: Number(response.headers.get("X-Unvalued-Basket-Count")),
-  }));
+      .flatMap((line) => (line ? [JSON.parse(line)] : []));
+    const metadata = rows[0]?.metadata ? rows.shift().metadata : {};
+    return {
+      rows,
+      totalCount: Number(response.headers.get("X-Total-Count")),
+      unvaluedBasketCount: Number(response.headers.get("X-Unvalued-Basket-Count")),
+      uncountedSites: /** @type {string[]} */ (metadata.uncountedSites ?? []),
+    };
+  });
 }
 
 /**

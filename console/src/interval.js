@@ -29,6 +29,16 @@ export function computeSupport({ lower, upper }, baskets) {
   return { lower: lower / baskets.upper || 0, upper: Math.min(1, upper / baskets.lower || 0) };
 }
 
+/** Returns the end of an axis on which no interval is cut. @param {Interval[]} intervals */
+export function computeMaxValue(intervals) {
+  return Math.max(...intervals.map(({ upper }) => upper || 0)) || 1;
+}
+
+/** Returns the bounds, or the one value of an exact interval. @param {Interval} interval */
+export function listBounds({ lower, upper }) {
+  return [...new Set([lower, upper])];
+}
+
 /** With a date range, the number of baskets at an absent site is unknown. @param {BasketFields} answer */
 export function readBasketInterval({ basketCount, basketCountBounds }) {
   return readCountInterval(basketCountBounds ?? basketCount);
@@ -39,7 +49,7 @@ export function readBasketInterval({ basketCount, basketCountBounds }) {
  * @param {Interval} interval @param {import("./format.js").NumberStyle} style
  */
 export function formatInterval({ lower, upper }, style) {
-  if (Number.isNaN(lower) || Number.isNaN(upper)) return "undefined";
+  if (Number.isNaN(lower) || Number.isNaN(upper)) return "n/a";
   if (lower === upper) return style.nearest(lower);
   return [...new Set([style.floor(lower), style.ceil(upper)])].join(RANGE_SEPARATOR);
 }

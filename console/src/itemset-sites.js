@@ -1,13 +1,17 @@
 /** The count of one itemset at every site in scope. */
-import { describeAbsentSites } from "./answer-summary.js";
+import { describeCounts } from "./answer-summary.js";
 import { repeatAfterTimeout } from "./answers.js";
 import { fetchJson } from "./api.js";
 import { catchUpWithSites } from "./catch-up.js";
 import { renderFigure } from "./chart.js";
 import { createDefinitions, getElement } from "./dom.js";
-import { compareNames, COUNT, formatCount, formatItems, PERCENT } from "./format.js";
-import { computeSupport, formatInterval, readCountInterval } from "./interval.js";
-import { limitsBaskets } from "./scope.js";
+import { compareNames, COUNT, formatItems, PERCENT } from "./format.js";
+import {
+  computeSupport,
+  formatInterval,
+  readBasketInterval,
+  readCountInterval,
+} from "./interval.js";
 import { drawSiteChart } from "./site-chart.js";
 import { setFields } from "./state.js";
 import { renderTable } from "./table.js";
@@ -17,6 +21,8 @@ import { renderTable } from "./table.js";
 /**
  * @typedef {object} CountFields
  * @property {number} basketCount
+ * @property {{lowerBound: number, upperBound: number}} [basketCountBounds]
+ * @property {Record<string, {lowerBound: number, upperBound: number}>} [siteBasketCountBounds]
  * @property {number | null} [cutAgeMs]
  * @property {Record<string, number>} siteBasketCounts
  * @property {{count?: number, siteCounts: Record<string, Parameters<typeof readCountInterval>[0]>}[]} itemsets
@@ -35,12 +41,7 @@ const COLUMNS = [
     title: "Out\u00a0of",
     sort: "basketCount",
     numeric: true,
-    render: ({ baskets: { lower, upper } }) =>
-      lower === upper
-        ? formatCount(lower)
-        : lower > 0
-          ? `${formatCount(lower)} or more`
-          : "unknown",
+    render: (row) => formatInterval(row.baskets, COUNT),
   },
   {
     title: "Support",
@@ -70,7 +71,7 @@ export function selectItemset(items) {
   getElement("itemset-heading").scrollIntoView({ block: "nearest" });
 }
 
-/** @param {SiteRow[]} rows @param {number} overallSupport */
+/** @param {SiteRow[]} rows @param {Interval} overallSupport */
 function renderSites(rows, overallSupport) {
   const sign = sorting.order === "asc" ? 1 : -1;
   rows.sort(
@@ -90,23 +91,19 @@ function renderSites(rows, overallSupport) {
   });
 }
 
-/** @param {CountFields & import("./answers.js").Coverage} counts @param {import("./scope.js").Scope} scope */
-function renderCounts(counts, scope) {
+/** @param {CountFields & import("./answers.js").Coverage} counts */
+function renderCounts(counts) {
   const [itemset] = counts.itemsets;
-  const uncertainSites = limitsBaskets(scope)
-    ? [counts.unreachableSites, counts.laggingSites].flat()
-    : [];
-  const rows = Object.entries(counts.siteBasketCounts).map(([site, lower]) => {
+  const rows = Object.entries(counts.siteBasketCounts).map(([site, basketCount]) => {
     const count = readCountInterval(itemset.siteCounts[site]);
-    const baskets = { lower, upper: uncertainSites.includes(site) ? Infinity : lower };
+    const baskets = readCountInterval(counts.siteBasketCountBounds?.[site] ?? basketCount);
     return { site, baskets, count, support: computeSupport(count, baskets) };
   });
   const total = readCountInterval(itemset);
-  const support = computeSupport(total, {
-    lower: counts.basketCount,
-    upper: rows.reduce((sum, row) => sum + row.baskets.upper, 0),
-  });
-  const hasIntervals = rows.some(({ count }) => count.lower < count.upper);
+  const support = computeSupport(total, readBasketInterval(counts));
+  const hasIntervals = rows.some(({ count, baskets }) =>
+    [count, baskets].some(({ lower, upper }) => lower < upper),
+  );
   getElement("itemset-counts").hidden = false;
   getElement("itemset-facts").replaceChildren(
     ...createDefinitions({
@@ -115,10 +112,8 @@ function renderCounts(counts, scope) {
       "Counted at": new Date(Date.now() - (counts.cutAgeMs ?? 0)).toLocaleTimeString("en-GB"),
     }),
   );
-  getElement("itemset-warning").textContent =
-    describeAbsentSites(counts) ||
-    (hasIntervals ? "Ranges hide small counts, and the counts that would reveal them." : "");
-  renderSites(rows, support.lower);
+  getElement("itemset-warning").textContent = describeCounts(counts, hasIntervals);
+  renderSites(rows, support);
   if (revealsCounts) getElement("itemset-chart").scrollIntoView({ block: "nearest" });
   revealsCounts = false;
 }
@@ -130,7 +125,7 @@ function renderCounts(counts, scope) {
 export async function renderItemsetSites(items, scope, signal) {
   if (items.length === 0 || !scope) return;
   for await (const counts of streamCounts("/v1/counts", { itemsets: [items], scope }, signal))
-    renderCounts(counts, scope);
+    renderCounts(counts);
 }
 
 /** Yields the counts of the sites that reply at once, and then those with the others. @param {string} path @param {object} body @param {AbortSignal} signal */

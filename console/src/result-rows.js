@@ -27,7 +27,8 @@ import { getFixedParameters } from "./saved-view.js";
  * @property {number} totalCount
  * @property {boolean} [hasMore] whether there are uncounted rows beyond `totalCount`
  * @property {any[]} [topRules]
- * @property {number} [unvaluedBasketCount]
+ * @property {number} unvaluedBasketCount
+ * @property {string[]} uncountedSites the sites that the values or the adjusted lift lack
  */
 
 const TOP_RULE_COUNT = 2000;
@@ -40,6 +41,7 @@ let topRuleCache = {
   topRules: /** @type {unknown[]} */ ([]),
   hasMore: false,
   unvaluedBasketCount: 0,
+  uncountedSites: /** @type {string[]} */ ([]),
 };
 
 /** Reads which rows the controls select, in which order. @param {View<any>} view @param {Answer} [answer] */
@@ -85,7 +87,15 @@ export function getRowParameters(answer, { view, parameters }) {
  * @returns {Promise<Page>}
  */
 export function fetchPage(answer, selection, offset, signal, limit = PAGE_SIZE) {
-  const body = { ...getRowParameters(answer, selection), names: true, offset, limit };
+  // Only the metadata names the sites that the measures lack.
+  const { values, adjustedLift } = selection.parameters;
+  const body = {
+    ...getRowParameters(answer, selection),
+    ...((values || adjustedLift) && { metadata: true }),
+    names: true,
+    offset,
+    limit,
+  };
   return fetchRows(getResultPath(answer, selection.view), {
     signal,
     body,
@@ -99,17 +109,19 @@ export function hasRuleIntervals(rows) {
 }
 
 /**
- * Resolves once the rules of an exact answer are exact too, and discards the cached ones.
+ * Resolves once every site has counted the rows of an answer, and discards the cached rules.
  * @param {Answer} answer @param {Selection} selection @param {AbortSignal} signal
  */
-export async function waitForExactRules(answer, selection, signal) {
-  const fetchRules = async () =>
-    (await fetchPage(answer, selection, 0, signal, TOP_RULE_COUNT)).rows;
+export async function waitForCompleteRows(answer, selection, signal) {
+  const limit = selection.view.name === "rules" ? TOP_RULE_COUNT : PAGE_SIZE;
+  /** @param {Page} page */
+  const isIncomplete = ({ rows, uncountedSites }) =>
+    uncountedSites.length > 0 || (answer.status === "exact" && hasRuleIntervals(rows));
   try {
     do {
       await sleep(RULE_RETRY_DELAY_MS);
       await waitForSites(answer, signal);
-    } while (hasRuleIntervals(await fetchRules()));
+    } while (isIncomplete(await fetchPage(answer, selection, 0, signal, limit)));
   } finally {
     if (!signal.aborted) topRuleCache.key = "";
   }
@@ -121,55 +133,44 @@ export async function waitForExactRules(answer, selection, signal) {
  * @returns {Promise<Page>}
  */
 export async function fetchRulePage(answer, selection, offset, signal) {
-  /** @type {(start: number, limit: number) => Promise<unknown[]>} */
-  const fetchRules = async (start, limit) =>
-    (await fetchPage(answer, selection, start, signal, limit)).rows;
+  /** @type {(start: number, limit: number) => Promise<Page>} */
+  const fetchRules = (start, limit) => fetchPage(answer, selection, start, signal, limit);
   const key = JSON.stringify([
     answer.resultId,
     selection.parameters,
     directory.catalog.catalogVersion,
   ]);
   if (topRuleCache.key !== key) {
-    const { rows: rules, unvaluedBasketCount = 0 } = await fetchPage(
-      answer,
-      selection,
-      0,
-      signal,
-      TOP_RULE_COUNT + 1,
-    );
+    const { rows, unvaluedBasketCount, uncountedSites } = await fetchRules(0, TOP_RULE_COUNT + 1);
     topRuleCache = {
       key,
       unvaluedBasketCount,
-      topRules: rules.slice(0, TOP_RULE_COUNT),
-      hasMore: rules.length > TOP_RULE_COUNT,
+      uncountedSites,
+      topRules: rows.slice(0, TOP_RULE_COUNT),
+      hasMore: rows.length > TOP_RULE_COUNT,
     };
   }
-  const { topRules, hasMore, unvaluedBasketCount } = topRuleCache;
+  const { topRules, hasMore } = topRuleCache;
   if (offset < TOP_RULE_COUNT || !hasMore) {
-    return {
-      topRules,
-      rows: topRules.slice(offset, offset + PAGE_SIZE),
-      totalCount: topRules.length,
-      unvaluedBasketCount,
-      hasMore,
-    };
+    const rows = topRules.slice(offset, offset + PAGE_SIZE);
+    return { ...topRuleCache, rows, totalCount: topRules.length };
   }
   const start = Math.min(offset, MAX_RULE_OFFSET);
-  const rules = await fetchRules(start, PAGE_SIZE + 1);
-  const rows = rules.slice(0, PAGE_SIZE);
+  const page = await fetchRules(start, PAGE_SIZE + 1);
+  const rows = page.rows.slice(0, PAGE_SIZE);
   if (rows.length > 0)
     return {
+      ...page,
       topRules,
       rows,
       totalCount: start + rows.length,
-      hasMore: rules.length > PAGE_SIZE,
-      unvaluedBasketCount,
+      hasMore: page.rows.length > PAGE_SIZE,
     };
   let [minCount, maxCount] = [TOP_RULE_COUNT + 1, start];
   while (minCount < maxCount) {
     const index = Math.floor((minCount + maxCount) / 2);
-    if ((await fetchRules(index, 1)).length > 0) minCount = index + 1;
+    if ((await fetchRules(index, 1)).rows.length > 0) minCount = index + 1;
     else maxCount = index;
   }
-  return { topRules, rows, totalCount: minCount };
+  return { ...page, topRules, totalCount: minCount };
 }

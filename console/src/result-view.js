@@ -59,7 +59,7 @@ function describeEmptyResult(answer) {
 
 /**
  * @param {Answer} answer @param {AbortSignal} signal
- * @returns {Promise<{pageNumber: number, lacksSubsets?: boolean}>} what is displayed
+ * @returns {Promise<{pageNumber: number} & import("./answer-summary.js").RowCoverage>} what is displayed
  */
 export async function renderResult(answer, signal) {
   const view = selectView(answer);
@@ -101,5 +101,6 @@ export async function renderResult(answer, signal) {
   showNotice("measure-note", note ? { message: note } : undefined);
   renderPageControls(view.noun, page.totalCount, page.hasMore);
   renderRulePlot(page.topRules ?? [], onSelect);
-  return { pageNumber, lacksSubsets: answer.status === "exact" && hasRuleIntervals(page.rows) };
+  const lacksSubsets = answer.status === "exact" && hasRuleIntervals(page.rows);
+  return { pageNumber, lacksSubsets, uncountedSites: page.uncountedSites };
 }

@@ -53,11 +53,6 @@ export function readScope(prefix = "") {
   };
 }
 
-/** Only a site itself knows how many of its baskets such a scope selects. @param {Scope} scope */
-export function limitsBaskets({ fromDate, toDate, weekdays, tags }) {
-  return Boolean(fromDate || toDate || weekdays || tags);
-}
-
 /** Returns the definitions on which the meaning of `scope` depends. @param {Scope} scope */
 export function getScopeDefinitions({ siteGroup, level, itemGroups } = {}) {
   return [

@@ -2,7 +2,7 @@
 import { createLabel } from "./chart.js";
 import { createSvg } from "./dom.js";
 import { formatPercent, formatQuantity, PERCENT } from "./format.js";
-import { formatInterval } from "./interval.js";
+import { computeMaxValue, formatInterval, listBounds } from "./interval.js";
 
 const MAX_BAR_COUNT = 10;
 const MAX_NAME_LENGTH = 22;
@@ -12,24 +12,20 @@ const TOP_MARGIN = 20;
 
 /**
  * @param {{site: string, support: import("./interval.js").Interval}[]} rows in the table's order
- * @param {number} overallSupport @param {number} width
+ * @param {import("./interval.js").Interval} overallSupport @param {number} width
  */
 export function drawSiteChart(rows, overallSupport, width, measure = "Support", noun = "site") {
   const sites = rows.slice(0, MAX_BAR_COUNT);
   const names = sites.map(({ site }) =>
     site.length > MAX_NAME_LENGTH ? `…${site.slice(1 - MAX_NAME_LENGTH)}` : site,
   );
-  // An absent site's upper bound may be 100%, which would flatten the other bars.
-  const maxSupport =
-    Math.max(overallSupport, ...sites.map(({ support }) => support.lower)) ||
-    Math.max(...sites.map(({ support }) => support.upper)) ||
-    1;
+  const maxSupport = computeMaxValue([overallSupport, ...sites.map(({ support }) => support)]);
   const left = 8 + CHARACTER_WIDTH * Math.max(...names.map((name) => name.length));
   /** @param {number} support */
-  const toX = (support) => left + Math.min(1, support / maxSupport) * (width - left);
+  const toX = (support) => left + (support / maxSupport) * (width - left);
   const bottom = TOP_MARGIN + ROW_HEIGHT * sites.length;
   const subject = rows.length > sites.length ? `first ${sites.length} of ` : "";
-  const title = `${measure}, ${subject}${formatQuantity(rows.length, noun)} (dashed: overall)`;
+  const title = `${measure}, ${subject}${formatQuantity(rows.length, noun)} (dashed: overall ${formatInterval(overallSupport, PERCENT)})`;
   const svg = createSvg(
     "svg",
     { viewBox: `0 0 ${width} ${bottom + ROW_HEIGHT}`, role: "img", "aria-label": title },
@@ -48,9 +44,12 @@ export function drawSiteChart(rows, overallSupport, width, measure = "Support", 
     if (support.upper > support.lower) svg.append(createBar(support.upper, "approximate"));
     svg.append(createBar(support.lower, ""));
   });
-  const x = toX(overallSupport);
   svg.append(
-    createSvg("line", { class: "mean", x1: x, x2: x, y1: TOP_MARGIN - 3, y2: bottom }),
+    ...listBounds(overallSupport)
+      .map(toX)
+      .map((x) =>
+        createSvg("line", { class: "mean", x1: x, x2: x, y1: TOP_MARGIN - 3, y2: bottom }),
+      ),
     createLabel(left, bottom + 12, "0%", "start"),
     createLabel(width, bottom + 12, formatPercent(maxSupport), "end"),
   );

@@ -1,13 +1,16 @@
 /** The measures of one rule over time, or as a ranking of sites or tags. */
-import { describeAbsentSites } from "./answer-summary.js";
+import { describeCounts } from "./answer-summary.js";
 import { createChart, createLabel, renderFigure } from "./chart.js";
 import { createSvg, getElement } from "./dom.js";
 import { COUNT, formatItems, PERCENT, RATIO } from "./format.js";
 import {
+  computeMaxValue,
   computeSupport,
   createMeasureColumn,
   createPValueColumn,
   formatInterval,
+  listBounds,
+  readBasketInterval,
   readCountInterval,
   readInterval,
 } from "./interval.js";
@@ -19,7 +22,7 @@ import { renderTable } from "./table.js";
 
 /** @typedef {{group: string | null} & Record<string, unknown>} Row */
 /** @typedef {Parameters<typeof readCountInterval>[0]} Count */
-/** @typedef {{groups: Row[], groupBy: string, count: Count, antecedentCount: Count, hasIntervals: boolean} & import("./answers.js").Coverage} Trend */
+/** @typedef {{groups: Row[], groupBy: string, count: Count, antecedentCount: Count, hasIntervals: boolean} & import("./answers.js").Coverage & import("./interval.js").BasketFields} Trend */
 
 const TIME_GROUPINGS = ["day", "week", "weekday", "tag:hour"];
 const CHART_HEIGHT = 170;
@@ -53,12 +56,11 @@ function computePositions({ groups, groupBy }) {
   return times.map((time, index) => (stepMs ? (time - times[0]) / stepMs : index));
 }
 
-/** @param {Trend} trend @param {number} overall the confidence in all groups @param {number} width */
+/** @param {Trend} trend @param {import("./interval.js").Interval} overall the confidence in all groups @param {number} width */
 function drawTimeChart(trend, overall, width) {
   const intervals = trend.groups.map((row) => readInterval(row, "confidence"));
-  // An absent site's upper bound may be 100%, which would flatten the other bars.
-  const maxValue = Math.max(overall, ...intervals.map(({ lower }) => lower || 0)) || 1;
-  const title = `Confidence by ${trend.groupBy.replace("tag:", "")} (dashed: overall)`;
+  const maxValue = computeMaxValue([overall, ...intervals]);
+  const title = `Confidence by ${trend.groupBy.replace("tag:", "")} (dashed: overall ${formatInterval(overall, PERCENT)})`;
   const { svg, toX, toY, labelY } = createChart(width, CHART_HEIGHT, title, maxValue);
   const positions = computePositions(trend);
   const slotCount = Math.max(...positions) + 1;
@@ -70,7 +72,7 @@ function drawTimeChart(trend, overall, width) {
     const text = `${getName(row)}: ${formatInterval(intervals[index], PERCENT)}`;
     /** @param {number} value @param {string} className */
     const createBar = (value, className) => {
-      const y = toY(Math.min(value || 0, maxValue));
+      const y = toY(value || 0);
       const attributes = {
         class: className,
         x: x + 0.1 * slotWidth,
@@ -89,13 +91,9 @@ function drawTimeChart(trend, overall, width) {
     }
   });
   svg.append(
-    createSvg("line", {
-      class: "mean",
-      x1: toX(0),
-      x2: toX(1),
-      y1: toY(overall),
-      y2: toY(overall),
-    }),
+    ...listBounds(overall)
+      .map(toY)
+      .map((y) => createSvg("line", { class: "mean", x1: toX(0), x2: toX(1), y1: y, y2: y })),
   );
   return svg;
 }
@@ -117,7 +115,7 @@ function renderGroups(trend, sorting) {
   const overall = computeSupport(
     readCountInterval(trend.count),
     readCountInterval(trend.antecedentCount),
-  ).lower;
+  );
   const bars = rows
     .map((row) => ({ site: getName(row), support: readInterval(row, "confidence") }))
     .filter(({ support }) => !Number.isNaN(support.lower));
@@ -128,6 +126,13 @@ function renderGroups(trend, sorting) {
       ? [drawTimeChart(trend, overall, width)]
       : [drawSiteChart(bars, overall, width, "Confidence", noun)];
   });
+  if (rows.length === 0) {
+    getElement("trend-table").textContent =
+      readBasketInterval(trend).upper === 0
+        ? "There are no baskets at these sites and dates."
+        : "No group is known.";
+    return;
+  }
   renderTable(getElement("trend-table"), COLUMNS, rows, {
     sorting,
     onSort: (selected) => renderGroups(trend, selected),
@@ -146,11 +151,21 @@ export async function renderTrend(scope, signal) {
     signal,
   )) {
     getElement("trend-result").hidden = false;
-    getElement("trend-warning").textContent =
-      describeAbsentSites(trend) ||
-      (trend.hasIntervals
-        ? "Ranges hide small counts, and the counts that would reveal them."
-        : "");
+    const lacksGroups = trend.groupBy !== "site" && Boolean(trend.laggingSites?.length);
+    getElement("trend-warning").textContent = [
+      describeCounts(
+        trend,
+        trend.hasIntervals,
+        lacksGroups
+          ? "Any group that is not listed is unknown: those sites may have baskets in it."
+          : "",
+      ),
+      trend.groups.length > 0 &&
+        readCountInterval(trend.antecedentCount).upper === 0 &&
+        "No basket has the antecedent, so the rule has no confidence.",
+    ]
+      .filter(Boolean)
+      .join(" ");
     renderGroups(
       trend,
       TIME_GROUPINGS.includes(trend.groupBy)

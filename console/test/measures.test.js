@@ -10,7 +10,7 @@ import {
   saveView,
   waitForText,
 } from "./browser.js";
-import { insertTemporaryBaskets } from "./cluster.js";
+import { insertTemporaryBaskets, pauseProcesses } from "./cluster.js";
 
 test("adds, sorts, exports and saves values", async (context) => {
   await insertTemporaryBaskets(context, "north", "2024-03-09", [
@@ -45,4 +45,22 @@ test("gives an analyst the adjusted lift, and explains the refusal of values", a
   await waitForText("#result-table tbody", / 40% 100% 1\.33 1\.\d\d /);
   await getField("Values").check();
   await waitForText("#result-error", "use a token of the role trusted");
+});
+
+test("marks values that lack a site, and starts again at page 1 when they change", async (context) => {
+  await openExactAnswer("threshold=5%&allowLag=none", "administrator");
+  const resumeSite = pauseProcesses(context, "south");
+  await waitForText("#health-details", "south Cannot be reached");
+  await getField("Values").check();
+  await waitForText("#answer", /^Approximate.*marked ≈ lack 1 site: south/);
+  await clickButton("Value", "#result-table");
+  await clickButton("Next");
+  await waitForText("#page-summary", "51–100");
+
+  resumeSite();
+
+  await waitForText("#answer-status", "Exact");
+  await waitForText("#result-warning", "counted again, so the table starts again at page 1");
+  await waitForText("#page-summary", /^1–50/);
+  await waitForText("#result-table tbody", /^[^≈]+$/);
 });

@@ -88,8 +88,8 @@ test("shows intervals while a site is absent, and becomes exact when it returns"
   await getField("First day").fill("2024-03-01");
   await waitForText("#answer-facts", /Baskets (0|50) – 100/);
   await waitForText("#result-table", "Spreads 1 30 – 80 30% – 100%");
-  await waitForText("#itemset-facts", "Baskets 30 – 80 Support 0% – 100%");
-  await waitForText("#itemset-table", "south 0 – 50 unknown");
+  await waitForText("#itemset-facts", "Baskets 30 – 80 Support 30% – 100%");
+  await waitForText("#itemset-table", "south 0 – 50 0 – 50 0% – 100%");
   await page.goBack();
   await getField("Rules").check();
   await waitForText("#filter-note", "a minimum uses the upper bound");

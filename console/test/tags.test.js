@@ -63,3 +63,20 @@ test("counts an item group as one item", async () => {
   await enterText("Include items", "pantry");
   await waitForText("#result-table tbody", /^pantry 1 75 /);
 });
+
+test("gives an analyst the support of an itemset although the sites' baskets are hidden", async (context) => {
+  const tags = { lane: "express" };
+  for (const [site, teaCount] of /** @type {const} */ ([
+    ["north", 10],
+    ["south", 20],
+  ])) {
+    await insertTemporaryBaskets(context, site, "2024-03-20", [
+      [teaCount, { items: ["tea"], tags }],
+      [30, { items: ["jam"], tags }],
+    ]);
+  }
+  await openConsole("threshold=10%&itemset=tea&tags=lane=express");
+  await waitForText("#itemset-facts", "Baskets 30 Support 33.3%");
+  await waitForText("#itemset-table tbody", /^north 0\s– \d+ 0\s– 90 /);
+  await waitForText("#itemset-warning", "Ranges hide");
+});
