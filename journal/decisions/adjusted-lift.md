@@ -29,7 +29,31 @@ The first would have needed no further scan. It fails because items differ in ho
 | Retail, 0.2% | 1.004 | 0.999 |
 | Bakery, 0.5% | 0.964 | 0.972 |
 
-On the real category pairs the median is 1.014. Product pairs at 0.1% keep a median of 1.28. The extension of the correction to three or more items is a heuristic, and was not calibrated.
+On the real category pairs the median is 1.014. Product pairs at 0.1% keep a median of 1.28. The extension of the correction to three or more items was a heuristic, and was not calibrated.
+
+## The exact model, since 0.6.0
+
+That heuristic gave independent items an adjusted lift of up to 6.02 ([W640](../bugs/results/w640-w644-single-analyses.md)). Hájek's formula approximates conditional Poisson sampling for large d, and a store's departments have d near 1.
+`FixedSizeModel` now computes that model itself. With the distribution of the number of lines before the conditioning, a set S has the support Π p × P(s − |S| lines without S) / P(s lines).
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Fitting | One item at a time, with prefix and suffix distributions. That is iterative proportional fitting, which converges. | Updating all logits at once, which oscillates for two items |
+| Items without a profile | A Poisson pool of negligibly rare items | Profiles of all items: about 7 MB a site for 100,000 |
+| A rare item among few | With up to 256 distinct items, all are modeled. Each site returns its 257 most frequent, so the union shows whether there are more, however baskets are divided. | The pool alone: two rare items that fill it are expected together half as often as they should be. A refit for each rule costs a thousand times more. |
+| A class of several sizes | A padding item makes the mean size an integer | Conditioning on the class's range, whose fit diverges for merged classes |
+
+The rejected options were reasoned about, not built. The profiles and their messages are unchanged, so saved results and sites of 0.5.0 work, with fewer modeled items.
+An analyst can tell from small changes whether a scope has over 256 distinct items, which names none.
+
+On 400,000 baskets of 400 independent items, with 150,000 rules, the range of `adjustedLift / lift`, which should be near 1:
+
+| Items in the rule | 2 | 3 | 4 | 5 | 6 | Time of `mine`, one run on a busy machine |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 0.984 to 1.012 | 0.973 to 1.008 | 0.965 to 1.002 | 0.950 to 0.991 | 0.934 to 0.975 | 2.7 s |
+| Now | 0.986 to 1.017 | 0.983 to 1.020 | 0.980 to 1.021 | 0.985 to 1.023 | 0.989 to 1.004 | 5.4 s |
+
+With 8 items it equals an enumeration of all baskets to six digits.
 
 ## Counting
 

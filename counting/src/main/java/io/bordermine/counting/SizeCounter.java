@@ -11,11 +11,14 @@ import java.util.stream.IntStream;
 public final class SizeCounter {
   private SizeCounter() {}
 
-  /** Returns {@link SizeProfiles#countsByItem} for {@code items}, or else for the common items. */
+  /**
+   * Returns {@link SizeProfiles#countsByItem} for {@code items}, or else for those that the
+   * adjusted lift needs.
+   */
   public static Map<String, long[]> countSizes(
       List<Segment> segments, ItemDictionary dictionary, List<String> items, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
-    List<String> names = items.isEmpty() ? listCommonItems(scan, dictionary) : items;
+    List<String> names = items.isEmpty() ? listModeledItems(scan, dictionary) : items;
     // Row 0 has the baskets, and row 1 all other items.
     int[] rowOffsets = new int[scan.getCodeCount()];
     Arrays.fill(rowOffsets, SizeProfiles.CLASS_COUNT);
@@ -47,10 +50,21 @@ public final class SizeCounter {
     return countsByItem;
   }
 
-  private static List<String> listCommonItems(Scan scan, ItemDictionary dictionary) {
+  private static List<String> listModeledItems(Scan scan, ItemDictionary dictionary) {
     int[] counts = scan.countItems();
-    return IntStream.range(1, counts.length)
-        .filter(code -> SizeProfiles.isCommon(counts[code], scan.getBasketCount()))
+    // The most frequent items are much the same at all sites, which keeps their union small.
+    IntStream frequentCodes =
+        IntStream.range(1, counts.length)
+            .filter(code -> counts[code] > 0)
+            .mapToLong(code -> (long) -counts[code] << Integer.SIZE | code)
+            .sorted()
+            .limit(SizeProfiles.MAX_COMPLETE_ITEM_COUNT + 1)
+            .mapToInt(key -> (int) key);
+    IntStream commonCodes =
+        IntStream.range(1, counts.length)
+            .filter(code -> SizeProfiles.isCommon(counts[code], scan.getBasketCount()));
+    return IntStream.concat(frequentCodes, commonCodes)
+        .distinct()
         .mapToObj(dictionary::getName)
         .toList();
   }

@@ -92,37 +92,8 @@ final class TaggedReceipts {
         .count();
   }
 
-  /**
-   * Returns the lift of a pair if items were independent among the baskets of each size, by the
-   * formula of journal/decisions/adjusted-lift.md.
-   */
-  double computeExpectedLift(Predicate<Sale> scope, String first, String second) {
-    long basketCount = countSales(scope);
-    List<String> commonItems =
-        sales.stream()
-            .flatMap(sale -> sale.items.stream())
-            .distinct()
-            .filter(item -> 20 * countSales(scope, item) >= basketCount)
-            .toList();
-    double pairCount = 0;
-    // A basket of one item has no pair.
-    for (int size = 2; size <= MAX_BASKET_SIZE; size++) {
-      int stratumSize = size;
-      Predicate<Sale> stratum = scope.and(sale -> sale.items.size() == stratumSize);
-      double stratumCount = (double) countSales(stratum);
-      double variance = size;
-      for (String item : commonItems) {
-        variance -= Math.pow(countSales(stratum, item) / stratumCount, 2);
-      }
-      double firstShare = countSales(stratum, first) / stratumCount;
-      double secondShare = countSales(stratum, second) / stratumCount;
-      pairCount +=
-          stratumCount
-              * firstShare
-              * secondShare
-              * (1 - (1 - firstShare) * (1 - secondShare) / variance);
-    }
-    return pairCount * basketCount / countSales(scope, first) / countSales(scope, second);
+  EnumeratedBaskets enumerateBaskets(Predicate<Sale> scope) {
+    return new EnumeratedBaskets(sales.stream().filter(scope).map(Sale::items).toList());
   }
 
   /** Returns the count of each itemset that has {@code minCount} baskets in {@code scope}. */

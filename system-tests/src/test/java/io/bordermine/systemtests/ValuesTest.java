@@ -150,6 +150,7 @@ final class ValuesTest {
   private void assertAdjustedLifts(
       List<JsonNode> rules, Predicate<Sale> countedSales, String column) {
     assertTrue(rules.size() > 20, rules::toString);
+    EnumeratedBaskets model = receipts.enumerateBaskets(countedSales);
     for (JsonNode rule : rules) {
       String first = rule.at("/antecedent/0").asString();
       String second = rule.at("/consequent/0").asString();
@@ -159,7 +160,7 @@ final class ValuesTest {
               / receipts.countSales(_ -> true, first)
               / receipts.countSales(_ -> true, second);
       assertEquals(
-          lift / receipts.computeExpectedLift(countedSales, first, second),
+          lift / model.computeExpectedLift(Set.of(first), Set.of(second)),
           rule.path(column).asDouble(),
           1e-9,
           rule::toString);

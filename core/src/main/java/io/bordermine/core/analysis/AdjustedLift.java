@@ -1,9 +1,11 @@
 package io.bordermine.core.analysis;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
@@ -23,8 +25,11 @@ final class AdjustedLift {
   private final long totalCount;
   private final double[] sizes;
 
-  /** The sum over all items of p(1 - p), where p is an item's share of the stratum's baskets. */
-  private final double[] variances;
+  /** The index in {@link #models} of each item that is not in their pool. */
+  private final Map<String, Integer> modelIndexes = new HashMap<>();
+
+  /** One for each stratum. */
+  private final FixedSizeModel[] models;
 
   private final Map<Integer, double[]> sharesByItem = new ConcurrentHashMap<>();
 
@@ -41,16 +46,18 @@ final class AdjustedLift {
         Arrays.stream(stratumStarts, 0, basketCounts.length)
             .mapToDouble(SizeProfiles::getTypicalSize)
             .toArray();
-    variances = sizes.clone();
-    for (String item : new TreeSet<>(profiles.countsByItem().keySet())) {
-      long count = Arrays.stream(profiles.getCounts(item)).sum();
-      if (!item.equals(SizeProfiles.ALL_BASKETS)
-          && count >= minCount
-          && SizeProfiles.isCommon(count, totalCount)) {
-        double[] shares = computeShares(item);
-        Arrays.setAll(variances, stratum -> variances[stratum] - shares[stratum] * shares[stratum]);
-      }
+    List<double[]> modelShares = new ArrayList<>();
+    for (String item : profiles.listModeledItems(minCount)) {
+      modelIndexes.put(item, modelShares.size());
+      modelShares.add(computeShares(item));
     }
+    models = new FixedSizeModel[sizes.length];
+    Arrays.setAll(
+        models,
+        stratum ->
+            new FixedSizeModel(
+                modelShares.stream().mapToDouble(shares -> shares[stratum]).toArray(),
+                sizes[stratum]));
   }
 
   /**
@@ -105,33 +112,29 @@ final class AdjustedLift {
 
   /** Returns the expected support of the itemset with the ids {@code items}. */
   double computeExpectedSupport(int[] items) {
-    double[][] shares =
-        Arrays.stream(items)
-            .mapToObj(
-                item -> sharesByItem.computeIfAbsent(item, _ -> computeShares(itemNames[item])))
-            .toArray(double[][]::new);
-    int length = items.length;
+    int[] modeled = new int[items.length];
+    int modeledCount = 0;
+    double[] poolProducts = new double[models.length];
+    Arrays.fill(poolProducts, 1);
+    for (int item : items) {
+      Integer index = modelIndexes.get(itemNames[item]);
+      // The support of a single item needs no model.
+      if (index != null && items.length > 1) {
+        modeled[modeledCount++] = index;
+        continue;
+      }
+      double[] shares = sharesByItem.computeIfAbsent(item, _ -> computeShares(itemNames[item]));
+      Arrays.setAll(poolProducts, stratum -> poolProducts[stratum] * shares[stratum]);
+    }
+    modeled = Arrays.copyOf(modeled, modeledCount);
     double expectedCount = 0;
-    for (int stratum = 0; stratum < sizes.length; stratum++) {
-      double count = (double) basketCounts[stratum];
-      double absenceSum = 0;
-      double pairSum = 0;
-      for (double[] itemShares : shares) {
-        count *= itemShares[stratum];
-        pairSum += absenceSum * (1 - itemShares[stratum]);
-        absenceSum += 1 - itemShares[stratum];
-      }
-      // Each item leaves less room for the next. For a pair, this is Hajek's approximation.
-      double crowding =
-          pairSum == 0
-              ? 0
-              : pairSum
-                  / (length * (length - 1) / 2.0)
-                  / Math.max(Double.MIN_VALUE, variances[stratum]);
-      for (int index = 1; index < length; index++) {
-        count *= Math.max(0, 1 - index * crowding);
-      }
-      expectedCount += sizes[stratum] >= length ? count : 0;
+    for (int stratum = 0; stratum < models.length; stratum++) {
+      expectedCount +=
+          basketCounts[stratum]
+              * (items.length == 1
+                  ? poolProducts[stratum]
+                  : models[stratum].computeSupport(
+                      modeled, items.length - modeledCount, poolProducts[stratum]));
     }
     return expectedCount / totalCount;
   }

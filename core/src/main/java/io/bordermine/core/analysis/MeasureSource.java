@@ -12,11 +12,12 @@ public interface MeasureSource {
 
   /**
    * Returns the profiles of at least {@code items}. Without items, it names at least the {@link
-   * SizeProfiles#isCommon common} ones, whose counts may then lack some sites.
+   * SizeProfiles#isCommon common} ones, and either all others or more than {@link
+   * SizeProfiles#MAX_COMPLETE_ITEM_COUNT}. Their counts may then lack some sites.
    */
   SizeProfiles countSizes(List<String> items);
 
-  /** Returns the profiles of {@code items} and of all common items. */
+  /** Returns the profiles of {@code items} and of all that the adjusted lift models. */
   default SizeProfiles countSizesWithCommonItems(Collection<String> items) {
     Set<String> names = new TreeSet<>(countSizes(List.of()).countsByItem().keySet());
     names.addAll(items);

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +14,12 @@ import java.util.Map;
 public record SizeProfiles(Map<String, long[]> countsByItem, List<String> uncountedSites) {
   public static final String ALL_BASKETS = "";
   public static final int CLASS_COUNT = 64;
+
+  /**
+   * Up to this number of distinct items, the adjusted lift models each, and not only the common.
+   */
+  public static final int MAX_COMPLETE_ITEM_COUNT = 256;
+
   private static final int MAX_EXACT_SIZE = 16;
   private static final double CLASSES_PER_DOUBLING = 8;
   private static final int COMMON_SUPPORT_DIVISOR = 20;
@@ -44,6 +51,25 @@ public record SizeProfiles(Map<String, long[]> countsByItem, List<String> uncoun
    */
   public static boolean isCommon(long itemCount, long basketCount) {
     return itemCount > 0 && itemCount * COMMON_SUPPORT_DIVISOR >= basketCount;
+  }
+
+  /** Returns the items that the adjusted lift models singly, whichever others were profiled. */
+  List<String> listModeledItems(long minCount) {
+    List<String> items =
+        countsByItem.keySet().stream()
+            .filter(item -> !item.equals(ALL_BASKETS) && sumCounts(item) > 0)
+            .sorted()
+            .toList();
+    long basketCount = sumCounts(ALL_BASKETS);
+    return items.stream()
+        .filter(item -> sumCounts(item) >= minCount)
+        .filter(item ->
+            items.size() <= MAX_COMPLETE_ITEM_COUNT || isCommon(sumCounts(item), basketCount))
+        .toList();
+  }
+
+  private long sumCounts(String item) {
+    return Arrays.stream(getCounts(item)).sum();
   }
 
   long[] getCounts(String item) {
