@@ -22,6 +22,8 @@ def test_substitute_may_never_be_bought_with_the_item(client: Client) -> None:
     assert frame.to_numpy().tolist() == [
         [frozenset("2"), 4, 0, 2.4, 0, compute_p_value(0, 6, 4, 10, "less")]
     ]
+    itemsets = client.find_substitutes(1, min_count=2).fetch_itemsets()["itemsets"]
+    assert frozenset("2") in set(itemsets)
 
 
 @pytest.mark.skipif(not DATA_DIRECTORY.exists(), reason="the Complete Journey data is absent")

@@ -101,7 +101,9 @@ def test_counts_and_watches_have_intervals(server: ScriptedServer) -> None:
     server.replies = [
         [
             CONVERGED
-            | {"siteBasketCounts": {}, "itemsets": [row | {"siteCounts": {"north": BOUNDS}}]}
+            | {"basketCountBounds": {"lowerBound": 0, "upperBound": 9}}
+            | {"siteBasketCountBounds": {"north": {"lowerBound": 0, "upperBound": 9}}}
+            | {"siteBasketCounts": {"north": 0}, "itemsets": [row | {"siteCounts": {"north": BOUNDS}}]}
         ],
         [
             CONVERGED | watch_fields | {"status": "snapshot", "added": [row]},
@@ -112,6 +114,7 @@ def test_counts_and_watches_have_intervals(server: ScriptedServer) -> None:
     counts = server.client.count_itemsets([["tea"]], allow_lag="unreachable")
     assert (counts.counts, counts.unreachable_sites) == (expected, ["north"])
     assert counts.site_counts["north"].to_list() == [Interval(1, 8)]
+    assert counts.basket_count == counts.site_basket_counts["north"] == Interval(0, 9)
     changes = server.client.watch_itemsets(min_count=2, allow_lag="unreachable")
     first, second = next(changes), next(changes)
     assert (first.added, first.is_exact, first.unreachable_sites) == (expected, False, ["north"])

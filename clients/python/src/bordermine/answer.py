@@ -110,7 +110,7 @@ class Answer:
         ``ratio`` and ``p_value``. Amounts are floats here, and exact decimals in ``to_arrow``.
         """
         frame = self._fetch_frame("itemsets", options)
-        if self.is_exact and self.base is None:
+        if "support" in frame and self.base is None:
             frame.insert(0, "support", frame.pop("support"))
         return frame
 

@@ -181,8 +181,11 @@ class Client(LoadingClient, DocumentClient):
         rows = {frozenset(items): stored_rows[frozenset(map(stored.get, items))] for items in named}
         return ItemsetCounts(
             cut=reply["cut"],
-            basket_count=reply["basketCount"],
-            site_basket_counts=reply["siteBasketCounts"],
+            basket_count=parse_basket_count_bounds(reply) or reply["basketCount"],
+            site_basket_counts={
+                site: parse_count(reply.get("siteBasketCountBounds", {}).get(site, count))
+                for site, count in reply["siteBasketCounts"].items()
+            },
             counts={itemset: parse_count(row) for itemset, row in rows.items()},
             site_counts=pd.DataFrame(
                 [

@@ -301,8 +301,8 @@ class ItemsetCounts:
     """
 
     cut: dict[str, int]
-    basket_count: int
-    site_basket_counts: dict[str, int]
+    basket_count: int | Interval
+    site_basket_counts: dict[str, int | Interval]
     counts: dict[frozenset[str], int | Interval]
     site_counts: pd.DataFrame
     lagging_sites: list[str]

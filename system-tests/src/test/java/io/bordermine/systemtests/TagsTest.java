@@ -350,6 +350,7 @@ final class TagsTest {
         runCommand("mine|" + file + "|" + INPUT_OPTIONS + "|--catalog=" + catalog + options)
             .assertSuccess(),
         runCommand("query" + options).assertSuccess());
+    assertResultFiltersKnowTheGroup();
     assertRefused(
         ErrorCode.INVALID_ARGUMENT,
         "counts as the item group 'acme'",
@@ -383,6 +384,17 @@ final class TagsTest {
               analyst.callCoordinator(
                   ApiRequest.createGet("/v1/results/" + resultId, Map.of("limit", 1))));
       assertTrue(trusted.saveResult("groups", resultId, true, Map.of()).has("administratorOnly"));
+    }
+  }
+
+  private void assertResultFiltersKnowTheGroup() throws Exception {
+    String query = "query|--item-group=leaves=category:tea|--min-count=20|--format=csv";
+    runCommand(query + "|--save=grouped").assertSuccess();
+    for (String filter : List.of("|--include-category=tea", "|--exclude-category=tea")) {
+      String expected = runCommand(query + filter).assertSuccess();
+      assertEquals(filter.contains("include"), expected.contains("leaves"), expected);
+      assertEquals(
+          expected, runCommand("query|--saved=grouped|--format=csv" + filter).assertSuccess());
     }
   }
 
@@ -461,6 +473,10 @@ final class TagsTest {
     assertEquals(
         lines,
         runCommand(RECOMMEND + "|--saved=loyal|--sort=confidence|--format=ndjson").assertSuccess());
+    runCommand("recommend|item4|--min-count=20|--tag=segment=loyal|--save=other").assertSuccess();
+    assertEquals(
+        lines,
+        runCommand(RECOMMEND + "|--saved=other|--sort=confidence|--format=ndjson").assertSuccess());
   }
 
   @Test
@@ -790,6 +806,7 @@ final class TagsTest {
           4, assertGroups(analyst, "tag:segment", "'allowLag': 'unreachable'", _ -> true).size());
       assertRecommendationsAreBounded();
       assertTrendIsBounded();
+      assertMissingGroupsAreMarked();
       assertTrue(
           countItemsets(
                   administrator, "'allowLag': 'unreachable', 'scope': {'tags': {'other': ['x']}}")
@@ -818,6 +835,23 @@ final class TagsTest {
           rule.path("antecedent").valueStream().map(JsonNode::asString).toArray(String[]::new),
           rule.at("/consequent/0").asString());
     }
+  }
+
+  private void assertMissingGroupsAreMarked() throws Exception {
+    for (String command : List.of("trend|--antecedent=item2|--consequent=item3", "count|item2")) {
+      for (String sites : List.of("north", "north,south")) {
+        Commands.Result result =
+            runCommand(command + "|--by=week|--allow-lag=unreachable|--sites=" + sites);
+        result.assertSuccess();
+        assertTrue(
+            result.stderr().matches("(?s).*bounds: .*only lagging sites have.*"), result::stderr);
+      }
+    }
+    JsonNode trend =
+        administrator.computeTrend(
+            parseFields(
+                "{'antecedent': ['item2'], 'consequent': ['item3'], 'allowLag': 'unreachable', 'scope': {'sites': ['north']}}"));
+    assertTrue(trend.required("hasIntervals").asBoolean(), trend::toString);
   }
 
   private void assertTrendIsBounded() {

@@ -65,6 +65,24 @@ final class AnswerSummary {
             + " baskets lack a tag of the scope";
   }
 
+  /** Summarizes a count reply, which is not exact if it may lack the groups of a lagging site. */
+  static String formatCounts(JsonNode reply, boolean hasExactRows) {
+    boolean mayLackGroups =
+        reply.has("groups")
+            && reply
+                .path("laggingSites")
+                .valueStream()
+                .map(JsonNode::asString)
+                .filter(site -> !reply.path("groups").findValuesAsString("key").contains(site))
+                .anyMatch(site ->
+                    reply.path("siteBasketCountBounds").has(site)
+                        || reply.path("siteBasketCounts").path(site).asLong(0) > 0);
+    return (hasExactRows && !mayLackGroups ? "exact: " : "bounds: ")
+        + formatCut(reply.path("cut").properties())
+        + formatMissingSites(reply)
+        + (mayLackGroups ? "; the groups that only lagging sites have are missing" : "");
+  }
+
   /** Names the untagged baskets and the sites that a count reply or a watch line lacks. */
   static String formatMissingSites(JsonNode reply) {
     List<JsonNode> untagged =

@@ -87,10 +87,11 @@ public final class CountCommand implements Runnable {
 
   static String formatTable(JsonNode reply) {
     JsonNode itemset = reply.path("itemsets").path(0);
-    System.err.println(
-        (itemset.has("count") && !reply.has("basketCountBounds") ? "exact: " : "bounds: ")
-            + AnswerSummary.formatCut(reply.path("cut").properties())
-            + AnswerSummary.formatMissingSites(reply));
+    boolean hasIntervals =
+        !itemset.has("count")
+            || reply.has("basketCountBounds")
+            || reply.path("groups").findValue("upperBound") != null;
+    System.err.println(AnswerSummary.formatCounts(reply, !hasIntervals));
     boolean hasGroups = reply.has("groups");
     StringBuilder table =
         new StringBuilder(

@@ -36,8 +36,12 @@ final class SavedViews {
     for (Map.Entry<String, JsonNode> field : view.properties()) {
       String name = field.getKey();
       String option = "--" + name.replaceAll("([A-Z])", "-$1").toLowerCase(Locale.ROOT);
+      // The basket of recommend is positional.
+      boolean isOverridden =
+          commandLine.hasMatchedOption(option)
+              || (name.equals("basket") && commandLine.hasMatchedPositional(0));
       if ((sameType ? !name.equals("type") : FilterOptions.listFieldNames().contains(name))
-          && !commandLine.hasMatchedOption(option)) {
+          && !isOverridden) {
         parameters.put(name, field.getValue());
       }
     }

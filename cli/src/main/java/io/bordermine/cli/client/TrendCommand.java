@@ -116,10 +116,7 @@ public final class TrendCommand implements Runnable {
                     parseCounts(group.path("counts"))))
             .toList();
     var trend = new Trend(groups, parseCounts(reply.path("itemsets")), sort, order);
-    System.err.println(
-        (trend.hasIntervals() ? "bounds: " : "exact: ")
-            + AnswerSummary.formatCut(reply.path("cut").properties())
-            + AnswerSummary.formatMissingSites(reply));
+    System.err.println(AnswerSummary.formatCounts(reply, !trend.hasIntervals()));
     reply.remove(
         List.of("groups", "itemsets", "siteBasketCounts", "siteBasketCountBounds", "cutAgeMs"));
     reply

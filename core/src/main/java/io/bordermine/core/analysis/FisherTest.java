@@ -32,6 +32,11 @@ record FisherTest(long first, long second, long total) {
     return value;
   }
 
+  /** Returns whether {@code pValue} is at most {@code maxPValue}, apart from its rounding. */
+  static boolean isAtMost(double pValue, double maxPValue) {
+    return pValue <= maxPValue * (1 + TIE_TOLERANCE);
+  }
+
   /** Returns the probability of at least {@code count} common baskets under independence. */
   double computeUpperTail(long count) {
     if (count <= Math.max(0, first + second - total)) {

@@ -22,6 +22,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class ItemCatalog {
   private final CatalogMatches fixedMatches;
   private final Map<String, Level> levelsByName = new ConcurrentHashMap<>();
   private final Map<ItemView, Level> groupedLevels = new ConcurrentHashMap<>();
+  private final Map<ItemView, ItemCatalog> catalogsWithGroups = new ConcurrentHashMap<>();
 
   /**
    * The item group that counts in place of each code, in a catalog without {@link #levelValues}.
@@ -194,10 +196,37 @@ public final class ItemCatalog {
     if (view.groups().isEmpty()) {
       return getLevel(Objects.requireNonNull(view.level()));
     }
-    if (groupedLevels.size() >= MAX_CACHED_VIEW_COUNT && !groupedLevels.containsKey(view)) {
-      groupedLevels.clear();
+    return getCached(groupedLevels, view, _ -> createLevel(view.level(), assignGroups(view)));
+  }
+
+  private static <T> T getCached(
+      Map<ItemView, T> cache, ItemView view, Function<ItemView, T> factory) {
+    if (cache.size() >= MAX_CACHED_VIEW_COUNT && !cache.containsKey(view)) {
+      cache.clear();
     }
-    return groupedLevels.computeIfAbsent(view, _ -> createLevel(view.level(), assignGroups(view)));
+    return cache.computeIfAbsent(view, factory);
+  }
+
+  /**
+   * Returns this catalog with an entry for each item group of {@code view}. Unlike {@link
+   * #selectView}, it accepts a view that was defined on an earlier catalog.
+   */
+  public ItemCatalog withGroups(ItemView view) {
+    return view.groups().isEmpty() ? this : getCached(catalogsWithGroups, view, this::addGroups);
+  }
+
+  private ItemCatalog addGroups(ItemView view) {
+    Map<String, Item> items = new LinkedHashMap<>(itemsByCode);
+    view.groups()
+        .forEach((name, group) -> {
+          Set<String> values = Set.copyOf(group.values());
+          Map<String, Integer> itemCounts = new HashMap<>(Map.of("", 0));
+          itemsByCode.values().stream()
+              .filter(item -> values.contains(item.getValue(group.level())))
+              .forEach(item -> itemCounts.merge(item.getValue(CATEGORY_LEVEL), 1, Integer::sum));
+          items.put(name, new Item(name, name, findMostCommonCategory(itemCounts)));
+        });
+    return new ItemCatalog(List.copyOf(items.values()));
   }
 
   /** Returns the group of each item that has one. */

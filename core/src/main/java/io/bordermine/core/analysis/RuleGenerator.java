@@ -269,8 +269,10 @@ public final class RuleGenerator {
 
   private boolean meetsMaxPValue(long count, long antecedent, long consequent) {
     return maxPValue == 1
-        || new FisherTest(antecedent, consequent, basketCount.upperBound()).computeUpperTail(count)
-            <= maxPValue;
+        || FisherTest.isAtMost(
+            new FisherTest(antecedent, consequent, basketCount.upperBound())
+                .computeUpperTail(count),
+            maxPValue);
   }
 
   /** Assigning first the items whose removal raises a count most tightens the bound soonest. */

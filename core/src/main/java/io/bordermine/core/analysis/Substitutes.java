@@ -81,7 +81,8 @@ public record Substitutes(
         IntStream.range(0, matchCount)
             .filter(row ->
                 maxPValue == 1
-                    || computeBound(SubstituteQuery.Key.P_VALUE, row, false) <= maxPValue)
+                    || FisherTest.isAtMost(
+                        computeBound(SubstituteQuery.Key.P_VALUE, row, false), maxPValue))
             .toArray();
     boolean ascending = query.order() == SortOrder.ASC;
     double[] keys = new double[matchCount];

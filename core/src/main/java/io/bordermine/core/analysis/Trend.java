@@ -131,6 +131,14 @@ public final class Trend {
     return rows;
   }
 
+  /**
+   * Returns whether the rows are exact, in a scope of up to {@code maxBasketCount} baskets. An
+   * absent site widens every row, but a group that only such a site has is in none.
+   */
+  public boolean isExact(long maxBasketCount) {
+    return rows.isEmpty() ? maxBasketCount == 0 : !hasIntervals();
+  }
+
   public boolean hasIntervals() {
     return rows.stream()
         .map(Row::group)

@@ -11,6 +11,7 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,33 @@ class RuleGeneratorTest {
               baskets.countItemset(consequent),
               baskets.baskets().length)
           .computeUpperTail(baskets.countItemset(antecedent | consequent));
+    }
+
+    /** Compares in exact arithmetic, since a p-value can equal the limit. */
+    boolean meetsMaxPValue(BigDecimal maxPValue, RandomBaskets baskets) {
+      long total = baskets.baskets().length;
+      long left = baskets.countItemset(antecedent);
+      long right = baskets.countItemset(consequent);
+      BigInteger tail =
+          LongStream.rangeClosed(
+                  baskets.countItemset(antecedent | consequent), Math.min(left, right))
+              .mapToObj(both ->
+                  computeBinomial(left, both).multiply(computeBinomial(total - left, right - both)))
+              .reduce(BigInteger.ZERO, BigInteger::add);
+      return new BigDecimal(tail)
+              .compareTo(maxPValue.multiply(new BigDecimal(computeBinomial(total, right))))
+          <= 0;
+    }
+
+    private static BigInteger computeBinomial(long total, long chosen) {
+      BigInteger result = BigInteger.ONE;
+      for (long index = 0; index < chosen; index++) {
+        result =
+            result
+                .multiply(BigInteger.valueOf(total - index))
+                .divide(BigInteger.valueOf(index + 1));
+      }
+      return result;
     }
 
     /** Returns the numerator and the denominator of a measure. */
@@ -89,7 +118,7 @@ class RuleGeneratorTest {
         if ((fraction[0] | fraction[1]) != 0
             && (maxLiftTenths == 0 || 10 * lift[0] <= maxLiftTenths * lift[1])
             && 10 * fraction[0] >= minimumTenths * fraction[1]
-            && rule.computePValue(baskets) <= maxPValue.doubleValue()
+            && rule.meetsMaxPValue(maxPValue, baskets)
             && (left & inAntecedent) == inAntecedent
             && (rule.consequent() & inConsequent) == inConsequent
             && Integer.bitCount(left) <= maxAntecedentLength
@@ -160,6 +189,36 @@ class RuleGeneratorTest {
             UNLIMITED,
             List.of()),
         _ -> {});
+  }
+
+  @Test
+  void maxPValueIncludesAnEqualValue() {
+    // 6 of the 120 pairs of 16 baskets lie within the 4 that have b, so the p-value is 0.05.
+    var table =
+        new ItemsetTable(
+            new String[] {"a", "b"},
+            new int[] {0, 1, 2, 4},
+            new int[] {0, 1, 0, 1},
+            new long[] {2, 4, 2},
+            null);
+    var query =
+        new RuleQuery(
+            Map.of(),
+            null,
+            new BigDecimal("0.05"),
+            List.of(),
+            List.of(),
+            1,
+            1,
+            RuleMeasure.LIFT,
+            SortOrder.DESC,
+            0,
+            UNLIMITED,
+            List.of());
+    assertEquals(
+        2,
+        RuleGenerator.generateRules(new FrequentItemsets(table, 16, 1).selectAll(), query, _ -> {})
+            .getRowCount());
   }
 
   @Test

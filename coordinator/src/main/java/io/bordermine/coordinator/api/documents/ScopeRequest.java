@@ -63,7 +63,7 @@ public record ScopeRequest(
     return valuesByName;
   }
 
-  private static Map<String, ItemView.Group> readItemGroups(JsonNode json) {
+  public static Map<String, ItemView.Group> readItemGroups(JsonNode json) {
     Map<String, ItemView.Group> groups = new TreeMap<>();
     new RequestParameters("itemGroups", json)
         .getFields()

@@ -91,7 +91,7 @@ public record CountEndpoint(ApiServices services) {
     line.put("count", describeCount(totals.get(0)));
     line.put("antecedentCount", describeCount(totals.get(1)));
     line.put("consequentCount", describeCount(totals.get(2)));
-    line.put("hasIntervals", trend.hasIntervals());
+    line.put("hasIntervals", !trend.isExact(counts.getBasketCountBounds().upperBound()));
     new JsonLineStream(context, null, null)
         .writeLastLine(line, Map.of("groups", List.of(ResultColumns.ofTrend(trend))));
   }

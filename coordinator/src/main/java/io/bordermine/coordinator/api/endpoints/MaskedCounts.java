@@ -141,11 +141,14 @@ final class MaskedCounts {
             new QueryEngine.AnsweredCut(counts.cut(), counts.membership().version())));
     fields.put("laggingSites", counts.laggingSites());
     fields.put("unreachableSites", counts.unreachableSites());
-    CountInterval basketBounds =
-        sumSites(countsBySite.keySet(), QueryEngine.SiteCounts::basketCountBounds);
+    CountInterval basketBounds = getBasketCountBounds();
     if (basketBounds.computeWidth() > 0) {
       fields.put("basketCountBounds", basketBounds);
     }
+  }
+
+  CountInterval getBasketCountBounds() {
+    return sumSites(countsBySite.keySet(), QueryEngine.SiteCounts::basketCountBounds);
   }
 
   /** Returns a mutable map of the reply's fields for the cut and the scope. */

@@ -311,7 +311,7 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
 
     ItemCatalog getCatalog() {
       ItemCatalog current = services.scopes().catalogs().getCatalog().items();
-      return lease == null ? current : saved.selectCatalog(resultId, lease.getResult(), current);
+      return lease == null ? current : saved.selectCatalog(resultId, lease, current);
     }
 
     Result getResult() {

@@ -244,7 +244,7 @@ public final class SavedResultEndpoints {
       }
       Result result = lease.getResult();
       ItemCatalog catalog =
-          saved.selectCatalog(resultId, result, services.scopes().catalogs().getCatalog().items());
+          saved.selectCatalog(resultId, lease, services.scopes().catalogs().getCatalog().items());
       SavedView.StoredMatches viewMatches =
           view == null ? null : SavedView.resolveView(view, result, catalog);
       ObjectNode description =

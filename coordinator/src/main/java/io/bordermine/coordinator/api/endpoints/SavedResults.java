@@ -4,12 +4,14 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.admission.ResourceLimit;
 import io.bordermine.coordinator.api.documents.Documents;
+import io.bordermine.coordinator.api.documents.ScopeRequest;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.analysis.ItemCatalog;
+import io.bordermine.core.analysis.ItemView;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -111,13 +113,13 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
         .findFirst();
   }
 
-  /**
-   * Returns the catalog that filters and names the rows of {@code result}, which has {@code
-   * resultId}.
-   */
-  ItemCatalog selectCatalog(String resultId, Result result, ItemCatalog currentCatalog) {
+  /** Returns the catalog that filters and names the rows of the result {@code resultId}. */
+  ItemCatalog selectCatalog(String resultId, ResultStore.Lease lease, ItemCatalog currentCatalog) {
+    Result result = lease.getResult();
     ItemCatalog catalog =
-        result.view().catalog().hasLevelValues() ? result.view().catalog() : currentCatalog;
+        result.view().catalog().hasLevelValues()
+            ? result.view().catalog()
+            : addItemGroups(currentCatalog, lease.getDescription());
     if (!Documents.isSavedResultId(resultId)) {
       return catalog;
     }
@@ -127,6 +129,17 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
     return matches == null
         ? catalog
         : catalog.withFixedMatches(matches.decodeMatches(result.rows().itemNames()));
+  }
+
+  /** Parses {@code description}, with its whole cut, only if it may have item groups. */
+  private static ItemCatalog addItemGroups(ItemCatalog catalog, String description) {
+    if (!description.contains("\"itemGroups\"")) {
+      return catalog;
+    }
+    JsonNode groups = JsonMapper.shared().readTree(description).at("/scope/itemGroups");
+    return groups.isObject()
+        ? catalog.withGroups(new ItemView(null, ScopeRequest.readItemGroups(groups)))
+        : catalog;
   }
 
   static BordermineException createExpiredError(String resultId) {
