@@ -46,7 +46,7 @@ final class CommitLoad extends SiteLoad {
             .map(partition ->
                 new PartitionInput(
                     partition.date(),
-                    partition.baskets().size(),
+                    spool.countBaskets(partition.baskets()),
                     spool.computeContentHash(partition.baskets())))
             .toList();
     actions = requests.sendRequest(client -> client.getLoader(site).checkLoad(load, inputs));
@@ -127,7 +127,7 @@ final class CommitLoad extends SiteLoad {
     countBatches(commit, reply.basketCount() > 0 ? Outcome.INSERTED : Outcome.PRESENT);
     if (reply.basketCount() > 0 || reply.voidedCount() > 0) {
       long erasedCount =
-          commit.batches.stream().mapToLong(batch -> batch.baskets().size()).sum()
+          commit.batches.stream().mapToLong(batch -> spool.countBaskets(batch.baskets())).sum()
               - reply.basketCount();
       counts.addCount(
           commit.batches.getLast().date(),
@@ -147,7 +147,8 @@ final class CommitLoad extends SiteLoad {
   }
 
   private void countBatches(Commit commit, Outcome outcome) {
-    commit.batches.forEach(batch -> counts.addCount(batch.date(), outcome, batch.baskets().size()));
+    commit.batches.forEach(
+        batch -> counts.addCount(batch.date(), outcome, spool.countBaskets(batch.baskets())));
   }
 
   /** Also counts the baskets that need no request. */

@@ -92,7 +92,6 @@ record LoadPlanner(
       Validation.checkArgument(
           partition.date() != null || toDate == null,
           "the input has no date column; pass --date in place of --from-date and --to-date");
-      partition.baskets().removeIf((int basket) -> spool.voids().get(basket));
     }
     if (partitions.isEmpty() && options.site != null && toDate != null) {
       partitions.add(new Partition(options.site, toDate, new IntArrayList()));

@@ -54,6 +54,13 @@ record SpooledInput(
     return sumColumn(ITEM_HASH, baskets);
   }
 
+  /** Omits the voids. */
+  int countBaskets(IntList baskets) {
+    return voids.isEmpty()
+        ? baskets.size()
+        : (int) baskets.intStream().filter(basket -> !voids.get(basket)).count();
+  }
+
   long countBytes(IntList baskets) {
     return sumColumn(LINE_BYTES, baskets);
   }

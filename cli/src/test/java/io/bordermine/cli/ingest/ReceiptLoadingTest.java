@@ -69,6 +69,16 @@ final class ReceiptLoadingTest extends CommandFixture {
   }
 
   @Test
+  void voidOfAnOverwriteKeepsTheSaleOut() throws IOException {
+    writeFile("sales.csv", SALES);
+    writeFile("void.csv", VOID);
+    assertOutput(
+        "0 baskets inserted, 0 already present", "ingest void.csv --replace-dates --date=" + DATE);
+    assertOutput("1 skipped as corrected or voided", "ingest sales.csv");
+    assertBaskets("jam tea");
+  }
+
+  @Test
   void voidWithoutReplaceKeepsTheSaleOut() throws IOException {
     writeFile("sales.csv", SALES);
     writeFile("void.csv", VOID);

@@ -81,6 +81,11 @@ final class IdNormalization {
     return size;
   }
 
+  /** Returns the last id that was changed. */
+  String getText() {
+    return new String(output, 0, size, UTF_8);
+  }
+
   /** Returns the hash of the last id that was changed. */
   long computeHash() {
     return BasketHashes.hashRange(outputView, 0, size);

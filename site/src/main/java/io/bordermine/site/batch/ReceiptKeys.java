@@ -1,5 +1,7 @@
 package io.bordermine.site.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bordermine.counting.PackedNames;
 
 /**
@@ -54,6 +56,13 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount, int inva
       commonCount = combineCounts(commonCount, normalization.getValueCount());
     }
     return new ReceiptKeys(keys, paddings, commonCount, invalidTimeIndex);
+  }
+
+  /** Returns the text whose hash is the key of {@code id}. */
+  public static String normalizeId(String id, IdFields fields) {
+    byte[] bytes = id.getBytes(UTF_8);
+    var normalization = new IdNormalization(fields);
+    return normalization.normalizeId(bytes, 0, bytes.length) ? normalization.getText() : id;
   }
 
   /** Returns the {@link #valueCount} of the ids of two lists together. */

@@ -9,13 +9,16 @@ import org.jspecify.annotations.Nullable;
  * A multiset of baskets, as sums that depend neither on their order nor on their batches.
  *
  * @param contentHash null if a client has stated only the count
- * @param receiptHash 0 for baskets without ids
+ * @param receiptHash of the receipts and voids; 0 for baskets without ids
  */
 public record Content(long basketCount, @Nullable Long contentHash, long receiptHash) {
   static final Content EMPTY = new Content(0, 0L, 0);
 
   static Content of(BatchSummary summary) {
-    return new Content(summary.getRequestCount(), summary.contentHash(), summary.receipts().hash());
+    return new Content(
+        summary.getRequestCount(),
+        summary.contentHash(),
+        summary.receipts().hash() + summary.receipts().corrections().emptyHash());
   }
 
   Content add(Content other) {

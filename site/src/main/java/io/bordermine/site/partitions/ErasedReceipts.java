@@ -1,6 +1,7 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.BatchCodec;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Erasure;
@@ -66,7 +67,10 @@ final class ErasedReceipts {
             epochDay,
             ("has erased an id without field names, which may be the input's '%s' with its values in any order;"
                     + " state which receipt that was: erase it on this date with --receipt NAME=VALUE,NAME=VALUE")
-                .formatted(ReceiptId.formatId(outcome.request.readStoredId(basket), idFields)));
+                .formatted(
+                    ReceiptId.formatId(
+                        BatchCodec.decodeBatch(outcome.request.payload()).getId(basket),
+                        idFields)));
       }
     }
   }

@@ -16,6 +16,7 @@ import io.bordermine.site.log.wire.TagHashes;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.stream.IntStream;
 
 /** Decides one insert of a till or a load, and adds its record to the group. */
 final class InsertPlan {
@@ -198,6 +199,11 @@ final class InsertPlan {
     outcome.checkTimeIds();
     outcome.skipRepeatedReceipts();
     new ErasedReceipts(log, epochDay).skipReceipts(outcome);
+    if (options.load() != null && request.hashes() != null) {
+      // The sale of a void may arrive after the overwrite.
+      IntStream.range(0, request.hashes().absentIdHashes().length)
+          .forEach(outcome.unmatchedVoids::add);
+    }
     commit.activateParts(outcome);
     return outcome;
   }

@@ -313,7 +313,7 @@ final class Partition {
     if (overwrite != null) {
       overwrite.addBatch(insert);
     }
-    if (fields.getOverwrite() && !hasStoredBaskets && !claimed) {
+    if (fields.getOverwrite() && !hasStoredBaskets && !claimed && countTombstones(fields) == 0) {
       // The range of an overwrite may reach into the future. No later write can repeat this date.
       return;
     }

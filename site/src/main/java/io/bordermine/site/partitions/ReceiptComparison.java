@@ -1,10 +1,15 @@
 package io.bordermine.site.partitions;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.BatchCodec;
+import io.bordermine.site.batch.BatchContent;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.batch.ReceiptKeys;
+import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.format.Revision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -25,6 +30,10 @@ final class ReceiptComparison {
   private final InsertOptions options;
   private final InsertOutcome outcome;
   private final BasketHashes hashes;
+
+  /** Those of the request's {@link EncodedBatch#otherSpelling}, or else its own. */
+  private final long[] otherItemHashes;
+
   private final boolean replaces;
 
   /** For the location of each receipt to remove, the request's basket or, beyond those, void. */
@@ -44,6 +53,8 @@ final class ReceiptComparison {
     this.outcome = outcome;
     table = log.receipts.getTable(partition, log.getTimeMillis());
     hashes = requireNonNull(outcome.request.hashes());
+    EncodedBatch other = requireNonNullElse(outcome.request.otherSpelling(), outcome.request);
+    otherItemHashes = requireNonNull(other.hashes()).itemHashes();
     replaces = options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS;
   }
 
@@ -92,11 +103,14 @@ final class ReceiptComparison {
         mayBeStored
             ? table.findReceipt(key, hashes.keys().getPadding(basket), itemHash)
             : ReceiptTable.ABSENT;
+    // An upsert changes the spelling of the items.
+    long otherHash = replaces ? itemHash : otherItemHashes[basket];
     if (slot != ReceiptTable.ABSENT
-        && table.hasItems(slot, itemHash)
+        && (table.hasItems(slot, itemHash) || table.hasItems(slot, otherHash))
         && !(replaces && table.lacksHour(slot, hashes.getHourCode(basket)))) {
       outcome.skipped.set(basket);
-    } else if (!replaces && table.isSuperseded(key, itemHash)) {
+    } else if (!replaces
+        && (table.isSuperseded(key, itemHash) || table.isSuperseded(key, otherHash))) {
       outcome.skipped.set(basket);
       outcome.outdatedCount++;
     } else if (slot != ReceiptTable.ABSENT) {
@@ -163,7 +177,7 @@ final class ReceiptComparison {
     }
   }
 
-  private void addRevisions() {
+  private void addRevisions() throws IOException {
     Map<Long, IntList> indexesByInsert = new TreeMap<>();
     changed
         .keySet()
@@ -176,6 +190,29 @@ final class ReceiptComparison {
     indexesByInsert.forEach(
         (sequence, indexes) -> outcome.revisions.add(Revision.createRemoval(sequence, indexes)));
     outcome.checkSize();
+    if (!changed.isEmpty()) {
+      checkChangedIds();
+    }
+  }
+
+  /** Keys are hashes, so the ids themselves decide before a receipt is removed. */
+  private void checkChangedIds() throws IOException {
+    BatchContent request = BatchCodec.decodeBatch(outcome.request.payload());
+    for (Revision revision : outcome.revisions) {
+      long sequence = revision.insertSequence();
+      BatchContent stored = log.store.requireContent(sequence);
+      IdFields storedFields = partition.getIdFields(log.index.getHeader(sequence));
+      for (int basket : revision.basketIndexes()) {
+        int index = changed.get(ReceiptTable.createLocation(sequence, basket));
+        if (!ReceiptKeys.normalizeId(request.getId(index), outcome.idFields)
+            .equals(ReceiptKeys.normalizeId(stored.getId(basket), storedFields))) {
+          throw log.createConflict(
+              partition.epochDay,
+              "has another receipt whose id has the same hash as '%s'; give the new receipt another id"
+                  .formatted(outcome.request.readId(index)));
+        }
+      }
+    }
   }
 
   /** Advises no replacement that could undo a correction. */

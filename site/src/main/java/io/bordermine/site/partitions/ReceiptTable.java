@@ -87,7 +87,7 @@ final class ReceiptTable {
             itemHash
                 | (long) hashes.getHourCode(basket) << Byte.SIZE
                 | hashes.keys().getPadding(basket));
-        receipts.setValue(slot, LOCATION, insert.getSequence() << INDEX_BITS | basket);
+        receipts.setValue(slot, LOCATION, createLocation(insert.getSequence(), basket));
       }
     }
     long[] absentKeys = hashes.absentKeys().keys();
@@ -155,6 +155,10 @@ final class ReceiptTable {
 
   long getLocation(long slot) {
     return receipts.getValue(slot, LOCATION);
+  }
+
+  static long createLocation(long insertSequence, int basketIndex) {
+    return insertSequence << INDEX_BITS | basketIndex;
   }
 
   static long getInsertSequence(long location) {

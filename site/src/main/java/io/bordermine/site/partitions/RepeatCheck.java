@@ -20,6 +20,9 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
   /** Returns null if a reply of {@code duplicate} drops no basket and no effect of the request. */
   public @Nullable BordermineException findConflict(
       EncodedBatch request, @Nullable LocalDate date, InsertOptions options) {
+    if (request.otherSpelling() != null && !request.summary().hasSameContent(insert.summary())) {
+      return findConflict(request.otherSpelling(), date, options);
+    }
     if (!hasSameContent(request.summary(), options) || !hasEffectOf(request, date, options)) {
       return createConflict("with other content or parameters; use a new batch id");
     }

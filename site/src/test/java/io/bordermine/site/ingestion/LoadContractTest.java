@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.counting.PackedNames;
 import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.partitions.Content;
 import io.bordermine.site.partitions.DayRange;
@@ -152,6 +154,26 @@ class LoadContractTest {
     site.replacePrimaryDisk();
     assertEquals("skipped 1, voided 1", site.writeBatch(INSERT, "1=tea"));
     assertEquals("skipped 1, voided 1", site.writeBatch(TILL, "1=tea"));
+  }
+
+  @Test
+  void voidOfAnOverwriteKeepsTheSaleOut() {
+    String overwrite = OVERWRITE_MONDAY + MONDAY + "&idFields=id";
+    site.writeBatch(overwrite, "1=tea");
+    site.writeBatch("a.1?" + overwrite + "&stage=true", "2=");
+    site.writeBatch("a?" + overwrite + "&parts=1", "1=tea", "3=");
+    assertEquals("skipped 1", site.writeBatch(overwrite, "1=tea", "2=", "3="));
+    assertEquals("skipped 2, voided 2", site.writeBatch(TILL, "2=jam", "3=rye"));
+  }
+
+  @Test
+  void correctionChangesNoOtherReceiptWithTheSameKeyHash() {
+    String[] ids = {"R0000000aaaaaaaa", "R0122287Q4CndYRn"};
+    long[] keys = ReceiptKeys.of(PackedNames.of(ids), IdFields.UNSTATED).keys();
+    assertEquals(keys[0], keys[1]);
+    site.writeBatch(TILL, ids[0] + "=tea");
+    site.assertRefused("same hash", UPSERT, ids[1] + "=jam");
+    site.assertRefused("same hash", TILL + "&replace=true", ids[1] + "=");
   }
 
   @Test

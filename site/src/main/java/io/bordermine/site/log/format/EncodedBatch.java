@@ -1,7 +1,5 @@
 package io.bordermine.site.log.format;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.site.batch.BasketHashes;
@@ -23,15 +21,18 @@ import org.jspecify.annotations.Nullable;
  * @param hashes null unless the batch has receipt ids
  * @param tagValues the values of each tag of a request
  * @param hourHash the {@link BasketHashes#sumHourHashes} of a request
+ * @param otherSpelling the request with its items in the other Unicode form, in which the site may
+ *     have stored it; null if it has only one
  */
 public record EncodedBatch(
     BatchSummary summary,
     byte[] payload,
     @Nullable BasketHashes hashes,
     Map<String, List<String>> tagValues,
-    long hourHash) {
+    long hourHash,
+    @Nullable EncodedBatch otherSpelling) {
   public EncodedBatch(BatchSummary summary, byte[] payload, @Nullable BasketHashes hashes) {
-    this(summary, payload, hashes, Map.of(), 0);
+    this(summary, payload, hashes, Map.of(), 0, null);
   }
 
   public static EncodedBatch of(BasketBatch baskets) {
@@ -63,7 +64,12 @@ public record EncodedBatch(
         payload,
         receipts.hasIds() || emptyHash != 0 ? hashes : null,
         content.baskets().tags().listValues(),
-        hashes.sumHourHashes());
+        hashes.sumHourHashes(),
+        null);
+  }
+
+  public EncodedBatch withOtherSpelling(@Nullable EncodedBatch other) {
+    return new EncodedBatch(summary, payload, hashes, tagValues, hourHash, other);
   }
 
   /** Returns this request with the keys that its ids have under {@code idFields}. */
@@ -73,7 +79,8 @@ public record EncodedBatch(
         payload,
         BasketHashes.of(BatchCodec.decodeBatch(payload), idFields),
         tagValues,
-        hourHash);
+        hourHash,
+        otherSpelling);
   }
 
   /** Returns the batch of {@link BatchContent#skipBaskets}. */
@@ -94,18 +101,7 @@ public record EncodedBatch(
 
   /** Returns the id of a basket, or beyond the baskets that of a receipt without items. */
   public String readId(int index) throws IOException {
-    return readStoredId(index).replace(ReceiptKeys.SEPARATOR, ',');
-  }
-
-  /** Like {@link #readId}, with {@link ReceiptKeys#SEPARATOR} between the values. */
-  public String readStoredId(int index) throws IOException {
-    BatchContent content = BatchCodec.decodeBatch(payload);
-    int basketCount = content.baskets().getBasketCount();
-    PackedNames id =
-        index < basketCount
-            ? requireNonNull(content.ids()).selectNames(new int[] {index})
-            : content.absentIds().selectNames(new int[] {index - basketCount});
-    return id.getStrings()[0];
+    return BatchCodec.decodeBatch(payload).getId(index).replace(ReceiptKeys.SEPARATOR, ',');
   }
 
   public PackedNames decodeItemNames() {
@@ -117,11 +113,12 @@ public record EncodedBatch(
   }
 
   public long getHeapBytes() {
+    long byteCount = payload.length + (otherSpelling == null ? 0 : otherSpelling.getHeapBytes());
     if (hashes == null) {
-      return payload.length;
+      return byteCount;
     }
     long arrayCount = hashes.keys().paddings().length == 0 ? 2 : 3;
-    return payload.length
+    return byteCount
         + Long.BYTES * (arrayCount * summary.basketCount() + hashes.absentIdHashes().length);
   }
 }

@@ -22,6 +22,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   boolean isEmptyOverwrite(Write write) {
     return write.isOverwrite
         && write.claim == null
+        && write.tombstones.isEmpty()
         && writes.subList(0, writes.indexOf(write) + 1).stream()
             .allMatch(other -> other.versions.isEmpty());
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -250,6 +251,9 @@ public final class SiteModel {
           }
           case OVERWRITE -> {
             checkNoClaim(partition, load.sites().size() == LoadingModel.SITE_COUNT);
+            baskets.stream()
+                .filter(basket -> basket.items().isEmpty())
+                .forEach(basket -> write.tombstones.put(basket.id(), false));
             yield partition.overwriteBaskets(write, sales);
           }
         };
@@ -356,7 +360,18 @@ public final class SiteModel {
                     && (write.idFields.equals(load.idFields())
                         || getPartition(write.date).isEmptyOverwrite(write))
                     && Objects.equals(write.claim, getClaim(load)))
-        && PartitionModel.hasContent(stored, baskets, true);
+        && PartitionModel.hasContent(stored, baskets, true)
+        && stored.stream()
+            .allMatch(write ->
+                write
+                    .tombstones
+                    .keySet()
+                    .equals(
+                        load.selectBaskets(site).stream()
+                            .filter(
+                                basket -> basket.hasDate(write.date) && basket.items().isEmpty())
+                            .map(Basket::id)
+                            .collect(Collectors.toSet())));
   }
 
   private boolean isRepeat(@Nullable String batchId, Object request) {
