@@ -11,6 +11,8 @@ from conftest import ROOT
 from bordermine import InvalidInputError
 from bordermine.dates import DayRule, parse_day_start, parse_time_zone
 from bordermine.receipts import Basket, read_receipts
+from bordermine.records import encode_options
+from bordermine.tags import format_tags
 
 CASES_FILE = ROOT / "formats/src/test/resources/cell-cases.txt"
 
@@ -30,6 +32,10 @@ def parse_options(arguments: str) -> dict[str, Any]:
         if name == "where":
             column, values = value.split("=")
             options[name] = {column: values.split(",")}
+        elif name in ("null_value", "ignore_column"):
+            options.setdefault(name.replace("column", "columns"), []).append(value)
+        elif name == "max_basket_hours":
+            options[name] = int(value)
         elif name not in ("date_order", "date_format"):
             options[name] = value
     return options
@@ -72,3 +78,14 @@ def test_frame_is_read_or_refused(lines: str, arguments: str, expected: str) -> 
 def test_invalid_day_start_names_the_parameter(value: Any) -> None:
     with pytest.raises(InvalidInputError, match="day_start"):
         parse_day_start(value)
+
+
+@pytest.mark.parametrize("dtype", [bool, "boolean", object, "category"])
+def test_boolean_column_is_a_tag_in_lower_case(dtype: Any) -> None:
+    member = pd.Series([True, False], dtype=dtype)
+    frame = pd.DataFrame({"Bill": [1, 2], "SKU": ["egg", "ham"], "member": member})
+    table = read_receipts(frame, "Bill", "SKU", {"tag_column": "member"}, ["a"])
+    tags = [basket.tags for basket in table.partitions["a", None]]
+    assert tags == [{"member": "true"}, {"member": "false"}]
+    assert format_tags({"member": True}) == tags[0]
+    assert encode_options({"tags": {"member": True}}) == {"tags": {"member": ["True", "true"]}}

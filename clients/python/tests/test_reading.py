@@ -67,7 +67,11 @@ def parse_frame(lines: str, infers_types: bool) -> pd.DataFrame:
         ("Store,Bill,SKU~east,1,egg~west,1,ham", {"site_column": "none"}, "egg ham"),
         ("Store,Bill,SKU~east,1,egg~west,1,ham", {"ignore_columns": ["Store"]}, "egg ham"),
         ("Till,Bill,SKU~1,7,egg~2,7,ham", {"basket_column": ["Till", "Bill"]}, "egg + ham"),
-        ("Bill,SKU,Type,dt,Units~1,egg,RETURN,2025-06-01,-1", {}, "egg"),
+        (
+            "Bill,SKU,Type,dt,Units~1,egg,RETURN,2025-06-01,-1",
+            {"ignore_columns": ["Type", "dt", "Units"]},
+            "egg",
+        ),
         ("Bill,SKU,Art~1,egg,Sale~2,ham,Refund", {"where": {"Art": "sale"}}, "egg"),
         ("Bill,SKU,Qty~1,egg,2~1,ham,1~1,ham,-1~1,fig,0", QUANTITY, "egg"),
         ("Bill,SKU,Qty~1,egg,0.1~1,egg,0.2~1,egg,-0.3~2,ham,1", QUANTITY, "void + ham"),
@@ -88,7 +92,7 @@ def parse_frame(lines: str, infers_types: bool) -> pd.DataFrame:
         ("At,Bill,SKU~2025-06-02 00:00,4,egg", {"rule": CHICAGO}, "2025-06-02 egg"),
         (
             "At,Bill,SKU~2025-06-01 23:58,4,egg~2025-06-02 03:59,4,ham~2025-06-02 04:00,4,fig",
-            {"rule": LATE_CHICAGO},
+            {"rule": LATE_CHICAGO, "max_basket_hours": 5},
             "2025-06-01 egg ham + 2025-06-02 fig",
         ),
     ],

@@ -26,7 +26,12 @@ FRAME = pd.DataFrame(
 
 def insert_frame(client: Client, frame: pd.DataFrame) -> None:
     client.insert_receipts(
-        frame, site="site-000", basket_column="receipt", item_column="item", value_column="amount"
+        frame,
+        site="site-000",
+        basket_column="receipt",
+        item_column="item",
+        value_column="amount",
+        quantity_column="none",
     )
 
 

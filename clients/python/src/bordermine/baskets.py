@@ -5,7 +5,14 @@ from typing import Any
 
 import pandas as pd
 
-from bordermine.cells import ItemFormatting, check_items, format_item, format_value
+from bordermine.cells import (
+    ItemFormatting,
+    NullValues,
+    check_items,
+    format_item,
+    format_value,
+    list_null_values,
+)
 from bordermine.errors import convert_errors, create_input_error
 
 Baskets = Iterable[Iterable[Any]]
@@ -32,7 +39,7 @@ def read_baskets(
     baskets: Baskets | pd.DataFrame,
     *,
     quantity_matrix: bool = False,
-    null_value: str | None = None,
+    null_value: NullValues = None,
     allow_float_codes: bool = False,
     item_formatting: ItemFormatting | None = None,
 ) -> list[list[str]]:
@@ -42,7 +49,7 @@ def read_baskets(
     rows = [
         [format_item(item, item_formatting) for item in _check_list(basket)] for basket in baskets
     ]
-    items = set().union(*rows) - {"", null_value}
+    items = set().union(*rows) - {"", *list_null_values(null_value)}
     check_items(items, null_value, allow_float_codes)
     if (
         len(rows) > 1

@@ -8,9 +8,11 @@ import pandas as pd
 
 from bordermine.cells import (
     ItemFormatting,
+    NullValues,
     check_float_codes,
     check_not_null,
     format_item,
+    list_null_values,
     normalize_name,
     read_text_column,
 )
@@ -25,7 +27,7 @@ _FIELDS = {
 def read_catalog_items(
     frame: pd.DataFrame,
     levels: Collection[str],
-    null_value: str | None,
+    null_value: NullValues,
     allow_float_codes: bool,
     item_formatting: ItemFormatting | None = None,
 ) -> list[dict[str, Any]]:
@@ -42,6 +44,7 @@ def read_catalog_items(
     check_not_null(codes, null_value)
     if not allow_float_codes:
         check_float_codes(codes)
+    missing = {"", *list_null_values(null_value)}
     items: list[dict[str, Any]] = [{"code": code} for code in codes]
     for name, column in ({level: level for level in levels} | _find_fields(frame, levels)).items():
         # Requests and saved views refer to codes, categories and level values, but not to names.
@@ -50,7 +53,7 @@ def read_catalog_items(
         cells = [format_item(text, formatting) for text in texts]
         check_not_null(cells, null_value)
         for item, cell in zip(items, cells, strict=True):
-            if cell not in ("", null_value):
+            if cell not in missing:
                 (item if name in _FIELDS else item.setdefault("levels", {}))[name] = cell
     return items
 

@@ -11,8 +11,10 @@ import pandas as pd
 from bordermine.errors import create_input_error
 
 ItemFormatting = Literal["keep", "remove"]
+NullValues = str | Collection[str] | None
+"""The texts that are no item. An empty one states that all other markers are names."""
 
-_NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
+NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
 _INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
 _SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
 # str.strip() would also remove U+0085, U+2028 and U+2029, which `ingest` keeps.
@@ -98,6 +100,11 @@ def format_code(value: Any) -> str:
     return format_value(value)
 
 
+def normalize_tag(value: str) -> str:
+    """Return a Boolean in lower case, because each program and file format has its own spelling."""
+    return value.lower() if value.lower() in ("true", "false") else value
+
+
 def get_column(frame: pd.DataFrame, name: str) -> "pd.Series[Any]":
     if list(frame.columns).count(name) != 1:
         raise create_input_error(
@@ -136,16 +143,29 @@ def check_float_codes(codes: Collection[str]) -> None:
         )
 
 
-def check_not_null(texts: Collection[str], null_value: str | None) -> None:
-    if null_value is None and (markers := _NULL_MARKERS.intersection(texts)):
-        marker = min(markers)
+def list_null_values(null_value: NullValues) -> set[str]:
+    texts: Any = (
+        []
+        if null_value is None
+        else [null_value]
+        if pd.api.types.is_scalar(null_value)
+        else null_value
+    )
+    if not all(isinstance(text, str) for text in texts):
+        raise create_input_error(f"null_value must be a string or strings, but is {null_value!r}")
+    return set(map(str, texts))
+
+
+def check_not_null(texts: Collection[str], null_value: NullValues) -> None:
+    listed = list_null_values(null_value)
+    if "" not in listed and (markers := NULL_MARKERS.intersection(texts) - listed):
         raise create_input_error(
-            f"{marker!r} may mark a missing value; pass null_value={marker!r}, or null_value=''"
-            " if it is a name"
+            f"{min(markers)!r} may mark a missing value; pass"
+            f" null_value={sorted(listed | markers)}, with '' in place of any names"
         )
 
 
-def check_items(items: Collection[str], null_value: str | None, allow_float_codes: bool) -> None:
+def check_items(items: Collection[str], null_value: NullValues, allow_float_codes: bool) -> None:
     """Refuse distinct ``items`` that show that the data was misread or damaged."""
     check_not_null(items, null_value)
     for item in items:

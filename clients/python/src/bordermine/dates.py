@@ -74,9 +74,10 @@ def parse_date(parameter: str, value: Date | None) -> datetime.date | None:
     return None if value is None else _drop_time(_parse_value(value, parameter))
 
 
-def read_dates(frame: pd.DataFrame, name: str) -> list[datetime.date]:
-    """Return the date that each cell shows."""
-    return _convert_cells(frame, name, _drop_time)
+def read_dates(frame: pd.DataFrame, name: str) -> tuple[list[datetime.date], list[datetime.date]]:
+    """Return the date that each cell shows, and the cell with any time as it is written."""
+    cells = _convert_cells(frame, name, lambda value: (_drop_time(value), _drop_zone(value)))
+    return [date for date, _ in cells], [time for _, time in cells]
 
 
 def read_business_dates(
@@ -147,3 +148,7 @@ def _parse_value(value: Any, origin: str) -> datetime.date:
 
 def _drop_time(value: datetime.date) -> datetime.date:
     return value.date() if isinstance(value, datetime.datetime) else value
+
+
+def _drop_zone(value: datetime.date) -> datetime.date:
+    return value.replace(tzinfo=None) if isinstance(value, datetime.datetime) else value

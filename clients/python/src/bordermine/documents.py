@@ -8,7 +8,7 @@ import pandas as pd
 
 from bordermine.answer import Answer, parse_answer
 from bordermine.catalog import read_catalog_items
-from bordermine.cells import ItemFormatting
+from bordermine.cells import ItemFormatting, NullValues
 from bordermine.errors import convert_errors
 from bordermine.records import Item, decode_names, encode_options
 from bordermine.transport import NodeGroup
@@ -43,7 +43,7 @@ class DocumentClient:
         frame: pd.DataFrame,
         *,
         levels: str | Sequence[str] | None = None,
-        null_value: str | None = None,
+        null_value: NullValues = None,
         allow_float_codes: bool = False,
         item_formatting: ItemFormatting | None = None,
     ) -> None:

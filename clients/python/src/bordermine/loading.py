@@ -11,7 +11,7 @@ from typing import Any, Unpack
 import pandas as pd
 
 from bordermine.baskets import Baskets, read_baskets
-from bordermine.cells import ItemFormatting
+from bordermine.cells import ItemFormatting, NullValues
 from bordermine.concurrency import run_sequences
 from bordermine.dates import Date, DayRule, parse_date, parse_day_start, parse_time_zone
 from bordermine.errors import (
@@ -98,7 +98,13 @@ class LoadingClient:
         bounds = _parse_bounds(date, from_date, to_date)
         fetch_day_rules = partial(self._fetch_day_rules, time_zone, parse_day_start(day_start))
         table = read_receipts(
-            frame, basket_column, item_column, options, self._sites, fetch_day_rules
+            frame,
+            basket_column,
+            item_column,
+            options,
+            self._sites,
+            fetch_day_rules,
+            has_single_date=len(set(bounds.values())) == 1,
         )
         parameters = {
             "operation": "overwrite" if replace_dates else "upsert" if replace else "insert",
@@ -128,7 +134,7 @@ class LoadingClient:
         additional: bool = False,
         tags: Mapping[str, Item] | None = None,
         quantity_matrix: bool = False,
-        null_value: str | None = None,
+        null_value: NullValues = None,
         allow_float_codes: bool = False,
         item_formatting: ItemFormatting | None = None,
     ) -> list[WriteReply]:

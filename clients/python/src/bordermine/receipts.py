@@ -15,22 +15,31 @@ import pandas as pd
 
 from bordermine.cells import (
     ItemFormatting,
+    NullValues,
     check_float_codes,
     check_items,
     format_code,
     format_item,
     format_value,
     get_column,
+    list_null_values,
     normalize_name,
     normalize_text,
     read_text_column,
 )
+from bordermine.columns import check_unassigned_columns, classify_name
 from bordermine.conditions import fold_value, match_cell
 from bordermine.dates import DayRule, read_business_dates, read_dates
 from bordermine.errors import create_input_error
 from bordermine.ids import BasketColumns, check_distinct_ids, map_id_columns, read_ids
+from bordermine.receipt_checks import (
+    DEFAULT_MAX_BASKET_HOURS,
+    check_time_spans,
+    check_zero_id,
+    get_sales_sign,
+)
 from bordermine.tags import HOUR_TAG, TagColumns, Tags, check_agreement, map_tag_columns, read_tags
-from bordermine.values import sum_values
+from bordermine.values import check_omitted_amounts, sum_values
 
 _NO_COLUMN = "none"
 # The names under which `ingest` gives a column its role.
@@ -45,6 +54,7 @@ _MISSING_VALUE = re.compile(
     re.IGNORECASE,
 )
 _TOTAL_LABEL = re.compile(r"((grand |sub)?totals?|sum):?", re.IGNORECASE)
+_TOTAL_ITEM = re.compile(r"(grand |sub[ -]?)?totals?:?", re.IGNORECASE)
 _PRINTED_LIST = re.compile(r"""\[[^\]]*\]|\[[\[{].*\]|\{.*\}|\w*\(['"\[{].*\)""", re.DOTALL)
 _ITEM_SEPARATOR = re.compile(r"[,;|\t\n]")
 _ITEM_QUANTITY = re.compile(r"^\s*\d+ ?[x\u00d7*] |\s([x\u00d7*] ?\d+|\(\d+\))\s*$")
@@ -70,7 +80,8 @@ class ReceiptOptions(TypedDict, total=False):
     ignore_columns: Sequence[str]
     where: Mapping[str, Any]
     item_separator: str | None
-    null_value: str | None
+    null_value: NullValues
+    max_basket_hours: int
     allow_float_codes: bool
     item_formatting: ItemFormatting | None
 
@@ -103,6 +114,7 @@ def read_receipts(
     options: ReceiptOptions,
     cluster_sites: Collection[str] = (),
     fetch_day_rules: Callable[[Collection[str]], Mapping[str, DayRule]] = lambda _: {},
+    has_single_date: bool = False,
 ) -> Table:
     """Return the receipts of each partition, sorted by id."""
     if unknown := options.keys() - ReceiptOptions.__annotations__.keys():
@@ -117,14 +129,17 @@ def read_receipts(
     key_columns = [*id_columns.values(), *(roles[r] for r in roles if r != "quantity_column")]
     frame = _select_rows(frame, key_columns, item_column, options.get("where", {}))
     rows = _read_items(frame, item_column, options)
+    named = [*id_columns.values(), item_column, *roles.values()]
+    _check_other_columns(frame.loc[list(map(bool, rows))], named, options, has_single_date)
     sites = _read_sites(frame, roles.get("site_column"), options, cluster_sites)
     fields, ids = read_ids(frame, id_columns, options.get("allow_float_codes", False))
     _check_not_labels(ids)
     day_rules: Mapping[str, DayRule] = {}
     dates: Sequence[datetime.date | None] = [None] * len(frame)
     times: Sequence[datetime.datetime] = ()
+    written_times: Sequence[datetime.date] = ()
     if "date_column" in roles:
-        dates = read_dates(frame, roles["date_column"])
+        dates, written_times = read_dates(frame, roles["date_column"])
     elif "time_column" in roles:
         day_rules = fetch_day_rules(set(sites))
         dates, times = read_business_dates(frame, roles["time_column"], sites, ids, day_rules)
@@ -138,11 +153,21 @@ def read_receipts(
     receipts = [totals for partition in sums.values() for totals in partition.values()]
     if options.get("item_separator") is None and not _has_lists(get_column(frame, item_column)):
         _check_not_joined(set().union(*receipts), 1 < len(receipts) == len(frame))
-    sign = _get_sales_sign(receipts, options.get("sales_sign"))
+    sign = get_sales_sign(receipts, options.get("sales_sign"))
     keys = list(zip(zip(sites, dates, strict=True), ids, strict=True))
+    check_zero_id(list(compress(keys, rows)))
+    max_hours = options.get("max_basket_hours", DEFAULT_MAX_BASKET_HOURS)
+    check_time_spans(compress(zip(keys, times or written_times, strict=False), rows), max_hours)
     tags = _group_tags(frame, keys, rows, times, options)
     value_column = options.get("value_column")
-    values = {} if value_column is None else sum_values(frame, value_column, keys, rows)
+    refuses_returns = options.get("quantity_column") is None
+    values = (
+        {}
+        if value_column is None
+        else sum_values(frame, value_column, keys, rows, item_column, refuses_returns)
+    )
+    if values and 0 in quantities:
+        check_omitted_amounts(values, zip(keys, rows, quantities, strict=True))
     partitions = {key: _create_baskets(key, sums[key], sign, tags[key], values) for key in sums}
     return Table(
         {key: baskets for key, baskets in partitions.items() if baskets},
@@ -230,6 +255,32 @@ def _get_roles(frame: pd.DataFrame, named: list[str], options: ReceiptOptions) -
     return roles
 
 
+def _check_other_columns(
+    frame: pd.DataFrame, named: list[str], options: ReceiptOptions, has_single_date: bool
+) -> None:
+    """Refuse a column that needs a role."""
+    ignored = options.get("ignore_columns", ())
+    assigned = {
+        *named,
+        options.get("value_column"),
+        *([ignored] if isinstance(ignored, str) else ignored),
+        *map_tag_columns(options.get("tag_column")).values(),
+    }
+    for name, values in options.get("where", {}).items():
+        # Several values leave open whether a column divides receipts or shows returns.
+        has_several = pd.api.types.is_list_like(values) and len(list(values)) > 1
+        if not has_several or classify_name(name) not in ("till", "quantity", "amount"):
+            assigned.add(name)
+    names = [name for name in frame.columns if name not in assigned]
+    decided_kinds = []
+    if has_single_date or options.get("date_column") or options.get("time_column"):
+        decided_kinds.append("date")
+    if options.get("quantity_column") is not None:
+        decided_kinds += ["quantity", "amount"]
+    has_status = "row_type" in map(classify_name, options.get("where", {}))
+    check_unassigned_columns(frame, names, decided_kinds, has_status)
+
+
 def _drop_labels(
     frame: pd.DataFrame, id_columns: list[str], date_columns: list[str], item_column: str
 ) -> pd.DataFrame:
@@ -300,7 +351,8 @@ def _has_lists(column: "pd.Series[Any]") -> bool:
 
 def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list[tuple[str, ...]]:
     """Return the items of each row."""
-    separator, null_value = options.get("item_separator"), options.get("null_value")
+    separator = options.get("item_separator")
+    null_values = list_null_values(options.get("null_value"))
 
     def split_cell(cell: Any) -> tuple[str, ...]:
         if isinstance(cell, Mapping):
@@ -319,7 +371,7 @@ def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list
                     " lists of items"
                 )
         items = (format_item(value, options.get("item_formatting")) for value in cell)
-        return tuple(item for item in items if item not in ("", null_value))
+        return tuple(item for item in items if item and item not in null_values)
 
     if _has_lists(column := get_column(frame, name)):
         rows = list(map(split_cell, column.tolist()))
@@ -330,13 +382,12 @@ def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list
     names: set[str] = set().union(*rows)
     if rows and not names:
         raise create_input_error(f"column {name!r} has no values")
-    for item in names if null_value is None else ():
-        if item.lower() in ("total", "subtotal"):
-            raise create_input_error(
-                f"the item {item!r} may be a sum of other rows; pass null_value={item!r}, or"
-                " null_value='' if it is a product"
-            )
-    check_items(names, null_value, options.get("allow_float_codes", False))
+    for item in () if "" in null_values else filter(_TOTAL_ITEM.fullmatch, names):
+        raise create_input_error(
+            f"the item {item!r} may be a sum of other rows; pass"
+            f" null_value={sorted({*null_values, item})}, with '' in its place if it is a product"
+        )
+    check_items(names, null_values, options.get("allow_float_codes", False))
     return rows
 
 
@@ -375,22 +426,6 @@ def _read_quantities(
             )
         millionths[cell] = round(number)
     return [millionths.get(cell, 0) for cell in cells]
-
-
-def _get_sales_sign(receipts: Iterable[Mapping[str, int]], sales_sign: str | None) -> int:
-    if sales_sign is None:
-        balance = 0
-        for totals in receipts:
-            quantities = totals.values()
-            balance += 1 if max(quantities, default=0) > 0 else -any(quantities)
-        if balance < 0:
-            raise create_input_error(
-                "most receipts have only negative quantities; pass sales_sign='negative' if those"
-                " are sales, as in a stock ledger, or sales_sign='positive' if they are returns"
-            )
-    elif sales_sign not in ("positive", "negative"):
-        raise create_input_error(f"sales_sign must be 'positive' or 'negative': {sales_sign!r}")
-    return -1 if sales_sign == "negative" else 1
 
 
 def _create_baskets(

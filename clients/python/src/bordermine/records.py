@@ -11,6 +11,7 @@ from typing import Any, Literal, TypedDict
 import pandas as pd
 
 from bordermine.baskets import format_named_items
+from bordermine.cells import normalize_tag
 from bordermine.errors import convert_errors, create_input_error
 
 Item = str | int
@@ -178,7 +179,7 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
         if name in _LIST_OPTIONS and not (name == "values" and isinstance(value, bool)):
             fields[field] = _format_list(name, value)
         elif name == "tags" and isinstance(value, Mapping):
-            fields[field] = {tag: _format_list(tag, values) for tag, values in value.items()}
+            fields[field] = {tag: _format_tag_values(tag, values) for tag, values in value.items()}
         elif name == "item_groups" and isinstance(value, Mapping):
             fields[field] = {key: encode_options(group) for key, group in value.items()}
         elif isinstance(value, Mapping):
@@ -201,6 +202,12 @@ def encode_options(options: Mapping[str, Any]) -> dict[str, Any]:
 
 def _format_list(name: str, value: Any) -> list[str]:
     return format_named_items(name, [value] if isinstance(value, Item) else value)
+
+
+def _format_tag_values(name: str, value: Any) -> list[str]:
+    """A reader stores True as true, and a till as it is."""
+    values = _format_list(name, value)
+    return sorted({*values, *map(normalize_tag, values)})
 
 
 def decode_names(fields: Mapping[str, Any]) -> dict[str, Any]:

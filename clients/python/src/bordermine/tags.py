@@ -7,7 +7,16 @@ from typing import Any
 import pandas as pd
 
 from bordermine.baskets import format_named_items
-from bordermine.cells import check_float_codes, read_text_column
+from bordermine.cells import (
+    NullValues,
+    check_float_codes,
+    check_not_null,
+    get_column,
+    list_null_values,
+    normalize_tag,
+    read_text_column,
+)
+from bordermine.conditions import fold_value
 from bordermine.errors import InvalidInputError, create_input_error
 
 TagColumns = str | Sequence[str] | Mapping[str, str]
@@ -27,26 +36,41 @@ def map_tag_columns(columns: TagColumns | None) -> Mapping[str, str]:
 
 
 def read_tags(
-    frame: pd.DataFrame, columns: Mapping[str, str], null_value: str | None, allow_float_codes: bool
+    frame: pd.DataFrame, columns: Mapping[str, str], null_value: NullValues, allow_float_codes: bool
 ) -> Sequence[Tags]:
     """Return the tags of each row. An empty cell is no tag."""
     if not columns:
         return [{}] * len(frame)
-    cells = [read_text_column(frame, column, is_code=True) for column in columns.values()]
+    cells = [_read_values(frame, *entry, null_value) for entry in columns.items()]
     rows = list(zip(*cells, strict=True))
-    tags_by_row = {
-        row: {n: v for n, v in zip(columns, row, strict=True) if v not in ("", null_value)}
-        for row in set(rows)
-    }
+    tags_by_row = {row: {n: v for n, v in zip(columns, row, strict=True) if v} for row in set(rows)}
     check_tags(tags_by_row.values())
     if not allow_float_codes:
         check_float_codes({value for tags in tags_by_row.values() for value in tags.values()})
     return [tags_by_row[row] for row in rows]
 
 
+def _read_values(frame: pd.DataFrame, tag: str, column: str, null_value: NullValues) -> list[str]:
+    is_boolean = pd.api.types.infer_dtype(get_column(frame, column).astype(object)) == "boolean"
+    cells = read_text_column(frame, column, is_code=not is_boolean)
+    check_not_null(set(cells), null_value)
+    missing = list_null_values(null_value)
+    values = {cell: "" if cell in missing else normalize_tag(cell) for cell in dict.fromkeys(cells)}
+    spellings: dict[str, str] = {}
+    for value in values.values():
+        if (other := spellings.setdefault(fold_value(value), value)) != value:
+            raise create_input_error(
+                f"the tag {tag!r} has both {other!r} and {value!r}; use one spelling"
+            )
+    return [values[cell] for cell in cells]
+
+
 def format_tags(tags: Mapping[str, Any] | None) -> Tags:
     """Return the tags that a caller states for all baskets of a call."""
-    formatted = {name: format_named_items(name, [value])[0] for name, value in (tags or {}).items()}
+    formatted = {
+        name: normalize_tag(format_named_items(name, [value])[0])
+        for name, value in (tags or {}).items()
+    }
     check_tags([formatted])
     return formatted
 

@@ -64,6 +64,13 @@ public final class CellValues {
     return plain;
   }
 
+  /** Returns a Boolean in lower case, because each program and file format has its own spelling. */
+  public static String normalizeTag(String value) {
+    return value.equalsIgnoreCase("true")
+        ? "true"
+        : value.equalsIgnoreCase("false") ? "false" : value;
+  }
+
   public static List<String> normalizeItems(List<String> items) {
     return items.stream().map(CellValues::normalizeItem).toList();
   }

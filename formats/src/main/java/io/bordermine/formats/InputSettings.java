@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param matrix the kind of cell, if each item has a column
  * @param itemSeparator splits a cell into several items, or is {@link #NO_SEPARATOR}; never
  *     detected
- * @param nullValue the text of a cell without an item
+ * @param nullValues the texts of a cell without an item; an empty one states that other markers are
+ *     names
  * @param itemFormatting null to refuse an item whose spelling depends on it
  */
 public record InputSettings(
@@ -33,7 +34,7 @@ public record InputSettings(
     @Nullable String commentPrefix,
     @Nullable Matrix matrix,
     @Nullable Character itemSeparator,
-    @Nullable String nullValue,
+    List<String> nullValues,
     boolean exponentsAllowed,
     @Nullable ItemFormatting itemFormatting,
     Quantities quantities,
@@ -56,7 +57,7 @@ public record InputSettings(
           null,
           null,
           null,
-          null,
+          List.of(),
           false,
           ItemFormatting.REMOVE,
           new Quantities(null, null),
@@ -83,7 +84,7 @@ public record InputSettings(
       @Nullable Charset encoding,
       @Nullable Integer headerRows,
       @Nullable Integer footerRows,
-      @Nullable String nullValue,
+      List<String> nullValues,
       boolean exponentsAllowed,
       @Nullable ItemFormatting itemFormatting) {
     return new InputSettings(
@@ -97,7 +98,7 @@ public record InputSettings(
         null,
         null,
         null,
-        nullValue,
+        nullValues,
         exponentsAllowed,
         itemFormatting,
         DEFAULT.quantities(),
@@ -121,7 +122,7 @@ public record InputSettings(
         null,
         null,
         null,
-        "",
+        List.of(""),
         true,
         itemFormatting,
         DEFAULT.quantities(),
@@ -131,6 +132,21 @@ public record InputSettings(
   /** Returns whether an option names the columns of {@code role}, or states that there are none. */
   public boolean isStated(ColumnRole role) {
     return columns.containsKey(role);
+  }
+
+  /**
+   * Returns whether the user has stated that markers such as {@code NA} and {@code Total} are
+   * names.
+   */
+  public boolean allowsMarkers() {
+    return nullValues.contains("");
+  }
+
+  /**
+   * Returns whether the user has stated that every row is data. A number of footer rows does not.
+   */
+  public boolean hasOnlyDataRows() {
+    return footerRows != null && footerRows == 0;
   }
 
   public boolean ignoresColumn(String name) {
@@ -144,12 +160,30 @@ public record InputSettings(
    * @param pattern a {@link DateTimeFormatter} pattern for the whole cell
    * @param zone the value of {@code --time-zone}
    * @param dayStart the value of {@code --day-start}
+   * @param maxBasketHours the longest time between two rows of one basket
    */
   public record Dates(
       @Nullable DateOrder order,
       @Nullable String pattern,
       @Nullable ZoneId zone,
-      @Nullable LocalTime dayStart) {}
+      @Nullable LocalTime dayStart,
+      int maxBasketHours) {
+    public static final int DEFAULT_MAX_BASKET_HOURS = 3;
+
+    public Dates {
+      if (maxBasketHours < 1) {
+        throw new InputException("--max-basket-hours must be at least 1, but is " + maxBasketHours);
+      }
+    }
+
+    public Dates(
+        @Nullable DateOrder order,
+        @Nullable String pattern,
+        @Nullable ZoneId zone,
+        @Nullable LocalTime dayStart) {
+      this(order, pattern, zone, dayStart, DEFAULT_MAX_BASKET_HOURS);
+    }
+  }
 
   /** How a table states quantities. A null value refuses a table for which it matters. */
   public record Quantities(@Nullable SalesSign salesSign, @Nullable QuantityPosition position) {}

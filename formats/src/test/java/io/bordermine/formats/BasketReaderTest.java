@@ -534,13 +534,13 @@ final class BasketReaderTest {
   @Test
   void catalogCodeWithDirectionMarksNeedsAnOption() throws IOException {
     Path file = writeFile("a.csv", "code,name\n\u202A5\u202C,Tea\n");
-    var unstated = InputSettings.createForCatalog(null, null, null, null, false, null);
+    var unstated = InputSettings.createForCatalog(null, null, null, List.of(), false, null);
     assertRejected(
         "--item-formatting",
         () -> new CatalogReader(Map.of(), List.of(), unstated).readItems(file));
     var keeping =
         InputSettings.createForCatalog(
-            null, null, null, null, false, InputSettings.ItemFormatting.KEEP);
+            null, null, null, List.of(), false, InputSettings.ItemFormatting.KEEP);
     assertEquals(
         List.of(new ItemCatalog.Item("\u202A5\u202C", "Tea", null)),
         new CatalogReader(Map.of(), List.of(), keeping).readItems(file));
@@ -549,13 +549,13 @@ final class BasketReaderTest {
   @Test
   void categoryWithDirectionMarksNeedsAnOption() throws IOException {
     Path file = writeFile("a.csv", "code,category\n5,\u202BFruit\u202C\n");
-    var unstated = InputSettings.createForCatalog(null, null, null, null, false, null);
+    var unstated = InputSettings.createForCatalog(null, null, null, List.of(), false, null);
     assertRejected(
         "--item-formatting",
         () -> new CatalogReader(Map.of(), List.of(), unstated).readItems(file));
     var keeping =
         InputSettings.createForCatalog(
-            null, null, null, null, false, InputSettings.ItemFormatting.KEEP);
+            null, null, null, List.of(), false, InputSettings.ItemFormatting.KEEP);
     assertEquals(
         List.of(new ItemCatalog.Item("5", null, "\u202BFruit\u202C")),
         new CatalogReader(Map.of(), List.of(), keeping).readItems(file));
@@ -565,14 +565,22 @@ final class BasketReaderTest {
   void directionMarksDivideNoBasket() throws IOException {
     Path file = writeFile("a.csv", "Bill,SKU\nB1,egg\n\u202DB1\u202C,ham\n");
     for (var formatting : Arrays.asList(null, InputSettings.ItemFormatting.KEEP)) {
-      var settings = InputSettings.createForCatalog(null, null, null, null, false, formatting);
+      var settings = InputSettings.createForCatalog(null, null, null, List.of(), false, formatting);
       assertEquals("[[egg, ham]]", readBaskets(file, settings).toString());
     }
   }
 
   @Test
+  void catalogCellMayHaveALineBreakAndSeparators() throws IOException {
+    var reader = new CatalogReader(Map.of(), List.of("notes"), InputSettings.DEFAULT);
+    assertEquals(
+        List.of(new ItemCatalog.Item("5", "Bun", null)),
+        reader.readItems(writeFile("a.csv", "code,name,notes\n5,Bun,\"rye, salt, oil\nfresh\"\n")));
+  }
+
+  @Test
   void catalogNullValueIsNoCategory() throws IOException {
-    var settings = InputSettings.createForCatalog(null, null, null, "NA", false, null);
+    var settings = InputSettings.createForCatalog(null, null, null, List.of("NA"), false, null);
     assertEquals(
         List.of(new ItemCatalog.Item("5", null, null)),
         new CatalogReader(Map.of(), List.of(), settings)

@@ -68,7 +68,7 @@ public final class TestFiles {
         null,
         null,
         itemSeparator,
-        null,
+        List.of(),
         false,
         InputSettings.ItemFormatting.REMOVE,
         InputSettings.DEFAULT.quantities(),

@@ -66,8 +66,8 @@ public final class CatalogCommand implements Runnable {
   @Option(
       names = "--null-value",
       paramLabel = "TEXT",
-      description = "Text of a missing value, such as NA.")
-  private @Nullable String nullValue;
+      description = "Text of a missing value, such as NA. Repeatable.")
+  private List<String> nullValues = new ArrayList<>();
 
   @Option(
       names = "--header-rows",
@@ -100,7 +100,7 @@ public final class CatalogCommand implements Runnable {
             columns,
             ignoredColumns,
             InputSettings.createForCatalog(
-                encoding, headerRows, footerRows, nullValue, exponentsAllowed, itemFormatting));
+                encoding, headerRows, footerRows, nullValues, exponentsAllowed, itemFormatting));
     List<ItemCatalog.Item> items = reader.readItems(path);
     System.err.println(reader.getReport());
     return items;

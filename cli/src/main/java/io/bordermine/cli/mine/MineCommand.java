@@ -12,6 +12,7 @@ import io.bordermine.cli.options.OutputOptions;
 import io.bordermine.cli.options.RuleOptions;
 import io.bordermine.cli.options.ScopeOptions;
 import io.bordermine.cli.options.ThresholdOptions;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.Validation;
@@ -307,7 +308,12 @@ public final class MineCommand implements Runnable {
       return ItemCatalog.EMPTY;
     }
     CatalogReader reader = inputOptions.createCatalogReader();
-    var catalog = new ItemCatalog(reader.readItems(catalogFile));
+    ItemCatalog catalog;
+    try {
+      catalog = new ItemCatalog(reader.readItems(catalogFile));
+    } catch (BordermineException e) {
+      throw CatalogAdvice.replaceOptions(e);
+    }
     System.err.println(reader.getReport());
     return catalog;
   }

@@ -163,8 +163,8 @@ public final class InputOptions {
   @Option(
       names = "--null-value",
       paramLabel = "TEXT",
-      description = "Text that is no item, such as NA.")
-  private @Nullable String nullValue;
+      description = "Text that is no item, such as NA. Repeatable.")
+  private List<String> nullValues = new ArrayList<>();
 
   @Option(
       names = {"--allow-float-codes", "--allow-exponents"},
@@ -189,6 +189,13 @@ public final class InputOptions {
       paramLabel = "HH:MM",
       description = "An earlier time in --time-column belongs to the previous date.")
   private @Nullable LocalTime dayStart;
+
+  @Option(
+      names = "--max-basket-hours",
+      paramLabel = "N",
+      description =
+          "Longest time between two rows with one id and date. Default: ${DEFAULT-VALUE}.")
+  private int maxBasketHours = InputSettings.Dates.DEFAULT_MAX_BASKET_HOURS;
 
   @Option(
       names = "--encoding",
@@ -248,7 +255,7 @@ public final class InputOptions {
         Map.of(),
         List.of(),
         InputSettings.createForCatalog(
-            encoding, null, null, nullValue, exponentsAllowed, ItemFormatting.REMOVE));
+            encoding, null, null, nullValues, exponentsAllowed, ItemFormatting.REMOVE));
   }
 
   private InputSettings toSettings(@Nullable ItemFormatting itemFormatting) {
@@ -287,11 +294,11 @@ public final class InputOptions {
         "none".equals(itemSeparator)
             ? Character.valueOf(InputSettings.NO_SEPARATOR)
             : parseSeparator("--item-separator", itemSeparator),
-        nullValue,
+        nullValues,
         exponentsAllowed,
         itemFormatting,
         new InputSettings.Quantities(salesSign, quantityPosition),
-        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart));
+        new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, maxBasketHours));
   }
 
   private static @Nullable Character parseSeparator(String option, @Nullable String separator) {

@@ -11,10 +11,13 @@ import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -56,15 +59,20 @@ public final class OutputOptions {
   }
 
   public OutputFormat getFormat() {
+    String name = String.valueOf(file).toLowerCase(Locale.ROOT);
+    Validation.checkArgument(
+        !name.endsWith(".arrow"),
+        "--output "
+            + file
+            + " names Arrow's file format, but its stream format is written; use .arrows, or .parquet");
     if (format != null) {
       return format;
     }
-    String name = String.valueOf(file).toLowerCase(Locale.ROOT);
     return switch (name.substring(name.lastIndexOf('.') + 1)) {
       case "csv" -> OutputFormat.CSV;
       case "ndjson", "jsonl" -> OutputFormat.NDJSON;
       case "parquet" -> OutputFormat.PARQUET;
-      case "arrow", "arrows" -> OutputFormat.ARROW;
+      case "arrows" -> OutputFormat.ARROW;
       case "json", "ods", "xls", "xlsx", "gz", "zst", "bz2", "xz", "zip" ->
           throw Validation.createError(
               "--output "
@@ -162,10 +170,26 @@ public final class OutputOptions {
     try {
       writer.writeResult(new FileOutputStream(FileDescriptor.out));
     } catch (IOException e) {
-      if (!"Broken pipe".equals(e.getMessage())) {
+      if (!isBrokenPipe(e)) {
         throw new BordermineException(
             ErrorCode.INTERNAL, "cannot write to standard output: " + e.getMessage());
       }
+    }
+  }
+
+  /**
+   * The JDK has no error number, and the message is translated, so this provokes one to compare.
+   */
+  private static boolean isBrokenPipe(IOException error) {
+    try {
+      Pipe pipe = Pipe.open();
+      pipe.source().close();
+      try (Pipe.SinkChannel sink = pipe.sink()) {
+        sink.write(ByteBuffer.allocate(1));
+      }
+      return false;
+    } catch (IOException expected) {
+      return Objects.equals(expected.getMessage(), error.getMessage());
     }
   }
 }

@@ -111,7 +111,11 @@ public final class ScopeOptions {
           parts.length == 2, "%stag is '%.100s', expected NAME=VALUE,VALUE".formatted(prefix, tag));
       valuesByName
           .computeIfAbsent(parts[0].strip(), _ -> new ArrayList<>())
-          .addAll(splitValues(parts[1]));
+          // A reader stores True as true, and a till as it is.
+          .addAll(
+              splitValues(parts[1]).stream()
+                  .flatMap(value -> Stream.of(value, CellValues.normalizeTag(value)).distinct())
+                  .toList());
     }
     if (hours != null
         && valuesByName.put(TagRules.HOUR, TagRules.parseHours(prefix + "hours", hours)) != null) {

@@ -157,7 +157,7 @@ final class ReceiptLoadingTest extends CommandFixture {
     writeFile(
         "x.csv",
         "site,date,till,receipt,item\n" + formatRows("a,2024-03-01,3,%1$d,%1$d\n", 0, 100));
-    runCommand("ingest x.csv --basket-column=receipt --item-column=item");
+    runCommand("ingest x.csv --ignore-column=till");
     assertRefused("id fields", "ingest x.csv --basket-column=till,receipt --item-column=item");
     assertBaskets(formatBaskets(0, 100));
   }

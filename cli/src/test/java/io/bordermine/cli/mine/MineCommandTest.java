@@ -1,5 +1,6 @@
 package io.bordermine.cli.mine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -214,6 +215,38 @@ class MineCommandTest {
         mineRows(baskets, options)
             .map(row -> formatItems(row.get("items")) + ":" + row.get("count"))
             .toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "sku,product/1,tea | rename one of the columns [sku, product] to 'code'",
+        "key,label/1,tea | rename that column to 'code'",
+        "code,name/1,th\u00E9 | save the catalog as UTF-8",
+        "code,name/1,tea/2,jam/end,2 | remove the row"
+      })
+  void adviceForCatalogNamesNoOption(String lines, String expected) throws IOException {
+    Path catalog =
+        Files.writeString(directory.resolve("catalog.csv"), lines.replace('/', '\n'), ISO_8859_1);
+    String message =
+        String.valueOf(
+            assertThrows(
+                    BordermineException.class,
+                    () -> mineRows("1 2", "--min-count=1 --catalog=" + catalog))
+                .getMessage());
+    assertTrue(message.contains(expected) && !message.contains("pass --"), message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "True"})
+  void booleanTagHasOneValue(String value) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("a.csv"), "Bill,SKU,member\n1,tea,True\n2,tea,true\n3,tea,False\n");
+    Path output = runCommand(file, "--min-count=1 --tag-column=member --tag=member=" + value);
+    assertEquals(2, JsonMapper.shared().readTree(Files.readString(output)).get("count").asInt());
   }
 
   private Stream<JsonNode> mineRows(String baskets, String options) throws IOException {

@@ -383,12 +383,11 @@ final class InputOptionsTest {
   }
 
   @Test
-  void warnsOfSimilarItemsAndIgnoredStatus() throws IOException {
+  void warnsOfSimilarItems() throws IOException {
     readBaskets(
-        "--basket-column Bill --item-column SKU",
+        "--ignore-column Status",
         writeFile("a", "Bill,SKU,Status~1,egg,V~1,ham,V~2,Egg,V~3,ham,R"));
     assertTrue(report.toString().contains("warning: 'egg' and 'Egg'"), report.toString());
-    assertTrue(report.toString().contains("warning: the column 'Status'"), report.toString());
   }
 
   @ParameterizedTest
@@ -488,30 +487,52 @@ final class InputOptionsTest {
     assertEquals("2025-06-02 egg ham", readBaskets("--date-column timestamp", unknown));
   }
 
-  /** With its columns named, a table is read whatever its other columns are named or hold. */
+  /** Naming the basket and item columns answers only the question of an unknown name. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Till",
-        "Type",
-        "IsVoid",
-        "Units",
-        "Amount",
-        "created_at",
-        "Ort",
-        "Discount",
-        "Time"
-      })
-  void otherColumnNeverRefusesNamedColumns(String name) throws IOException {
+  @CsvSource({
+    "Till,false",
+    "Type,false",
+    "IsVoid,false",
+    "created_at,false",
+    "Ort,true",
+    "Discount,true",
+    "Time,true"
+  })
+  void namedColumnsLiftOnlyTheCheckOfUnknownNames(String name, boolean accepted)
+      throws IOException {
+    String named = "--basket-column Bill --item-column SKU";
     for (String cells :
         List.of("1 2 1 2", "1 -1 0 1", "SALE RETURN SALE SALE", "2025-06-01 x 46082 02:00")) {
       String lines =
           ("Bill,SKU," + name + "~1,egg,%s~2,fig,%s~1,ham,%s~2,nut,%s")
               .formatted((Object[]) cells.split(" ", -1));
+      Path file = writeFile("a.csv", lines);
+      if (!accepted) {
+        assertRefused(named, "--ignore-column '" + name + "'", file);
+      }
       assertEquals(
-          BASKETS,
-          readBaskets("--basket-column Bill --item-column SKU", writeFile("a.csv", lines)));
+          BASKETS, readBaskets(accepted ? named : named + " --ignore-column " + name, file));
     }
+  }
+
+  @Test
+  void dateBesideNamedColumnsIsRefusedIfItDividesABasket() throws IOException {
+    var options = new InputOptions();
+    new CommandLine(options).parseArgs("--basket-column=Bill", "--item-column=SKU");
+    String lines = "Bill,SKU,created_at~1,egg,2026-03-02 09:00~2,fig,2026-03-03~1,ham,";
+    List<Integer> counts = new ArrayList<>();
+    options
+        .createReader(writeFile("a.csv", lines + "2026-03-02 09:01"), ScanContext.SEQUENTIAL)
+        .readBaskets(batch -> counts.add(batch.getBasketCount()));
+    assertEquals(List.of(2), counts);
+    BasketReader reader =
+        options.createReader(
+            writeFile("a.csv", lines + "2026-03-03 09:01"), ScanContext.SEQUENTIAL);
+    String message =
+        String.valueOf(
+            assertThrows(BordermineException.class, () -> reader.readBaskets(_ -> {}))
+                .getMessage());
+    assertTrue(message.contains("--date-column 'created_at'"), message);
   }
 
   @ParameterizedTest
@@ -537,7 +558,7 @@ final class InputOptionsTest {
       if (accepted) {
         assertEquals(readBaskets("--ignore-column " + name, file), readBaskets(null, file));
       } else {
-        assertRefused("--basket-column 'Bill' --item-column 'SKU'", file);
+        assertRefused("--ignore-column '" + name + "'", file);
       }
     }
   }

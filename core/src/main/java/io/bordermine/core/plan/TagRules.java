@@ -81,7 +81,14 @@ public final class TagRules {
       }
       boolean hasValue = !Collections.disjoint(values, known);
       for (String value : values) {
-        if (!known.contains(value) && !(hasValue && findHour(name, value) >= 0)) {
+        // Clients list a Boolean both as typed and as the readers store it.
+        boolean hasOtherSpelling =
+            (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false"))
+                && values.stream()
+                    .anyMatch(other -> other.equalsIgnoreCase(value) && known.contains(other));
+        if (!known.contains(value)
+            && !hasOtherSpelling
+            && !(hasValue && findHour(name, value) >= 0)) {
           throw Validation.createError(
               "%s whose tag '%s' is '%s'%s"
                   .formatted(

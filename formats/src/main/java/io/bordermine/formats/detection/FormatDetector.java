@@ -18,6 +18,7 @@ import io.bordermine.formats.validation.TitleCandidate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Determines how to read a text file from its name, its first lines and the user's settings. */
 public final class FormatDetector {
   private static final char UNUSED_SEPARATOR = '\u001E';
+
+  private static final Pattern ITEM_SEPARATOR = Pattern.compile("[,;|]");
 
   private final InputSettings settings;
   private final TextSample sample;
@@ -90,8 +93,8 @@ public final class FormatDetector {
       if (format == null && header != null && !settings.columns().containsKey(ColumnRole.ITEM)) {
         PositionalColumnCheck.checkNotMatrix(header, rows);
       }
-      if (settings.nullValue() == null) {
-        PositionalColumnCheck.checkNotPadded(rows);
+      if (!settings.allowsMarkers()) {
+        PositionalColumnCheck.checkNotPadded(rows, settings.nullValues());
       }
     }
     if (table != null) {
@@ -234,6 +237,9 @@ public final class FormatDetector {
     if (settings.separator() != null || sample.getDeclaredSeparator() != null) {
       return true;
     }
+    if (separators.isEmpty() && settings.itemSeparator() == null) {
+      checkNotJoined();
+    }
     if (hasCsvExtension()) {
       if (separators.isEmpty() && hasSpacesInCells(',') && settings.itemSeparator() == null) {
         if (sample.getFirstLine().startsWith("\"") && sample.getFirstLine().matches("[^,;|]*")) {
@@ -266,6 +272,23 @@ public final class FormatDetector {
               + " (skip comments with --comment-prefix)");
     }
     return true;
+  }
+
+  /** Rejects a file of one column in which a quoted cell has a separator. */
+  private void checkNotJoined() {
+    List<TextRow> rows = sample.splitCsv(',');
+    for (TextRow row : rows) {
+      Matcher separator = ITEM_SEPARATOR.matcher(row.getCell(0));
+      if (separator.find()) {
+        String name = rows.getFirst().getCell(0);
+        throw new InputException(
+            row.lineNumber(),
+            "the row is one quoted cell, which may have several items; pass --item-separator '%s'%s, or --item-separator none if it is one"
+                .formatted(
+                    separator.group(),
+                    TableLayout.isColumnName(name) ? " --item-column '" + name + "'" : ""));
+      }
+    }
   }
 
   private boolean hasSpacesInCells(char separator) {
@@ -349,7 +372,7 @@ public final class FormatDetector {
    */
   private TextRow splitCells(TextRow row) {
     Character separator = settings.itemSeparator();
-    return separator == null && settings.nullValue() == null
+    return separator == null && settings.nullValues().isEmpty()
         ? row
         : new TextRow(
             row.lineNumber(),
@@ -358,7 +381,7 @@ public final class FormatDetector {
                     separator == null
                         ? Stream.of(cell)
                         : CellValues.splitCell(cell, separator).stream())
-                .map(cell -> cell.equals(settings.nullValue()) ? "" : cell)
+                .map(cell -> settings.nullValues().contains(cell) ? "" : cell)
                 .toList());
   }
 

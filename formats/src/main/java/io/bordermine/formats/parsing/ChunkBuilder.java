@@ -39,7 +39,7 @@ public final class ChunkBuilder {
   private BitSet basketsWithReturns = new BitSet();
   private BasketTagsBuilder chunkTags = new BasketTagsBuilder();
   private List<String> basketTags = List.of();
-  private @Nullable String nullValue;
+  private List<String> nullValues = List.of();
   private @Nullable Character itemSeparator;
   private @Nullable ItemFormatting itemFormatting = ItemFormatting.REMOVE;
   private @Nullable String site;
@@ -54,9 +54,9 @@ public final class ChunkBuilder {
     this.emptyReceiptConsumer = emptyReceiptConsumer;
   }
 
-  /** Sets the text that is no item. */
-  public void setNullValue(@Nullable String text) {
-    nullValue = text;
+  /** Sets the texts that are no item. */
+  public void setNullValues(List<String> texts) {
+    nullValues = texts;
   }
 
   /** Sets the character at which {@link #addCell} splits. */
@@ -97,7 +97,7 @@ public final class ChunkBuilder {
 
   /** Adds an item to the current basket, unless {@code name} is empty. */
   public void addItem(String name) {
-    if (!name.isEmpty() && !name.equals(nullValue)) {
+    if (!name.isEmpty() && !nullValues.contains(name)) {
       builder.addItem(name);
     }
   }
@@ -151,7 +151,7 @@ public final class ChunkBuilder {
         mayNeedNormalization(batch.packedNames())
             ? Arrays.stream(batch.itemNames()).map(this::readItem).toArray(String[]::new)
             : null;
-    if (nullValue != null
+    if (!nullValues.isEmpty()
         || itemSeparator != null
         || (names != null && !Arrays.equals(names, batch.itemNames()))) {
       String[] cells = names == null ? batch.itemNames() : names;

@@ -37,9 +37,7 @@ public final class CsvRows {
           .build(handler, new InputStreamReader(input, UTF_8.newDecoder()))
           .forEach(consumer);
     } catch (CsvParseException e) {
-      throw new InputException(
-          handler.getLineNumber(),
-          "malformed CSV: " + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+      throw new InputException(handler.getLineNumber(), "malformed CSV: " + describeError(e));
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CharacterCodingException) {
         throw new InputException(
@@ -49,6 +47,17 @@ public final class CsvRows {
       }
       throw e;
     }
+  }
+
+  /** Omits the library's line number, which does not count the skipped lines. */
+  private static String describeError(CsvParseException error) {
+    String message =
+        String.valueOf(Objects.requireNonNullElse(error.getCause(), error).getMessage())
+            .replaceFirst(" *\\(?record starting at line \\d+\\)?", "");
+    return message.contains("quote")
+        ? message
+            + "; close each quoted cell, and write a quote within it twice, not with a backslash escape (in Spark, set the option escape to a quote)"
+        : message;
   }
 
   /** Parses the start of a file, up to the first row that is malformed with {@code separator}. */

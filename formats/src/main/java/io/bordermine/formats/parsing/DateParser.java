@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DateParser {
   public static final int NO_DATE = 0;
+  public static final int NO_MINUTE = -1;
 
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
   private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("[3-6]\\d{4}([.,]\\d+)?");
@@ -89,6 +90,7 @@ public final class DateParser {
   public static final int NO_SALE_TIME = Integer.MAX_VALUE;
 
   private static final int HOURS_PER_DAY = 24;
+  private static final int SECONDS_PER_MINUTE = 60;
   private static final int SECONDS_PER_DAY = 86_400;
   private static final Map<DateOrder, DateTimeFormatter> ORDER_FORMATS =
       Map.of(
@@ -117,6 +119,7 @@ public final class DateParser {
   private final DayFirstCheck dayFirstCheck = new DayFirstCheck();
   private @Nullable LocalTime lastTime;
   private int saleTime = NO_SALE_TIME;
+  private int minuteOfDate = NO_MINUTE;
 
   /** Takes false for {@code datesUsed} if dates only distinguish baskets. */
   public DateParser(InputSettings inputSettings, LoadRules rules, boolean datesUsed) {
@@ -179,6 +182,14 @@ public final class DateParser {
     if (datesUsed) {
       dayFirstCheck.checkOrder();
     }
+  }
+
+  /** Returns a text that is equal for the times of one date in one notation. */
+  public static String removeTime(String text) {
+    if (EPOCH_TIME.matcher(text).matches()) {
+      return Long.toString(Long.parseLong(text, 0, 10, 10) / SECONDS_PER_DAY);
+    }
+    return text.substring(0, SPREADSHEET_SERIAL.matcher(text).matches() ? 5 : findTimeIndex(text));
   }
 
   /** Returns whether {@code cell} may be on the date that {@code date} states without a time. */
@@ -251,6 +262,11 @@ public final class DateParser {
     return saleTime;
   }
 
+  /** Returns the minutes from the start of its date to the last cell, or {@link #NO_MINUTE}. */
+  public int getMinuteOfDate() {
+    return minuteOfDate;
+  }
+
   public static int getHour(int saleTime) {
     return saleTime % HOURS_PER_DAY;
   }
@@ -265,9 +281,11 @@ public final class DateParser {
           "the local hour of '%s' depends on the order of day and month; pass --date-order dmy, mdy or ymd"
               .formatted(text));
     }
-    int seconds =
-        Math.floorMod(time.toSecondOfDay() - rule.dayStart().toSecondOfDay(), SECONDS_PER_DAY);
-    saleTime = seconds * HOURS_PER_DAY + time.getHour();
+    saleTime = getSecondOfDate(time, rule) * HOURS_PER_DAY + time.getHour();
+  }
+
+  private static int getSecondOfDate(LocalTime time, DayRule rule) {
+    return Math.floorMod(time.toSecondOfDay() - rule.dayStart().toSecondOfDay(), SECONDS_PER_DAY);
   }
 
   /** Returns the dates that {@code code} can mean, given the dates parsed so far. */
@@ -315,6 +333,7 @@ public final class DateParser {
   private Map<DateOrder, LocalDate> parseCell(String text, String site) {
     lastTime = null;
     saleTime = NO_SALE_TIME;
+    minuteOfDate = NO_MINUTE;
     if (statedFormat != null) {
       TemporalAccessor fields = statedFormat.parse(text);
       return applyDayRule(createCandidates(LocalDate.from(fields)), fields, text, site);
@@ -375,12 +394,17 @@ public final class DateParser {
    */
   private Map<DateOrder, LocalDate> applyDayRule(
       Map<DateOrder, LocalDate> candidates, TemporalAccessor fields, String text, String site) {
-    if (statedRole == ColumnRole.DATE) {
-      return candidates;
-    }
+
     // 24:00 is parsed as 00:00 and an excess day, but it ends the date that the cell shows.
     boolean isHour24 = !fields.query(DateTimeFormatter.parsedExcessDays()).isZero();
     LocalTime time = isHour24 ? LocalTime.MAX : fields.query(TemporalQueries.localTime());
+    // A date may be padded with 00:00.
+    if (time != null && !time.equals(LocalTime.MIDNIGHT)) {
+      minuteOfDate = time.toSecondOfDay() / SECONDS_PER_MINUTE;
+    }
+    if (statedRole == ColumnRole.DATE) {
+      return candidates;
+    }
     if (time == null) {
       if (fields.isSupported(ChronoField.MINUTE_OF_HOUR)
           || fields.isSupported(ChronoField.HOUR_OF_AMPM)) {
@@ -414,6 +438,7 @@ public final class DateParser {
       lastTime = rule.startsAtMidnight() ? local.toLocalTime() : null;
       if (possibleOrders.contains(candidate.getKey())) {
         setSaleTime(local.toLocalTime(), rule, text);
+        minuteOfDate = getSecondOfDate(local.toLocalTime(), rule) / SECONDS_PER_MINUTE;
       }
       boolean beforeStart = local.toLocalTime().isBefore(rule.dayStart());
       moved.put(candidate.getKey(), local.toLocalDate().minusDays(beforeStart ? 1 : 0));

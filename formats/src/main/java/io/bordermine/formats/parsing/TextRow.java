@@ -41,6 +41,10 @@ public record TextRow(long lineNumber, List<String> cells) {
                     : "a cell that contains the separator needs quotes, and a separator after the last cell must be in all rows or in none"));
   }
 
+  private static long countSeparators(String text, char separator) {
+    return text.chars().filter(character -> character == separator).count();
+  }
+
   public boolean isNumeric() {
     for (String cell : cells) {
       if (!CellValues.isNumber(cell)) {
@@ -55,9 +59,13 @@ public record TextRow(long lineNumber, List<String> cells) {
    * rows.
    */
   public void checkQuotes(char separator, int width, String alternative) {
-    for (String cell : cells) {
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
       if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
-          && cell.chars().filter(character -> character == separator).count()
+          // The last swallowed row has the cells before the one that closes the quote.
+          && countSeparators(cell.lines().toList().getLast(), separator)
+              >= Math.min(index, width - cells.size() + index)
+          && countSeparators(cell, separator)
               >= (cell.lines().filter(line -> !line.isBlank()).count() - 1) * (width - 1)) {
         throw new InputException(
             lineNumber,

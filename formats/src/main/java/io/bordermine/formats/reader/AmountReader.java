@@ -9,6 +9,7 @@ import io.bordermine.formats.parsing.NumberText;
 import io.bordermine.formats.parsing.QuantityParser;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ final class AmountReader {
   private static final int MAX_CACHED_CELLS = 1 << 16;
 
   private final QuantityParser parser = new QuantityParser();
-  private final @Nullable String nullValue;
+  private final List<String> nullValues;
 
   /** Prices repeat, and parsing one takes several patterns. */
   private final Object2LongOpenHashMap<String> encodingsByCell = new Object2LongOpenHashMap<>();
@@ -26,7 +27,7 @@ final class AmountReader {
   private @Nullable String currency;
 
   AmountReader(InputSettings settings) {
-    nullValue = settings.nullValue();
+    nullValues = settings.nullValues();
   }
 
   /** Returns an encoding for {@link #resolveAmount}, or {@link Amounts#NONE}. */
@@ -41,7 +42,7 @@ final class AmountReader {
   }
 
   private long parseText(String text) {
-    if (text.equals(nullValue) || NO_AMOUNT.matcher(text).matches()) {
+    if (nullValues.contains(text) || NO_AMOUNT.matcher(text).matches()) {
       return Amounts.NONE;
     }
     NumberText number = NumberText.parseCell(text);

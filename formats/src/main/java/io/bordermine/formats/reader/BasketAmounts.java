@@ -13,6 +13,10 @@ final class BasketAmounts {
   private final List<String> itemNames;
   private final long[] sums;
   private final BitSet negativeCodes = new BitSet();
+
+  /** The items that have a line whose quantity is not 0. */
+  private final BitSet tradedCodes = new BitSet();
+
   private final boolean refusesReturns;
   private long magnitudeSum;
   private boolean hasValuedLine;
@@ -26,7 +30,10 @@ final class BasketAmounts {
     sums = new long[itemNames.size()];
   }
 
-  void addLine(int code, long encoding) {
+  void addLine(int code, long encoding, boolean hasZeroQuantity) {
+    if (!hasZeroQuantity) {
+      tradedCodes.set(code);
+    }
     if (encoding == Amounts.NONE) {
       hasUnvaluedLine = true;
       return;
@@ -57,7 +64,14 @@ final class BasketAmounts {
                   + " to omit such items, or pass --quantity-column none")
               .formatted(CellValues.quoteValue(itemNames.get(code)), quoteId(basketId)));
     }
+    if (sum != 0 && !tradedCodes.get(code)) {
+      throw new InputException(
+          ("%s in basket %s has a value but the quantity 0, so the basket's value would lack it; write the quantity 1,"
+                  + " or skip such rows with --where 'COLUMN!=0' for the quantity column")
+              .formatted(CellValues.quoteValue(itemNames.get(code)), quoteId(basketId)));
+    }
     sums[code] = 0;
+    tradedCodes.clear(code);
     negativeCodes.clear(code);
     return hasValuedLine ? sum : Amounts.NONE;
   }

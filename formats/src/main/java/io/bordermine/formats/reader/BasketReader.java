@@ -36,11 +36,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,7 +54,7 @@ public final class BasketReader {
   private final List<String> report = new ArrayList<>();
   private @Nullable String previewLine;
   private final boolean oneTable;
-  private final Set<String> warnings = new HashSet<>();
+
   private LoadRules rules;
   private @Nullable TableFactory tableFactory;
   private boolean hasBaskets;
@@ -185,7 +183,7 @@ public final class BasketReader {
       Consumer<EmptyReceipt> emptyReceiptConsumer) {
     report.clear();
     previewLine = null;
-    warnings.clear();
+
     hasBaskets = false;
     BasketPreview preview = new BasketPreview();
     Consumer<BasketChunk> output =
@@ -199,8 +197,7 @@ public final class BasketReader {
         };
     try (var grouper =
         new ReceiptGrouper(settings, rules, datesUsed, ReceiptGrouper.DEFAULT_BUFFER_BYTES)) {
-      var tables =
-          new TableFactory(settings, rules, datesUsed, oneTable, grouper, this::addWarning);
+      var tables = new TableFactory(settings, rules, datesUsed, oneTable, grouper);
       tableFactory = tables;
       for (Path path : listFiles(paths)) {
         InputFile.readFile(path, settings, file -> readFile(file, tables, output));
@@ -223,14 +220,7 @@ public final class BasketReader {
   private void warnOfSimilarItems(BasketBatch batch) {
     String similarItems = ItemCheck.findSimilarItems(batch);
     if (similarItems != null) {
-      addWarning(similarItems);
-    }
-  }
-
-  /** Adds {@code text} once, although each file of the table may cause it. */
-  private void addWarning(String text) {
-    if (warnings.add(text)) {
-      addToReport("warning: " + text);
+      addToReport("warning: " + similarItems);
     }
   }
 
@@ -310,7 +300,7 @@ public final class BasketReader {
     if (hasColumns) {
       formatCheck.addTable(file.getPath());
     }
-    output.setNullValue(settings.nullValue());
+    output.setNullValues(settings.nullValues());
     output.setItemFormatting(settings.itemFormatting());
     output.setItemSeparator(settings.itemSeparator());
     int reportIndex = report.size();

@@ -161,7 +161,7 @@ public final class CatalogReader {
   }
 
   private void addItem(List<String> header, char separator, TextRow row) {
-    row.checkQuotes(separator, header.size(), "");
+    row.checkQuotes(separator, header.size(), ", or remove the line breaks if it is one cell");
     row.checkWidth(1, header.size());
     String code = getField(row, Field.CODE);
     if (code == null) {
@@ -190,8 +190,8 @@ public final class CatalogReader {
         settings.itemFormatting() == null && Objects.equals(fieldColumns.get(Field.NAME), column)
             ? CellValues.normalizeItem(row.getCell(column))
             : CellValues.readItem(row.getCell(column), settings.itemFormatting());
-    ItemCheck.checkNotNull(cell, settings.nullValue());
-    return cell.equals(settings.nullValue()) ? "" : cell;
+    ItemCheck.checkNotNull(cell, settings);
+    return settings.nullValues().contains(cell) ? "" : cell;
   }
 
   private static List<String> normalizeCells(TextRow row) {

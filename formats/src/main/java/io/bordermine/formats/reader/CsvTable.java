@@ -20,6 +20,8 @@ final class CsvTable {
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand |sub)?totals?|sum):?");
   private static final Pattern TOTAL_WORD = Pattern.compile("(?i)\\b(sub)?totals?\\b");
 
+  private static final Pattern UNDERLINE = Pattern.compile("-*|=*");
+
   private final TableReader table;
   private final TableLayout layout;
   private final InputSettings settings;
@@ -70,7 +72,7 @@ final class CsvTable {
     int[] basketColumns = layout.basketColumns();
     String id = row.getCell(basketColumns.length == 0 ? 0 : basketColumns[0]);
     boolean numeric = !id.isEmpty() && CellValues.isNumber(id);
-    if (!numeric && isRepeatedHeader(row, id)) {
+    if (!numeric && (isRepeatedHeader(row, id) || isUnderline(row, id))) {
       headerCount++;
       return;
     }
@@ -83,7 +85,7 @@ final class CsvTable {
       return;
     }
     if (!numeric
-        && settings.footerRows() == null
+        && !settings.hasOnlyDataRows()
         && layout.itemColumns()[0] + basketColumns.length > 0
         && TOTAL_WORD.matcher(id).find()) {
       throw NonDataRowCheck.createFooterError(row.lineNumber(), "N to skip the last N rows");
@@ -138,7 +140,7 @@ final class CsvTable {
             && Arrays.stream(basketColumns).noneMatch(column -> row.getCell(column).isEmpty())
             && Arrays.stream(layout.itemColumns())
                 .anyMatch(column -> !row.getCell(column).isEmpty());
-    if (complete && !Objects.equals(settings.footerRows(), 0)) {
+    if (complete && !settings.hasOnlyDataRows()) {
       throw new InputException(
           row.lineNumber(),
           ("the id '%s' may label a sum, but its row is complete; pass --footer-rows 0 if it is a sale,"
@@ -160,6 +162,13 @@ final class CsvTable {
           row.lineNumber(), "a second header has other columns; pass the tables as separate files");
     }
     return false;
+  }
+
+  /** Database shells print a row of dashes below each header. */
+  private static boolean isUnderline(TextRow row, String id) {
+    return (id.startsWith("-") || id.startsWith("="))
+        && row.getValues().size() > 1
+        && row.cells().stream().allMatch(UNDERLINE.asMatchPredicate());
   }
 
   private static boolean isTotalLabel(String cell) {

@@ -8,10 +8,12 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.RowCondition;
 import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.schema.IdColumn;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.BasketIdCheck;
+import io.bordermine.formats.validation.DuplicateReceiptCheck;
 import io.bordermine.formats.validation.FloatCodeCheck;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -88,6 +90,11 @@ final class KeyReader {
     return layout.tagColumns().containsKey(TagRules.HOUR) ? DateParser.NO_SALE_TIME : saleTime;
   }
 
+  /** Returns a hash of the selected site and basket id. */
+  long getBasketHash() {
+    return DuplicateReceiptCheck.hashText(Objects.hashCode(site), String.valueOf(basketId));
+  }
+
   /** Adds the flags of a skipped row to its basket. Such a row need not have a valid key. */
   void flagBasket(List<?> cells, int flags) {
     if (!hasCompleteKey(cells)) {
@@ -127,7 +134,7 @@ final class KeyReader {
   /** Checks the keys of all rows. */
   void checkKeys() {
     floatCodeCheck.checkExponents();
-    if (!Objects.equals(settings.footerRows(), 0)) {
+    if (!settings.hasOnlyDataRows()) {
       Arrays.stream(idChecks).forEach(BasketIdCheck::checkWords);
     }
   }
@@ -209,10 +216,11 @@ final class KeyReader {
       return value;
     }
     throw new InputException(
-        "the %s column '%s' has no value; pass --footer-rows N to skip the last N rows%s%s"
+        "the %s column '%s' has no value; pass --where '%2$s!=%s' to skip such rows, or --footer-rows N if they are the last N%s%s"
             .formatted(
                 role.getLabel(),
                 layout.header().get(column),
+                RowCondition.formatValue(cell.toString()),
                 idColumns.length > 0 && cell.equals("")
                     ? ", or list it in --fill-down if only the first row of each basket has it"
                     : "",

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.bordermine.core.Amounts;
 import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.formats.BasketChunk;
+import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.SalesSign;
@@ -14,7 +16,9 @@ import io.bordermine.formats.parsing.ChunkBuilder;
 import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.parsing.QuantityParser;
 import io.bordermine.formats.validation.DuplicateReceiptCheck;
+import io.bordermine.formats.validation.SalesSignCheck;
 import io.bordermine.formats.validation.SplitReceiptCheck;
+import io.bordermine.formats.validation.ZeroIdCheck;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +88,11 @@ final class ReceiptGrouper implements Closeable {
   private int partIndex;
 
   private final QuantityParser quantityParser = new QuantityParser();
-  private long purchaseCount;
-  private long returnCount;
+  private final SalesSignCheck salesSignCheck = new SalesSignCheck();
+  private final ZeroIdCheck zeroIdCheck = new ZeroIdCheck();
+
+  /** The basket of the last row with an item. */
+  private @Nullable Basket lastFilledBasket;
 
   /** Whether each item code is followed by the two halves of its quantity. */
   private boolean hasQuantities;
@@ -111,6 +119,10 @@ final class ReceiptGrouper implements Closeable {
 
   QuantityParser getQuantityParser() {
     return quantityParser;
+  }
+
+  ZeroIdCheck getZeroIdCheck() {
+    return zeroIdCheck;
   }
 
   List<String> getItemNames() {
@@ -179,6 +191,12 @@ final class ReceiptGrouper implements Closeable {
     Basket basket = Objects.requireNonNull(current);
     bufferBytes += basket.tags == null ? (long) TAG_TEXT_BYTES * tags.size() : 0;
     basket.mergeTags(tags, saleTime);
+    zeroIdCheck.addRow(basket.key.id, basket.itemCount > 0, basket == lastFilledBasket);
+    lastFilledBasket = basket;
+    int minute = dateParser == null ? DateParser.NO_MINUTE : dateParser.getMinuteOfDate();
+    if (minute != DateParser.NO_MINUTE) {
+      basket.mergeMinutes(minute, minute);
+    }
   }
 
   void addItem(String name) {
@@ -250,14 +268,14 @@ final class ReceiptGrouper implements Closeable {
           listed[code] = true;
           codes.add(code);
         }
+        long quantity = hasQuantities ? joinHalves(basket.items, index) : 1;
         if (hasQuantities) {
-          long quantity = joinHalves(basket.items, index);
           index += 2;
           sumsWithPoint[code] += salesSign * QuantityParser.decodeQuantity(quantity, '.');
           sumsWithComma[code] += salesSign * QuantityParser.decodeQuantity(quantity, ',');
         }
         if (sums != null) {
-          sums.addLine(code, joinHalves(basket.items, index));
+          sums.addLine(code, joinHalves(basket.items, index), quantity == 0);
           index += 2;
         }
       }
@@ -281,8 +299,8 @@ final class ReceiptGrouper implements Closeable {
           sumsWithComma[code] = 0;
           listed[code] = false;
         }
-        purchaseCount += items.isEmpty() ? 0 : 1;
-        returnCount += items.isEmpty() && hasReturn ? 1 : 0;
+        salesSignCheck.addBasket(!items.isEmpty(), hasReturn);
+        checkTimeSpan(basket);
         cancelledItemCount += codes.size() - items.size();
         emittedBasketCount += codes.isEmpty() ? 0 : 1;
         RowFilter.checkBasket(flags, basket.key.id, settings.rowFilter());
@@ -299,20 +317,28 @@ final class ReceiptGrouper implements Closeable {
       } else {
         checkSamePart(basket, runs.element().current.partIndex);
         runs.element().current.mergeTags(basket.tags, basket.saleTime);
+        runs.element().current.mergeMinutes(basket.firstMinute, basket.lastMinute);
       }
     }
   }
 
-  /**
-   * Rejects a table that has more returns than purchases, unless the user stated the sign of a
-   * sale: a stock ledger has the same bytes. The baskets must have been emitted.
-   */
+  /** Checks the emitted baskets, unless the user stated the sign of a sale. */
   void checkSalesSign() {
-    if (returnCount > purchaseCount && settings.quantities().salesSign() == null) {
+    if (settings.quantities().salesSign() == null) {
+      salesSignCheck.checkCounts();
+    }
+  }
+
+  /** Rejects an id that a till appears to have used twice on one date. */
+  private void checkTimeSpan(Basket basket) {
+    int minutes = basket.lastMinute - basket.firstMinute;
+    if (minutes > TimeUnit.HOURS.toMinutes(settings.dates().maxBasketHours())) {
       throw new InputException(
-          ("%d baskets have only negative quantities, and %d have a positive one; pass --sales-sign negative"
-                  + " if a sale is negative, as in a stock ledger, or --sales-sign positive if they are returns")
-              .formatted(returnCount, purchaseCount));
+          ("the rows of basket %s are %d minutes apart, so its id may be used twice; add the column with the time to"
+                  + " --basket-column if each receipt has one time, or pass --max-basket-hours 24 if a basket can last so long")
+              .formatted(
+                  CellValues.quoteValue(basket.key.id.replace(BasketChunk.ID_SEPARATOR, ',')),
+                  minutes));
     }
   }
 
@@ -407,7 +433,7 @@ final class ReceiptGrouper implements Closeable {
     ByteBuffer record =
         ByteBuffer.allocate(
             Long.BYTES
-                + Integer.BYTES * (8 + basket.itemCount)
+                + Integer.BYTES * (9 + basket.itemCount)
                 + site.length
                 + id.length
                 + tags.length);
@@ -424,7 +450,9 @@ final class ReceiptGrouper implements Closeable {
         .putInt(basket.flags)
         .putInt(tags.length)
         .put(tags)
-        .putInt(basket.saleTime);
+        .putInt(basket.saleTime)
+        .putShort(basket.firstMinute)
+        .putShort(basket.lastMinute);
     record.asIntBuffer().put(basket.items, 0, basket.itemCount);
     output.write(record.array());
   }
@@ -438,11 +466,14 @@ final class ReceiptGrouper implements Closeable {
     int flags = record.getInt();
     String tags = readString(record);
     int saleTime = record.getInt();
+    short firstMinute = record.getShort();
+    short lastMinute = record.getShort();
     int[] items = new int[record.remaining() / Integer.BYTES];
     record.asIntBuffer().get(items);
     Basket basket = new Basket(key, partIndex, items, items.length);
     basket.dateSortKey = dateSortKey;
     basket.flags = flags;
+    basket.mergeMinutes(firstMinute, lastMinute);
     basket.mergeTags(tags.isEmpty() ? null : List.of(tags.split(TAG_SEPARATOR, 0)), saleTime);
     return basket;
   }
@@ -502,6 +533,10 @@ final class ReceiptGrouper implements Closeable {
     /** The earliest of the rows. */
     int saleTime = DateParser.NO_SALE_TIME;
 
+    // The range of DateParser.getMinuteOfDate in the rows with an item.
+    short firstMinute = Short.MAX_VALUE;
+    short lastMinute;
+
     Basket(Key key, int partIndex, int[] items, int itemCount) {
       this.partIndex = partIndex;
       this.key = key;
@@ -509,6 +544,11 @@ final class ReceiptGrouper implements Closeable {
       idPrefix = packPrefix(key.id);
       this.items = items;
       this.itemCount = itemCount;
+    }
+
+    void mergeMinutes(int first, int last) {
+      firstMinute = (short) Math.min(firstMinute, first);
+      lastMinute = (short) Math.max(lastMinute, last);
     }
 
     void mergeTags(@Nullable List<String> otherTags, int otherTime) {

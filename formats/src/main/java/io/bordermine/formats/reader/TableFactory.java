@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Creates the {@link TableReader} of each file of one table, and checks what they have in common.
  */
 final class TableFactory {
-  private static final int MAX_PLAUSIBLE_SINGLE_ROW_COUNT = 5;
+  private static final int MAX_PLAUSIBLE_SINGLE_ROW_COUNT = 9;
 
   /** The only column of a file that has one basket a line. */
   private static final String LINE_COLUMN = "items of a line";
@@ -37,9 +37,11 @@ final class TableFactory {
   private final boolean datesUsed;
   private final boolean oneTable;
   private final ReceiptGrouper grouper;
-  private final Consumer<String> warningConsumer;
+
   private List<IdField> idFields = List.of();
   private @Nullable KeyColumns keyColumns;
+  private String basketColumnNames = "";
+  private @Nullable String alternativeIdColumn;
   private boolean hasPlainCells;
   private boolean hasBasketRows;
   private boolean hasFilteredRows;
@@ -54,14 +56,13 @@ final class TableFactory {
       LoadRules rules,
       boolean datesUsed,
       boolean oneTable,
-      ReceiptGrouper grouper,
-      Consumer<String> warningConsumer) {
+      ReceiptGrouper grouper) {
     this.settings = settings;
     this.rules = rules;
     this.datesUsed = datesUsed;
     this.oneTable = oneTable;
     this.grouper = grouper;
-    this.warningConsumer = warningConsumer;
+
     if (settings.isStated(ColumnRole.DATE)
         && (settings.dates().zone() != null || settings.dates().dayStart() != null)) {
       throw new InputException(
@@ -126,6 +127,9 @@ final class TableFactory {
       AttachedQuantityCheck.checkItems(grouper.getItemNames(), hasBasketRows, settings);
     }
     new ItemCheck(settings, null).checkItems(grouper.getItemNames());
+    if (!settings.hasOnlyDataRows()) {
+      grouper.getZeroIdCheck().checkIds(basketColumnNames);
+    }
   }
 
   /** Checks the baskets that the grouper has emitted. */
@@ -136,9 +140,11 @@ final class TableFactory {
           grouper.getItemNames(),
           new HashSet<>(grouper.getItemNames())::contains,
           grouper.getSingleRowCount());
-      if (grouper.getSingleRowCount() > MAX_PLAUSIBLE_SINGLE_ROW_COUNT) {
-        warningConsumer.accept(
-            "every basket has one row; if the basket column numbers the rows, pass --basket-column");
+      if (grouper.getSingleRowCount() > MAX_PLAUSIBLE_SINGLE_ROW_COUNT
+          && alternativeIdColumn != null) {
+        throw new InputException(
+            "every basket has one row; pass --basket-column '%s' if '%s' only numbers the rows, or else --basket-column '%2$s'"
+                .formatted(alternativeIdColumn, basketColumnNames));
       }
     }
   }
@@ -153,8 +159,11 @@ final class TableFactory {
     List<String> header = Stream.concat(fileHeader.stream(), partition.keySet().stream()).toList();
     TableLayout layout = TableLayout.resolveColumns(header, tableSettings);
     boolean needsDate = (datesUsed || layout.basketColumns().length > 0) && !rules.hasSingleDate();
-    var columnCheck = new UnassignedColumnCheck(layout, settings, needsDate, fileHeader.size());
-    columnCheck.checkHeader(warningConsumer);
+    var columnCheck =
+        new UnassignedColumnCheck(layout, settings, needsDate, datesUsed, fileHeader.size());
+    columnCheck.checkHeader();
+    basketColumnNames = layout.formatBasketColumns();
+    alternativeIdColumn = columnCheck.findAlternativeIdColumn().orElse(null);
     List<IdColumn> idColumns =
         IdColumn.resolveFields(
             layout, tableSettings, index -> typesByColumn.apply(header.get(index)));

@@ -13,6 +13,7 @@ import io.bordermine.formats.schema.ColumnKind;
 import io.bordermine.formats.schema.IdColumn;
 import io.bordermine.formats.schema.TableFiles;
 import io.bordermine.formats.schema.TableLayout;
+import io.bordermine.formats.validation.ItemCheck;
 import io.bordermine.formats.validation.UnassignedColumnCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class TableReader implements RowSink {
 
   private static final int MIN_MATRIX_ROW_COUNT = 3;
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub[ -]?)?totals?:?");
 
   private final List<String> fileHeader;
   private final List<String> partitionValues;
@@ -52,6 +55,8 @@ final class TableReader implements RowSink {
 
   /** The row's cells of the value column, one for each item; empty if it has no amounts. */
   private List<?> amountCells = List.of();
+
+  private boolean hasSingleAmount;
 
   /** The row's items so far, including the empty ones of a list. */
   private int rowItemCount;
@@ -173,7 +178,7 @@ final class TableReader implements RowSink {
 
   @Override
   public int[] getCheckedColumns() {
-    return IntStream.of(columnCheck.getAmountColumns())
+    return IntStream.of(columnCheck.getCheckedColumns())
         .filter(index -> index < fileHeader.size())
         .toArray();
   }
@@ -205,7 +210,7 @@ final class TableReader implements RowSink {
 
   @Override
   public void checkIgnored(String name) {
-    if (!columnCheck.areColumnsNamed() && !settings.ignoresColumn(name)) {
+    if (!columnCheck.canIgnoreColumn(name) && !settings.ignoresColumn(name)) {
       throw new InputException(
           "the field '%s' is not in the first lines; add it to the first line, or pass --ignore-column '%1$s'"
               .formatted(name));
@@ -251,7 +256,7 @@ final class TableReader implements RowSink {
               ? itemColumns[index]
               : fileHeader.size() + index - itemColumns.length;
       Object cell = column < cells.size() ? cells.get(column) : "";
-      if (!cell.equals("") && !cell.equals(settings.nullValue())) {
+      if (!cell.equals("") && !settings.nullValues().contains(cell)) {
         if (!started) {
           if (grouped) {
             keys.selectBasket(cells, flags);
@@ -259,13 +264,14 @@ final class TableReader implements RowSink {
           } else {
             output.setTags(tags.readTags(cells, objectTags));
           }
-          columnCheck.checkRow(cells);
+          columnCheck.checkRow(cells, keys::getBasketHash);
           if (layout.valueColumn() >= 0) {
             Object amounts = cells.get(layout.valueColumn());
             amountCells =
                 amounts instanceof List<?> list
                     ? list
                     : amounts.equals("") ? List.of() : List.of(amounts);
+            hasSingleAmount = !(amounts instanceof List<?>) && !amountCells.isEmpty();
             rowItemCount = 0;
           }
           if (layout.quantityColumn() >= 0) {
@@ -289,6 +295,9 @@ final class TableReader implements RowSink {
     if (!grouped) {
       output.endBasket();
     } else if (!started && keys.hasCompleteKey(cells)) {
+      if (layout.valueColumn() >= 0) {
+        checkNoAmount(cells);
+      }
       // A row without an item still states a receipt.
       keys.selectBasket(cells, flags);
     }
@@ -410,6 +419,26 @@ final class TableReader implements RowSink {
     hasFactors = parts.isFactor();
   }
 
+  private static boolean isTotalLabel(String item) {
+    return "lLsS:".indexOf(item.charAt(item.length() - 1)) >= 0
+        && "tTsSgG".indexOf(item.charAt(0)) >= 0
+        && TOTAL_LABEL.matcher(item).matches();
+  }
+
+  /** Rejects an amount that belongs to a basket, but to none of its items. */
+  private void checkNoAmount(List<?> cells) {
+    int itemColumn = layout.itemColumns()[0];
+    String item = itemColumn < cells.size() ? cells.get(itemColumn).toString() : "";
+    String amount = cells.get(layout.valueColumn()).toString();
+    // Any other null value, such as Total, names rows that are no part of the basket.
+    if ((item.isEmpty() || ItemCheck.isNullMarker(item))
+        && amount.chars().anyMatch(digit -> digit >= '1' && digit <= '9')) {
+      throw new InputException(
+          "the row has the value %s but no item, so its basket's value would lack it; write an item such as 'discount', or pass --where '%s!=%s' to skip such rows"
+              .formatted(CellValues.quoteValue(amount), layout.header().get(itemColumn), item));
+    }
+  }
+
   private void addItem(String text) {
     String item = CellValues.readItem(text, settings.itemFormatting());
     long itemQuantity = quantity;
@@ -425,13 +454,12 @@ final class TableReader implements RowSink {
       // The row's quantity tells whether the whole row is a return.
       itemQuantity = layout.quantityColumn() >= 0 && attached > 0 ? quantity : attached;
     }
-    if (item.isEmpty() || item.equals(settings.nullValue())) {
+    if (item.isEmpty() || settings.nullValues().contains(item)) {
       return;
     }
-    if (settings.nullValue() == null
-        && (item.equalsIgnoreCase("total") || item.equalsIgnoreCase("subtotal"))) {
+    if (isTotalLabel(item) && !settings.allowsMarkers()) {
       throw new InputException(
-          "the item '%s' may be a sum of other rows; pass --null-value '%1$s', or --null-value '' if it is a product"
+          "the item '%s' may be a sum of other rows; add --null-value '%1$s', or --null-value '' if it and all other markers are products"
               .formatted(item));
     }
     if (grouped) {
@@ -442,7 +470,7 @@ final class TableReader implements RowSink {
       if (layout.valueColumn() >= 0) {
         grouper.addAmount(
             itemIndex < amountCells.size() ? amountCells.get(itemIndex) : "",
-            columnCheck.refusesNegativeAmounts() && !expectsLists);
+            columnCheck.refusesNegativeAmounts() && hasSingleAmount);
       }
     } else {
       output.addItem(item);

@@ -4,19 +4,25 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.TagDictionary;
 import io.bordermine.formats.BasketChunk;
+import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.FloatCodeCheck;
+import io.bordermine.formats.validation.ItemCheck;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Reads the tags in the rows of one file, as a list of each name followed by its value. */
 final class TagReader {
   private final Map<String, Integer> columns;
-  private final @Nullable String nullValue;
+  private final InputSettings settings;
+  private final Map<List<String>, String> valuesByFoldedTag = new HashMap<>();
+  private final Set<List<String>> checkedTags = new HashSet<>();
   private final FloatCodeCheck floatCodeCheck;
   private final TagDictionary dictionary = new TagDictionary();
   private final List<String> rowTags = new ArrayList<>();
@@ -26,7 +32,7 @@ final class TagReader {
 
   TagReader(TableLayout layout, InputSettings settings) {
     columns = layout.tagColumns();
-    nullValue = settings.nullValue();
+    this.settings = settings;
     floatCodeCheck = new FloatCodeCheck(settings.exponentsAllowed());
   }
 
@@ -52,15 +58,18 @@ final class TagReader {
   }
 
   private void addTag(String name, String value) {
-    if (!value.isEmpty() && !value.equals(nullValue)) {
+    if (!value.isEmpty() && !settings.nullValues().contains(value)) {
       rowTags.add(name);
-      rowTags.add(value);
+      rowTags.add(CellValues.normalizeTag(value));
     }
   }
 
   private void checkTags() {
     for (int index = 0; index < rowTags.size(); index += 2) {
-      floatCodeCheck.addCode(rowTags.get(index + 1));
+      if (!checkedTags.add(List.of(rowTags.get(index), rowTags.get(index + 1)))) {
+        continue;
+      }
+      checkSpelling(rowTags.get(index), rowTags.get(index + 1));
       try {
         dictionary.encodeValue(rowTags.get(index), rowTags.get(index + 1));
       } catch (BordermineException e) {
@@ -69,6 +78,17 @@ final class TagReader {
             ? new InputException(String.valueOf(e.getMessage()))
             : e;
       }
+    }
+  }
+
+  private void checkSpelling(String name, String value) {
+    floatCodeCheck.addCode(value);
+    ItemCheck.checkNotNull(value, settings);
+    String other = valuesByFoldedTag.put(List.of(name, CellValues.foldSpelling(value)), value);
+    if (other != null) {
+      throw new InputException(
+          "the tag '%s' has both %s and %s; use one spelling"
+              .formatted(name, CellValues.quoteValue(other), CellValues.quoteValue(value)));
     }
   }
 

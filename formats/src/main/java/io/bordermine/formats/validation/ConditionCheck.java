@@ -77,9 +77,8 @@ public final class ConditionCheck {
   }
 
   private static @Nullable Boolean parseFlag(String text) {
-    return text.isEmpty() || !CellValues.isFlag(text) || text.equals("?")
-        ? null
-        : CellValues.isTrue(text);
+    boolean isFlag = !text.isEmpty() && !text.equals("?") && CellValues.isFlag(text);
+    return isFlag ? CellValues.isTrue(text) : null;
   }
 
   /** Single letters are usually different codes. */

@@ -53,7 +53,7 @@ public final class DuplicateReceiptCheck {
     return duplicatesKept;
   }
 
-  private static long hashText(long seed, String text) {
+  public static long hashText(long seed, String text) {
     long hash = seed;
     for (int index = 0; index < text.length(); index++) {
       hash = HashCommon.mix(hash + text.charAt(index));

@@ -96,7 +96,7 @@ public final class ItemCheck {
 
   private void checkItem(String name) {
     numberCheck.addCode(name);
-    checkNotNull(name, settings.nullValue());
+    checkNotNull(name, settings);
     if (name.indexOf('\uFEFF') >= 0) {
       throw new ItemException(
           name,
@@ -118,8 +118,12 @@ public final class ItemCheck {
     }
   }
 
-  public static void checkNotNull(String text, @Nullable String nullValue) {
-    if (nullValue == null && text.length() <= MAX_MARKER_LENGTH && NULL_MARKERS.contains(text)) {
+  public static boolean isNullMarker(String text) {
+    return text.length() <= MAX_MARKER_LENGTH && NULL_MARKERS.contains(text);
+  }
+
+  public static void checkNotNull(String text, InputSettings settings) {
+    if (isNullMarker(text) && !settings.allowsMarkers() && !settings.nullValues().contains(text)) {
       throw createNullError(text);
     }
   }
@@ -127,7 +131,7 @@ public final class ItemCheck {
   static InputException createNullError(String marker) {
     return new ItemException(
         marker,
-        "'%1$s' may mark a missing value; pass --null-value '%1$s', or --null-value '' if it is a name"
+        "'%1$s' may mark a missing value; add --null-value '%1$s', or --null-value '' if it and all other markers are names"
             .formatted(marker));
   }
 

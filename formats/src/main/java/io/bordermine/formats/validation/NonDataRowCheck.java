@@ -3,6 +3,7 @@ package io.bordermine.formats.validation;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
+import java.util.Objects;
 
 /**
  * Rejects a row of a CSV table whose id is a label among numbers: a second header, a note or a
@@ -54,10 +55,12 @@ public final class NonDataRowCheck {
           "the row may be part of the header; pass --header-rows %d to skip it, or --header-rows %d if it is data"
               .formatted(leadingLineNumber, firstLineNumber - 1));
     }
-    if (trailingCount > 0 && settings.footerRows() == null) {
-      throw createFooterError(trailingLineNumber, trailingCount + " to skip it");
+    if (trailingCount > 0 && !settings.hasOnlyDataRows()) {
+      throw createFooterError(
+          trailingLineNumber,
+          trailingCount + Objects.requireNonNullElse(settings.footerRows(), 0) + " to skip it");
     }
-    if (innerCount > 0 && settings.footerRows() == null) {
+    if (innerCount > 0 && !settings.hasOnlyDataRows()) {
       throw new InputException(
           firstLineNumber,
           "the id is text among numbers, as in a note or a subtotal; remove such rows, or pass --footer-rows 0 if they are data");

@@ -65,10 +65,11 @@ public final class PositionalColumnCheck {
   }
 
   /** Rejects a marker such as {@code None} that fills the end of a row. */
-  public static void checkNotPadded(List<TextRow> rows) {
+  public static void checkNotPadded(List<TextRow> rows, List<String> nullValues) {
     for (TextRow row : rows) {
       String last = row.cells().getLast();
       if (!last.isEmpty()
+          && !nullValues.contains(last)
           && last.equals(row.getCell(row.cells().size() - 2))
           && CellValues.MISSING_VALUE.matcher(last).matches()) {
         throw ItemCheck.createNullError(last);

@@ -4,26 +4,36 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.schema.ColumnKind;
 import io.bordermine.formats.schema.TableLayout;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects a table whose columns without a role may change the meaning of its rows, unless the user
- * has named the basket and item columns. The names decide, so that all exports with one header are
- * read or all are refused; see journal/decisions/schema-decides-reading.md.
+ * Rejects a table whose columns without a role may change the meaning of its rows. The names
+ * decide, so that all exports with one header are read or all are refused; see
+ * journal/decisions/schema-decides-reading.md. Beside named basket and item columns, an unknown
+ * name is accepted, and a column whose cells show whether it matters is checked in each row.
  */
 public final class UnassignedColumnCheck {
   private static final Pattern TIME_NAME =
       Pattern.compile(
           "(transaction|trans|txn|receipt|order|invoice|bill|ticket|sales?|purchase)?(time|hour)(ofday)?");
+  private static final Pattern GROUP_NAME =
+      Pattern.compile(
+          "(customer|client|member|household|user|loyalty)(id|no|nr|number|name|card)?|paymentid|email|id");
+  private static final Pattern ZERO = Pattern.compile("[0.,]+");
   private static final Pattern DATE_PARTS = Pattern.compile("(?i)year,month,day");
 
   private final TableLayout layout;
@@ -32,17 +42,29 @@ public final class UnassignedColumnCheck {
   private final boolean needsDate;
   private final int fileColumnCount;
   private final List<Integer> columns;
-  private final int[] amountColumns;
+  private final int[] checkedColumns;
+  private final ColumnKind[] checkedKinds;
+
+  /** For each checked status column, its first cell. */
+  private final Map<Integer, String> firstStatuses = new HashMap<>();
+
+  /** By the hash of a basket's key and a checked date column, the hash of its date. */
+  private final Long2IntOpenHashMap dateHashes = new Long2IntOpenHashMap();
 
   /**
    * Creates the check of one file.
    *
    * @param settings the user's options
    * @param needsDate whether a date column would change the baskets or their partitions
+   * @param datesUsed whether the consumer needs the dates of baskets
    * @param fileColumnCount the later columns of {@code layout} are partition directories
    */
   public UnassignedColumnCheck(
-      TableLayout layout, InputSettings settings, boolean needsDate, int fileColumnCount) {
+      TableLayout layout,
+      InputSettings settings,
+      boolean needsDate,
+      boolean datesUsed,
+      int fileColumnCount) {
     this.layout = layout;
     this.settings = settings;
     this.needsDate = needsDate && layout.dateColumn() < 0 && !settings.isStated(ColumnRole.DATE);
@@ -51,22 +73,50 @@ public final class UnassignedColumnCheck {
         settings.isStated(ColumnRole.ITEM) && (settings.isStated(ColumnRole.BASKET) || !hasIds());
     columns =
         IntStream.of(layout.unusedColumns())
-            .filter(
-                index -> IntStream.of(layout.filterColumns()).noneMatch(other -> other == index))
+            .filter(index -> !isDecidedByFilter(index))
             .boxed()
             .toList();
-    amountColumns =
-        !refusesNegativeAmounts()
-            ? new int[0]
-            : columns.stream()
-                .mapToInt(Integer::intValue)
-                .filter(index -> getKind(index) == ColumnKind.AMOUNT)
-                .toArray();
+    boolean hasStatusFilter =
+        IntStream.of(layout.filterColumns())
+            .anyMatch(index -> getKind(index) == ColumnKind.ROW_TYPE);
+    checkedColumns =
+        columns.stream()
+            .mapToInt(Integer::intValue)
+            .filter(index ->
+                switch (getKind(index)) {
+                  case AMOUNT -> lacksQuantities();
+                  case QUANTITY -> columnsNamed && lacksQuantities();
+                  case DATE -> columnsNamed && this.needsDate && !datesUsed;
+                  case ROW_TYPE -> columnsNamed && hasStatusFilter;
+                  default -> false;
+                })
+            .toArray();
+    checkedKinds = IntStream.of(checkedColumns).mapToObj(this::getKind).toArray(ColumnKind[]::new);
   }
 
-  /** Returns whether no column without a role can cause a refusal. */
-  public boolean areColumnsNamed() {
-    return columnsNamed;
+  /** A condition on a till or a number leaves open whether it divides baskets or shows returns. */
+  private boolean isDecidedByFilter(int column) {
+    ColumnKind kind = getKind(column);
+    return IntStream.range(0, layout.filterColumns().length)
+        .filter(index -> layout.filterColumns()[index] == column)
+        .mapToObj(settings.rowFilter()::get)
+        .anyMatch(condition ->
+            (!condition.negated() && condition.values().size() == 1)
+                || (kind != ColumnKind.TILL
+                    && kind != ColumnKind.QUANTITY
+                    && kind != ColumnKind.AMOUNT));
+  }
+
+  /** Returns whether a column that the header lacks needs no option. */
+  public boolean canIgnoreColumn(String name) {
+    return columnsNamed && describeProblem(ColumnKind.classifyName(name), name) == null;
+  }
+
+  /** Returns a column without a role that may identify baskets in place of a detected one. */
+  public Optional<String> findAlternativeIdColumn() {
+    return settings.isStated(ColumnRole.BASKET) || !hasIds()
+        ? Optional.empty()
+        : findColumn(GROUP_NAME);
   }
 
   /**
@@ -74,30 +124,34 @@ public final class UnassignedColumnCheck {
    * means.
    */
   public boolean refusesNegativeAmounts() {
-    return !columnsNamed && lacksQuantities();
+    return lacksQuantities();
   }
 
   /** Returns the columns that {@link #checkRow} reads. */
-  public int[] getAmountColumns() {
-    return amountColumns;
+  public int[] getCheckedColumns() {
+    return checkedColumns;
   }
 
   /** Returns the name of a column without a role that may have the time of day. */
   public Optional<String> findTimeColumn() {
+    return findColumn(TIME_NAME);
+  }
+
+  private Optional<String> findColumn(Pattern names) {
     return columns.stream()
         .map(layout.header()::get)
-        .filter(name -> TIME_NAME.matcher(ColumnRole.normalizeName(name)).matches())
+        .filter(name -> names.matcher(ColumnRole.normalizeName(name)).matches())
         .findFirst();
   }
 
-  public void checkHeader(Consumer<String> warningConsumer) {
+  public void checkHeader() {
     List<String> problems = new ArrayList<>();
     List<String> names = new ArrayList<>();
     List<String> unknownNames = new ArrayList<>();
     for (int index : columns) {
       String name = layout.header().get(index);
       String problem = describeProblem(getKind(index), name);
-      if (problem != null) {
+      if (problem != null && Arrays.binarySearch(checkedColumns, index) < 0) {
         problems.add("the column '" + name + "' " + problem);
         names.add(name);
       } else if (getKind(index) == ColumnKind.UNKNOWN && index < fileColumnCount) {
@@ -105,11 +159,8 @@ public final class UnassignedColumnCheck {
         unknownNames.add(name);
       }
     }
-    if (columnsNamed) {
-      problems.forEach(warningConsumer);
-      return;
-    }
-    if (!unknownNames.isEmpty()) {
+    boolean hasOnlyUnknownNames = names.isEmpty();
+    if (!columnsNamed && !unknownNames.isEmpty()) {
       names.addAll(unknownNames);
       problems.add(
           ("the meaning of %s is unknown; if one is a part of the basket id, the site, the date, the quantity or the"
@@ -117,21 +168,51 @@ public final class UnassignedColumnCheck {
               .formatted(CellValues.formatValues(unknownNames)));
     }
     if (!problems.isEmpty()) {
-      throw new InputException(String.join(". Also, ", problems) + ". " + formatAlternative(names));
+      throw new InputException(
+          String.join(". Also, ", problems) + ". " + formatAlternative(names, hasOnlyUnknownNames));
     }
   }
 
-  /** Rejects a negative amount, which would otherwise make a return count as a sale. */
-  public void checkRow(List<?> cells) {
-    for (int index : amountColumns) {
-      if (index < cells.size() && CellValues.mayBeNegative(cells.get(index).toString())) {
-        String name = layout.header().get(index);
-        throw new InputException(
-            ("the column '%s' has a negative number, which may be a return; pass --quantity-column '%1$s'"
-                    + " to count only items with a positive sum in their basket, or --quantity-column none")
-                .formatted(name));
+  /**
+   * Rejects a row that shows that a column changes the baskets: a return, a second status, or a
+   * second date in a basket.
+   */
+  public void checkRow(List<?> cells, LongSupplier basketHash) {
+    for (int index = 0; index < checkedColumns.length; index++) {
+      int column = checkedColumns[index];
+      String cell = column < cells.size() ? cells.get(column).toString() : "";
+      boolean changesBaskets =
+          switch (checkedKinds[index]) {
+            case AMOUNT -> CellValues.mayBeNegative(cell);
+            case QUANTITY ->
+                CellValues.mayBeNegative(cell)
+                    || (cell.startsWith("0") && ZERO.matcher(cell).matches());
+            case DATE -> !cell.isEmpty() && hasOtherDate(basketHash.getAsLong() + column, cell);
+            default -> !cell.equals(firstStatuses.computeIfAbsent(column, _ -> cell));
+          };
+      if (changesBaskets) {
+        throw createRowError(checkedKinds[index], layout.header().get(column), cell);
       }
     }
+  }
+
+  private boolean hasOtherDate(long key, String cell) {
+    int hash = DateParser.removeTime(cell).hashCode();
+    return dateHashes.computeIfAbsent(key, _ -> hash) != hash;
+  }
+
+  private InputException createRowError(ColumnKind kind, String name, String cell) {
+    return new InputException(
+        kind == ColumnKind.AMOUNT
+            ? ("the column '%s' has a negative number, which may be a return; pass --quantity-column '%1$s'"
+                    + " to count only items with a positive sum in their basket, or --quantity-column none")
+                .formatted(name)
+            : "the column '%s' has %s, and %s. %s"
+                .formatted(
+                    name,
+                    CellValues.quoteValue(cell),
+                    describeProblem(kind, name),
+                    formatAlternative(List.of(name), false)));
   }
 
   private @Nullable String describeProblem(ColumnKind kind, String name) {
@@ -158,12 +239,12 @@ public final class UnassignedColumnCheck {
         .formatted(parts.find() ? parts.group() : name);
   }
 
-  private String formatAlternative(List<String> names) {
+  private String formatAlternative(List<String> names, boolean hasOnlyUnknownNames) {
     String advice = "Otherwise pass --ignore-column '" + String.join(",", names) + "'";
-    if (layout.itemColumns().length > 1 || fileColumnCount == 1) {
+    if (!hasOnlyUnknownNames || layout.itemColumns().length > 1 || fileColumnCount == 1) {
       return advice;
     }
-    return "%s, or %s--item-column '%s' to ignore all other columns"
+    return "%s, or %s--item-column '%s' to ignore all unknown columns"
         .formatted(
             advice,
             hasIds() ? "--basket-column '" + layout.formatBasketColumns() + "' " : "",

@@ -46,7 +46,8 @@ final class LoadReadingTest {
           Bon,at:time=Stamp | [at:time, bon] 09:30/7
           """)
   void idValuesFollowTheSortedFieldNames(String option, String expected) throws IOException {
-    Map<ColumnRole, String> columns = Map.of(ColumnRole.BASKET, option, ColumnRole.ITEM, "SKU");
+    Map<ColumnRole, String> columns =
+        Map.of(ColumnRole.BASKET, option, ColumnRole.ITEM, "SKU", ColumnRole.IGNORE, "Till No");
     assertEquals(expected, readId(writeFile("Till No,Bon,Stamp,SKU~3,7,09:30,egg"), columns));
     assertEquals(
         expected, readId(writeFile("SKU,Stamp,Bon,Till No~egg,09:30,\u202D7\u202C, 3"), columns));

@@ -1,12 +1,14 @@
 package io.bordermine.formats.reader;
 
 import static io.bordermine.formats.TestFiles.ITEMS;
+import static io.bordermine.formats.TestFiles.assertRejected;
 import static io.bordermine.formats.TestFiles.decodeBaskets;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.parsing.ChunkBuilder;
+import io.bordermine.formats.parsing.DateParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,5 +48,22 @@ final class ReceiptGrouperTest {
       output.flush();
     }
     assertEquals(List.copyOf(expected.values()), actual);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 30})
+  void idThatIsUsedTwiceIsRefusedAtAnyBufferSize(int bufferBytes) throws IOException {
+    InputSettings settings = InputSettings.DEFAULT;
+    try (var grouper =
+        new ReceiptGrouper(settings, LoadRules.of(settings.dates()), true, bufferBytes)) {
+      for (String time : List.of("11:00", "09:00", "13:00")) {
+        int dateCode = grouper.getDateParser().parseDate("2024-03-01 " + time, "");
+        grouper.selectBasket(dateCode, "", "7", RowFilter.ACCEPTED);
+        grouper.setTags(List.of(), DateParser.NO_SALE_TIME);
+        grouper.addItem("tea");
+      }
+      assertRejected(
+          "240 minutes apart", () -> grouper.emitBaskets(new ChunkBuilder(_ -> {}), null));
+    }
   }
 }
