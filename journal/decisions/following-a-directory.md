@@ -19,8 +19,29 @@ Renaming each file into a queue before its load would need no comparison, but wa
 - **Age** is measured on the process's monotonic clock, from when it first saw that size and time. A file server's clock may be wrong in either direction. A restart therefore waits once more.
 - **Refusals** are only the codes whose cause lies in the file. A revoked token would otherwise move a day's files to the rejected directory.
 - **Outages.** A failed site is probed in the background, and its files are not read again meanwhile. The first failure delays the others by up to 5 s for each of the day rule, the check and the write.
-- **Day rules.** A file is read with an assumed rule while its site is down, to learn its sites. If that reading fails, the file waits, because the real rule may accept it. Later files of its other sites can then overtake it.
+- **Day rules.** A file is read with an assumed rule while its site is down, to learn its sites. If that reading fails, the file waits, because the real rule may accept it. Later files of its other sites can then overtake it, which the [history of receipts](#order) makes harmless.
 - **Baskets without ids** get a source for each file only with `--source`. As a default, a file that is delivered twice under two names would count twice.
+
+## Order
+
+Release 0.5.0 relied on the sequence of its loads, and three cases broke that ([L555](../bugs/loading/l555-follow-order.md)). No sequence can be kept in general: an older file may arrive at any time, and a file that
+cannot be read has unknown sites.
+
+| Option | Why not |
+|---|---|
+| Hold back every newer file | One store that is off, or one unreadable file, stops a chain-wide feed, and a late arrival still undoes a correction |
+| Refuse a file that is older than the last loaded one | With several producers that is ordinary, and such files rarely share a receipt |
+| Load the newer files again after it | They may have been deleted, and answers would be wrong in between |
+| Let the site compare sequences | A newer file that only confirms a receipt leaves no record |
+| Remember the keys of each loaded file for a week | Chosen. With `--replace`, the newer file wins for each receipt, in any order. |
+
+A receipt of a newer file is inserted if the site lacks it, since the operator may have expired the date in order to load the older file. The first draft dropped those, and would have left that date short.
+Keys are recorded for each site after its load: recorded earlier, a newer file that is refused later would have hidden an older correction. Voids apply in any order.
+
+## Files that grow
+
+A pause of a producer cannot be told from its end, and no portable call says whether a file is open. So a loaded file is watched for a day, and moves back if it changes. A copy to another file system would leave
+the producer writing to a deleted file, so the original stays under its hidden name for that day. An open descriptor could watch it too, but not across a restart.
 
 ## Dry runs
 

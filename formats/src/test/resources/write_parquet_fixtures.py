@@ -66,3 +66,10 @@ typed = pd.DataFrame(
 )
 typed.to_parquet("pandas-types.parquet")
 pq.write_table(pa.table({name: pa.array([], pa.string()) for name in lines}), "empty.parquet")
+long_lists = pa.table({"items": [[f"item-{index}-{'x' * 20}" for index in range(30)]] * 40_000})
+pq.write_table(
+    pa.concat_tables([long_lists] * 10),
+    "long-lists.parquet",
+    compression="zstd",
+    row_group_size=40_000,
+)

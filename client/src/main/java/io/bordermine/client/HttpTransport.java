@@ -3,6 +3,7 @@ package io.bordermine.client;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -142,7 +143,15 @@ final class HttpTransport implements AutoCloseable {
         ? builder.method(request.method(), BodyPublishers.noBody())
         : builder
             .header("Content-Type", body.contentType())
-            .method(request.method(), BodyPublishers.ofByteArray(body.content()));
+            .method(request.method(), createPublisher(body.content()));
+  }
+
+  /** {@code ofByteArray} would copy the whole content at once. */
+  private static HttpRequest.BodyPublisher createPublisher(byte[] content) {
+    return content.length == 0
+        ? BodyPublishers.noBody()
+        : BodyPublishers.fromPublisher(
+            BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(content)), content.length);
   }
 
   private static Duration getRetryAfter(HttpResponse<?> response) {

@@ -7,8 +7,6 @@ import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.EOFException;
-import java.io.FileInputStream;
-import java.io.FileNotFoundException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +42,7 @@ public final class InputFile implements Closeable {
 
   private InputFile(Path path, InputSettings settings) throws IOException {
     this.path = path;
-    InputStream source = isStandardInput(path) ? System.in : new FileInputStream(path.toFile());
+    InputStream source = openSource(path);
     try {
       InputStream content = new BufferedInputStream(countBytes(source), HEAD_BYTES);
       FileSignatures.checkNotTruncated(
@@ -62,9 +60,19 @@ public final class InputFile implements Closeable {
               : new BufferedInputStream(
                   new LineFilter(content, footerRowCount, settings.commentPrefix()));
       head = peekBytes(stream, HEAD_BYTES);
-    } catch (IOException | InputException e) {
+    } catch (IOException | BordermineException e) {
       source.close();
       throw e;
+    }
+  }
+
+  private static InputStream openSource(Path path) {
+    try {
+      return StorageFailures.guardInput(
+          isStandardInput(path) ? System.in : Files.newInputStream(path),
+          failure -> StorageFailures.createError("read the file", failure));
+    } catch (IOException e) {
+      throw StorageFailures.createError("open the file", e);
     }
   }
 
@@ -126,8 +134,6 @@ public final class InputFile implements Closeable {
     String name = getName(path);
     try (InputFile file = new InputFile(path, settings)) {
       reader.readContent(file);
-    } catch (FileNotFoundException e) {
-      throw new InputException("cannot open " + e.getMessage());
     } catch (IOException | UncheckedIOException e) {
       if (e instanceof EOFException || e.getCause() instanceof EOFException) {
         throw new InputException(name + ": the compressed data is truncated");
@@ -242,7 +248,7 @@ public final class InputFile implements Closeable {
     return new FilterInputStream(source) {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
-        // FileInputStream allocates a native buffer of the requested length.
+        // The JDK allocates a native buffer of the requested length.
         int count = in.read(buffer, offset, Math.min(length, HEAD_BYTES));
         consumedBytes.addAndGet(Math.max(count, 0));
         return count;

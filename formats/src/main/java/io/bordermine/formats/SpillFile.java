@@ -20,16 +20,22 @@ public final class SpillFile implements Closeable {
   private final FileChannel channel;
   private final DataOutputStream output;
 
-  public SpillFile() throws IOException {
-    channel =
-        FileChannel.open(
-            Files.createTempFile("bordermine", ".spill"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+  public SpillFile() {
+    try {
+      channel =
+          FileChannel.open(
+              Files.createTempFile("bordermine", ".spill"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw StorageFailures.createTemporaryFileError(e);
+    }
     output =
         new DataOutputStream(
-            new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+            new BufferedOutputStream(
+                StorageFailures.guardTemporaryOutput(Channels.newOutputStream(channel)),
+                BUFFER_BYTES));
   }
 
   public DataOutputStream getOutput() {
@@ -40,7 +46,17 @@ public final class SpillFile implements Closeable {
   public DataInputStream openInput() throws IOException {
     output.flush();
     return new DataInputStream(
-        new BufferedInputStream(Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
+        new BufferedInputStream(
+            StorageFailures.guardInput(
+                Channels.newInputStream(channel.position(0)),
+                StorageFailures::createTemporaryFileError),
+            BUFFER_BYTES));
+  }
+
+  /** Ends the writing. Closing the returned channel closes this file. */
+  public FileChannel finishChannel() throws IOException {
+    output.flush();
+    return channel;
   }
 
   /** Ends the writing and maps the content into memory until {@code arena} is closed. */

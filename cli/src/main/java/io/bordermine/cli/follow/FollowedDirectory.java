@@ -1,7 +1,9 @@
 package io.bordermine.cli.follow;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.bordermine.cli.follow.ProgressFiles.Progress;
+import io.bordermine.cli.follow.ProgressFiles.State;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Validation;
 import io.bordermine.formats.schema.TableFiles;
@@ -10,72 +12,54 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The files of a followed directory, and how far each has been loaded. Every step survives a kill;
  * see journal/decisions/following-a-directory.md.
  */
 public final class FollowedDirectory implements Closeable {
-  static final String MESSAGE_SUFFIX = ".error.txt";
-
   /** Hidden files, and those that a transfer renames once they are complete. */
   private static final String SKIPPED_NAME =
       "(?s)[._].*|.*\\.(?i:tmp|part|partial|filepart|crdownload)";
 
-  private static final String PROGRESS_SUFFIX = ".json";
+  /** How long a loaded file is watched for further writes of its producer. */
+  private static final Duration WATCH_DURATION = Duration.ofDays(1);
+
+  private static final Duration MIN_REVIEW_INTERVAL = Duration.ofSeconds(1);
 
   private final Path directory;
   private final Path doneDirectory;
   private final Path rejectedDirectory;
-  private final Path stateDirectory;
   private final Duration minAge;
   private final FileChannel lock;
+  private final ProgressFiles progressFiles;
+  private final FileMoves moves;
+  private final ReceiptHistory receipts;
   private final Set<String> printedWarnings = new HashSet<>();
-  private Map<Entry, Long> firstSeenNanos = Map.of();
+  private Map<FileVersion, Long> firstSeenNanos = Map.of();
+  private OptionalLong lastReviewNanos = OptionalLong.empty();
 
-  /** One version of a file. {@code name} is relative to the directory. */
-  public record Entry(Path name, long size, FileTime modifiedTime, String fileKey) {
-    static Entry of(Path name, BasicFileAttributes attributes) {
-      return new Entry(
-          name,
-          attributes.size(),
-          attributes.lastModifiedTime(),
-          String.valueOf(attributes.fileKey()));
-    }
-
-    /** Omits the file key, whose device number may change at a reboot. */
-    String computeId() {
-      return UUID.nameUUIDFromBytes((name + "\n" + size + "\n" + modifiedTime).getBytes(UTF_8))
-          .toString();
-    }
-  }
-
-  /** {@code refusal} is set once a refused file is about to move. */
-  private record Progress(String name, Set<String> loadedSites, @Nullable String refusal) {}
+  /** By name, the id of a rejected or returned file, whose order time its next version keeps. */
+  private final Map<FileName, String> earlierIds = new HashMap<>();
 
   FollowedDirectory(Path directory, Path doneDirectory, Path rejectedDirectory, Duration minAge)
       throws IOException {
@@ -89,7 +73,7 @@ public final class FollowedDirectory implements Closeable {
             && !this.doneDirectory.equals(this.rejectedDirectory),
         "--done-directory and --rejected-directory must differ, and must not contain " + directory);
     TableFiles.checkNotVersioned(directory);
-    stateDirectory = this.directory.resolve(".bordermine");
+    Path stateDirectory = this.directory.resolve(".bordermine");
     FileDisk.createDirectories(stateDirectory);
     lock =
         FileChannel.open(
@@ -98,7 +82,24 @@ public final class FollowedDirectory implements Closeable {
       lock.close();
       throw Validation.createError("another command follows " + directory);
     }
-    recoverState();
+    progressFiles = new ProgressFiles(stateDirectory);
+    receipts = new ReceiptHistory(stateDirectory);
+    // A minimum age of 0 states that files appear complete.
+    moves =
+        new FileMoves(
+            this.directory,
+            this.doneDirectory,
+            this.rejectedDirectory,
+            stateDirectory,
+            progressFiles,
+            !minAge.isZero());
+    progressFiles
+        .listProgress()
+        .forEach((id, progress) -> {
+          if (progress.refusal() != null || progress.state() == State.RETURNED) {
+            earlierIds.put(progress.resolveName(), id);
+          }
+        });
   }
 
   private boolean tryLock() throws IOException {
@@ -109,43 +110,99 @@ public final class FollowedDirectory implements Closeable {
     }
   }
 
-  /** Completes an interrupted move, and forgets the files that are gone. */
-  private void recoverState() throws IOException {
-    List<Path> progressFiles;
-    try (Stream<Path> files = Files.list(stateDirectory)) {
-      progressFiles = files.filter(file -> file.toString().endsWith(PROGRESS_SUFFIX)).toList();
-    }
-    for (Path progressFile : progressFiles) {
-      String id = progressFile.getFileName().toString().replace(PROGRESS_SUFFIX, "");
-      Progress progress = readProgress(progressFile);
-      Path name = Path.of(progress.name);
-      if (Files.exists(stateDirectory.resolve(id), LinkOption.NOFOLLOW_LINKS)) {
-        completeMove(id, progress);
-      } else if (!hasId(directory.resolve(name), name, id)) {
-        Files.delete(progressFile);
-      }
-    }
-  }
-
   /**
    * Returns the files that this process has seen unchanged for the minimum age, the oldest first.
    * Their times decide only that order, because another machine's clock may have set them.
    */
-  public List<Entry> listReadyFiles(long nowNanos) throws IOException {
-    Map<Entry, Long> seen = new HashMap<>();
-    for (Entry entry : listFiles()) {
-      seen.put(entry, firstSeenNanos.getOrDefault(entry, nowNanos));
+  public List<FileVersion> listReadyFiles(long nowNanos) throws IOException {
+    List<FileVersion> files = listFiles();
+    long reviewIntervalNanos = Math.max(minAge.toNanos(), MIN_REVIEW_INTERVAL.toNanos());
+    if (lastReviewNanos.isEmpty()
+        || nowNanos - lastReviewNanos.getAsLong() >= reviewIntervalNanos) {
+      lastReviewNanos = OptionalLong.of(nowNanos);
+      reviewProgress(files);
     }
+    Map<FileVersion, Long> seen = new HashMap<>();
+    files.forEach(file -> seen.put(file, firstSeenNanos.getOrDefault(file, nowNanos)));
     firstSeenNanos = seen;
-    return seen.entrySet().stream()
-        .filter(entry -> nowNanos - entry.getValue() >= minAge.toNanos())
-        .map(Map.Entry::getKey)
-        .sorted(Comparator.comparing(Entry::modifiedTime).thenComparing(Entry::name))
-        .toList();
+    Map<FileVersion, Instant> orderTimes = new HashMap<>();
+    files.forEach(file -> orderTimes.put(file, getOrderTime(file)));
+    files.sort(
+        Comparator.comparing((FileVersion file) -> requireNonNull(orderTimes.get(file)))
+            .thenComparing(file -> file.name().bytes()));
+    List<FileVersion> ready = new ArrayList<>();
+    boolean hasYoungFile = false;
+    for (FileVersion file : files) {
+      long ageNanos = nowNanos - requireNonNull(seen.get(file));
+      hasYoungFile |= ageNanos < minAge.toNanos();
+      // An older file that keeps changing must not stop the others.
+      if (ageNanos >= (hasYoungFile ? 2 : 1) * minAge.toNanos()) {
+        ready.add(file);
+      }
+    }
+    return ready;
   }
 
-  private List<Entry> listFiles() throws IOException {
-    List<Entry> entries = new ArrayList<>();
+  /**
+   * Returns the time that decides which of two files is newer. It is the modification time, but a
+   * file keeps its first one when it grows after its move, or is edited after its refusal.
+   */
+  public Instant getOrderTime(FileVersion file) {
+    Progress progress = progressFiles.findProgress(file.computeId());
+    String earlierId = earlierIds.get(file.name());
+    if (progress == null && earlierId != null) {
+      Progress earlier = progressFiles.findProgress(earlierId);
+      progress = earlier == null || moves.isStillRejected(earlier) ? null : earlier;
+    }
+    Instant orderTime = progress == null ? null : progress.orderTime();
+    return orderTime == null ? file.modifiedTime().toInstant() : orderTime;
+  }
+
+  public ReceiptHistory getReceiptHistory() {
+    return receipts;
+  }
+
+  /** Completes interrupted moves, finds changed files, and deletes the state that is too old. */
+  private void reviewProgress(List<FileVersion> files) {
+    Set<String> listedIds = files.stream().map(FileVersion::computeId).collect(Collectors.toSet());
+    progressFiles.listProgress().keySet().forEach(id -> reviewFile(id, listedIds));
+    try {
+      receipts.deleteOldKeys(
+          files.stream()
+              .map(this::getOrderTime)
+              .min(Comparator.naturalOrder())
+              .orElse(Instant.MAX));
+    } catch (IOException e) {
+      warnOnce("cannot delete the keys of old files: " + e);
+    }
+  }
+
+  private void reviewFile(String id, Set<String> listedIds) {
+    try {
+      moves.completeMove(id);
+      Progress progress = progressFiles.findProgress(id);
+      if (progress == null) {
+        return;
+      }
+      boolean isDone =
+          progress.isMoved() && progress.refusal() == null && progress.state() != State.RETURNED;
+      if (moves.hasChanged(id, progress)) {
+        warnOnce(progress.name() + " has changed since its move, and is loaded again");
+        if (moves.returnFile(id, progress)) {
+          earlierIds.put(progress.resolveName(), id);
+        }
+      } else if (progressFiles.isOlderThan(id, isDone ? WATCH_DURATION : ReceiptHistory.RETENTION)
+          && !listedIds.contains(id)
+          && !moves.isStillRejected(progress)) {
+        moves.forgetFile(id, progress);
+      }
+    } catch (IOException e) {
+      warnOnce("cannot move a file out of " + directory + ", and will try again: " + e);
+    }
+  }
+
+  private List<FileVersion> listFiles() throws IOException {
+    List<FileVersion> entries = new ArrayList<>();
     Files.walkFileTree(
         directory,
         new SimpleFileVisitor<>() {
@@ -162,7 +219,7 @@ public final class FollowedDirectory implements Closeable {
               return FileVisitResult.CONTINUE;
             }
             if (attributes.isRegularFile()) {
-              entries.add(Entry.of(directory.relativize(path), attributes));
+              entries.add(FileVersion.of(FileName.of(directory, path), path, attributes));
             } else {
               warnOnce(path + " is no regular file, and is not loaded");
             }
@@ -208,103 +265,36 @@ public final class FollowedDirectory implements Closeable {
     }
   }
 
-  public Path getPath(Entry entry) {
-    return directory.resolve(entry.name);
-  }
-
-  public boolean isUnchanged(Entry entry) throws IOException {
-    return readEntry(getPath(entry), entry.name).equals(Optional.of(entry));
-  }
-
-  private static boolean hasId(Path file, Path name, String id) throws IOException {
-    return readEntry(file, name).filter(entry -> entry.computeId().equals(id)).isPresent();
-  }
-
-  private static Optional<Entry> readEntry(Path file, Path name) throws IOException {
-    try {
-      return Optional.of(
-          Entry.of(
-              name,
-              Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)));
-    } catch (NoSuchFileException _) {
-      return Optional.empty();
-    }
-  }
-
   /** Returns the sites that must not get the file again, since it could undo a later correction. */
-  public Set<String> readLoadedSites(Entry entry) {
-    Path file = getProgressFile(entry.computeId());
-    return Files.exists(file) ? readProgress(file).loadedSites : Set.of();
+  public Set<String> getLoadedSites(FileVersion file) {
+    Progress progress = progressFiles.findProgress(file.computeId());
+    return progress == null ? Set.of() : progress.loadedSites();
   }
 
-  public void writeLoadedSites(Entry entry, Set<String> sites) throws IOException {
-    writeProgress(entry.computeId(), new Progress(entry.name.toString(), sites, null));
+  public void writeLoadedSites(FileVersion file, Set<String> sites) throws IOException {
+    progressFiles.writeProgress(
+        file.computeId(), Progress.of(file.name(), getOrderTime(file), sites, null));
   }
 
-  /** Moves the file to the done directory or, with a {@code refusal}, to the rejected one. */
-  public void moveFile(Entry entry, Set<String> loadedSites, @Nullable String refusal)
+  /**
+   * Moves the file to the done directory or, with a {@code refusal}, to the rejected one. A version
+   * that its producer has changed or replaced meanwhile stays.
+   */
+  public void moveFile(FileVersion file, Set<String> loadedSites, @Nullable String refusal)
       throws IOException {
-    String id = entry.computeId();
-    var progress = new Progress(entry.name.toString(), loadedSites, refusal);
-    writeProgress(id, progress);
-    try {
-      // A producer may replace the file at any time, so only this name shows what has been taken.
-      Files.move(getPath(entry), stateDirectory.resolve(id));
-    } catch (NoSuchFileException _) {
-      Files.delete(getProgressFile(id));
+    String id = file.computeId();
+    var progress = Progress.of(file.name(), getOrderTime(file), loadedSites, refusal);
+    if (!file.isCurrent() || !moves.startMove(file, progress)) {
       return;
     }
-    FileDisk.syncPath(stateDirectory);
-    FileDisk.syncPath(getPath(entry).resolveSibling(""));
-    completeMove(id, progress);
-  }
-
-  private void completeMove(String id, Progress progress) throws IOException {
-    Path taken = stateDirectory.resolve(id);
-    Path name = Path.of(progress.name);
-    boolean wasRead = hasId(taken, name, id);
-    Path parent =
-        !wasRead ? directory : progress.refusal == null ? doneDirectory : rejectedDirectory;
-    Path target = findFreePath(parent.resolve(name));
-    FileDisk.createDirectories(target.resolveSibling(""));
-    if (wasRead && progress.refusal != null) {
-      FileDisk.replaceFile(Path.of(target + MESSAGE_SUFFIX), progress.refusal + "\n", "rw-r--r--");
+    String earlierId = earlierIds.remove(file.name());
+    if (refusal != null) {
+      earlierIds.put(file.name(), id);
     }
-    try {
-      Files.move(taken, target, StandardCopyOption.ATOMIC_MOVE);
-    } catch (AtomicMoveNotSupportedException _) {
-      Path partial = target.resolveSibling("." + id);
-      Files.copy(
-          taken, partial, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
-      FileDisk.syncPath(partial);
-      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+    if (earlierId != null && !earlierId.equals(id)) {
+      progressFiles.deleteProgress(earlierId);
     }
-    FileDisk.syncPath(target.resolveSibling(""));
-    Files.deleteIfExists(taken);
-    FileDisk.syncPath(stateDirectory);
-    Files.delete(getProgressFile(id));
-  }
-
-  /** Returns {@code path}, or one with a number before its extensions. */
-  private static Path findFreePath(Path path) {
-    Path free = path;
-    for (int number = 2; Files.exists(free, LinkOption.NOFOLLOW_LINKS); number++) {
-      free =
-          path.resolveSibling(path.getFileName().toString().replaceFirst("^[^.]*", "$0-" + number));
-    }
-    return free;
-  }
-
-  private Path getProgressFile(String id) {
-    return stateDirectory.resolve(id + PROGRESS_SUFFIX);
-  }
-
-  private static Progress readProgress(Path file) {
-    return JsonMapper.shared().readValue(file, Progress.class);
-  }
-
-  private void writeProgress(String id, Progress progress) throws IOException {
-    FileDisk.replaceFile(getProgressFile(id), JsonMapper.shared().writeValueAsString(progress));
+    reviewFile(id, Set.of());
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.bordermine.cli.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.follow.FileVersion;
 import io.bordermine.cli.follow.FollowedDirectory;
 import io.bordermine.cli.follow.SiteOutages;
 import io.bordermine.cli.options.OptionNames;
@@ -13,6 +13,7 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SourceNames;
 import io.bordermine.core.Validation;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,21 +30,23 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Loads the files of a {@link FollowedDirectory} one by one. Each site gets its files in their
- * order.
+ * Loads the files of a {@link FollowedDirectory} one by one, the oldest first. A file that comes
+ * late undoes no newer one; see {@link ReceiptOrder}.
  */
 final class DirectoryFeed implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Covers a failover. After it, a site's files wait and the others load. */
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration MIN_FILE_BACKOFF = Duration.ofSeconds(1);
+  private static final Duration MAX_FILE_BACKOFF = Duration.ofMinutes(5);
 
   /** The causes that lie in the file. Any other, such as a revoked token, lets it wait. */
   private static final Set<ErrorCode> REFUSALS =
@@ -60,10 +63,15 @@ final class DirectoryFeed implements Closeable {
   private final SiteOutages outages = new SiteOutages();
 
   /** The sites that each waiting file lacks, so that it is not read again meanwhile. */
-  private final Map<FollowedDirectory.Entry, Set<String>> awaitedSites = new HashMap<>();
+  private final Map<FileVersion, Set<String>> awaitedSites = new HashMap<>();
+
+  /** The files that have failed for a cause in this process or its disks. */
+  private final Map<FileVersion, Backoff> backoffs = new HashMap<>();
 
   private ClientSettings clientSettings;
   private BordermineClient client;
+
+  private record Backoff(long startNanos, long delayNanos) {}
 
   private enum Status {
     DONE,
@@ -100,8 +108,10 @@ final class DirectoryFeed implements Closeable {
 
   /** Attempts each ready file that a site can take. */
   void runPass() throws IOException {
-    List<FollowedDirectory.Entry> entries = directory.listReadyFiles(nanoTime.getAsLong());
-    awaitedSites.keySet().retainAll(new HashSet<>(entries));
+    List<FileVersion> entries = directory.listReadyFiles(nanoTime.getAsLong());
+    Set<FileVersion> listed = new HashSet<>(entries);
+    awaitedSites.keySet().retainAll(listed);
+    backoffs.keySet().retainAll(listed);
     if (entries.isEmpty()) {
       return;
     }
@@ -111,13 +121,35 @@ final class DirectoryFeed implements Closeable {
     var requests = new SiteRequests(client, retryTimeout, options.parallelism);
     outages.probeSites(requests, nanoTime.getAsLong());
     Set<String> blockedSites = outages.getBlockedSites();
-    for (FollowedDirectory.Entry entry : entries) {
+    for (FileVersion entry : entries) {
       Set<String> awaited = awaitedSites.get(entry);
-      if (awaited == null || !blockedSites.containsAll(awaited)) {
-        loadFile(entry, requests, blockedSites);
+      if ((awaited == null || !blockedSites.containsAll(awaited)) && !isBackingOff(entry)) {
+        try {
+          loadFile(entry, requests, blockedSites);
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+          postponeFile(entry, e);
+        }
         blockedSites = outages.getBlockedSites();
       }
     }
+  }
+
+  private boolean isBackingOff(FileVersion entry) {
+    Backoff backoff = backoffs.get(entry);
+    return backoff != null && nanoTime.getAsLong() - backoff.startNanos < backoff.delayNanos;
+  }
+
+  /** No parser and no site has refused the file, so it waits, and the others load. */
+  private void postponeFile(FileVersion entry, Throwable cause) {
+    Backoff last = backoffs.get(entry);
+    long delayNanos = last == null ? MIN_FILE_BACKOFF.toNanos() : 2 * last.delayNanos;
+    backoffs.put(
+        entry, new Backoff(nanoTime.getAsLong(), Math.min(delayNanos, MAX_FILE_BACKOFF.toNanos())));
+    BordermineException failure =
+        cause instanceof BordermineException known
+            ? known
+            : new BordermineException(ErrorCode.INTERNAL, cause.toString());
+    printOutcome(entry, Status.WAITING, new LoadReport(new TreeMap<>(), new TreeMap<>()), failure);
   }
 
   /** Picks up an added site or a new token. A file that is being replaced changes nothing yet. */
@@ -135,23 +167,20 @@ final class DirectoryFeed implements Closeable {
     }
   }
 
-  private void loadFile(
-      FollowedDirectory.Entry entry, SiteRequests requests, Set<String> blockedSites)
+  private void loadFile(FileVersion entry, SiteRequests requests, Set<String> blockedSites)
       throws IOException {
     List<String> sites = clientSettings.siteUrls().keySet().stream().sorted().toList();
     var loader = new InputLoader(options, sites, blockedSites);
-    Set<String> loadedSites = new TreeSet<>(directory.readLoadedSites(entry));
+    Set<String> loadedSites = new TreeSet<>(directory.getLoadedSites(entry));
     try (InputSpool spool = loader.createSpool()) {
       SortedMap<String, SiteLoad> loads;
       try {
-        loads =
-            loader.planLoads(
-                List.of(directory.getPath(entry)), createSource(entry), requests, spool);
+        loads = loader.planLoads(List.of(entry.path()), createSource(entry), requests, spool);
       } catch (BordermineException e) {
         handleReadFailure(entry, loadedSites, e);
         return;
       }
-      if (directory.isUnchanged(entry)) {
+      if (entry.isCurrent()) {
         loads.keySet().removeAll(loadedSites);
         sendLoads(entry, loads, loadedSites, requests.withSiteCount(loads.size()), blockedSites);
       }
@@ -159,35 +188,37 @@ final class DirectoryFeed implements Closeable {
   }
 
   /** Baskets without ids need a key for each file. */
-  private @Nullable String createSource(FollowedDirectory.Entry entry) {
-    String prefix = options.source;
-    if (prefix == null) {
-      return null;
-    }
-    String source = prefix + "." + entry.name().toString().replace('/', '.');
-    return source.matches(LoadOptions.SOURCE_PATTERN)
-        ? source
-        : UUID.nameUUIDFromBytes(source.getBytes(UTF_8)).toString();
+  private @Nullable String createSource(FileVersion entry) {
+    return options.source == null
+        ? null
+        : SourceNames.encodeFileSource(entry.name().toBytes(options.source + "."));
   }
 
   private void handleReadFailure(
-      FollowedDirectory.Entry entry, Set<String> loadedSites, BordermineException failure)
-      throws IOException {
+      FileVersion entry, Set<String> loadedSites, BordermineException failure) throws IOException {
     var report = new LoadReport(new TreeMap<>(), new TreeMap<>());
-    if (SiteRequests.isUnavailable(failure)) {
+    if (SiteRequests.isUnavailable(failure) && !failure.getSites().isEmpty()) {
       Set<String> blockedSites = outages.getBlockedSites();
       failure.getSites().stream()
           .filter(site -> !blockedSites.contains(site))
           .forEach(site -> outages.recordFailure(site, nanoTime.getAsLong()));
       awaitedSites.put(entry, Set.copyOf(failure.getSites()));
       printOutcome(entry, Status.WAITING, report, failure);
-    } else if (directory.isUnchanged(entry)) {
-      rejectFile(entry, loadedSites, report, failure);
+    } else if (!REFUSALS.contains(failure.getCode())) {
+      postponeFile(entry, failure);
+    } else if (entry.isCurrent()) {
+      rejectFile(entry, loadedSites, failure);
+      // A parser may quote a line, and no log may hold a basket.
+      printOutcome(
+          entry,
+          Status.REJECTED,
+          report,
+          new BordermineException(failure.getCode(), "see its message in the rejected directory"));
     }
   }
 
   private void sendLoads(
-      FollowedDirectory.Entry entry,
+      FileVersion entry,
       SortedMap<String, SiteLoad> loads,
       Set<String> loadedSites,
       SiteRequests requests,
@@ -195,6 +226,10 @@ final class DirectoryFeed implements Closeable {
       throws IOException {
     Set<String> awaited = new TreeSet<>(loads.keySet());
     loads.keySet().removeAll(blockedSites);
+    var order =
+        ReceiptOrder.of(
+            directory.getReceiptHistory(), directory.getOrderTime(entry), loads, options.replace);
+    order.markSupersededReceipts();
     SiteRequests probes = requests.withProbeTimeout();
     SortedMap<String, BordermineException> failures =
         SiteRequests.runAtSites(
@@ -216,6 +251,7 @@ final class DirectoryFeed implements Closeable {
             outages.recordSuccess(site);
           });
     }
+    order.recordLoads(loadedSites);
     SortedMap<String, BordermineException> refusals = selectRefusals(failures);
     failures.keySet().stream()
         .filter(site -> !refusals.containsKey(site))
@@ -223,7 +259,9 @@ final class DirectoryFeed implements Closeable {
     awaited.removeAll(loadedSites);
     var report = new LoadReport(loads, failures);
     if (!refusals.isEmpty()) {
-      rejectFile(entry, loadedSites, report, SiteTasks.joinFailures(refusals));
+      BordermineException refusal = explainRefusal(SiteTasks.joinFailures(refusals), order);
+      rejectFile(entry, loadedSites, refusal);
+      printOutcome(entry, Status.REJECTED, report, refusal);
     } else if (awaited.isEmpty()) {
       directory.moveFile(entry, loadedSites, null);
       printOutcome(entry, Status.DONE, report, null);
@@ -243,6 +281,17 @@ final class DirectoryFeed implements Closeable {
     }
   }
 
+  private static BordermineException explainRefusal(
+      BordermineException refusal, ReceiptOrder order) {
+    return order.isTooOld() && refusal.getCode() == ErrorCode.BATCH_CONFLICT
+        ? new BordermineException(
+            refusal.getCode(),
+            refusal.getMessage()
+                + ". But this file is older than one that was loaded over a week ago, which it could undo;"
+                + " to let it replace receipts, load it with ingest --replace")
+        : refusal;
+  }
+
   private static SortedMap<String, BordermineException> selectRefusals(
       SortedMap<String, BordermineException> failures) {
     SortedMap<String, BordermineException> refusals = new TreeMap<>(failures);
@@ -250,11 +299,7 @@ final class DirectoryFeed implements Closeable {
     return refusals;
   }
 
-  private void rejectFile(
-      FollowedDirectory.Entry entry,
-      Set<String> loadedSites,
-      LoadReport report,
-      BordermineException refusal)
+  private void rejectFile(FileVersion entry, Set<String> loadedSites, BordermineException refusal)
       throws IOException {
     directory.moveFile(
         entry,
@@ -262,8 +307,8 @@ final class DirectoryFeed implements Closeable {
         formatFailure(refusal)
             + (loadedSites.isEmpty()
                 ? ""
-                : "\nThese sites have loaded the file: " + String.join(", ", loadedSites)));
-    printOutcome(entry, Status.REJECTED, report, refusal);
+                : "\nThese sites have loaded the file, and do not get it again unless it changes: "
+                    + String.join(", ", loadedSites)));
   }
 
   private static String formatFailure(BordermineException failure) {
@@ -273,10 +318,7 @@ final class DirectoryFeed implements Closeable {
   }
 
   private void printOutcome(
-      FollowedDirectory.Entry entry,
-      Status status,
-      LoadReport report,
-      @Nullable BordermineException failure) {
+      FileVersion entry, Status status, LoadReport report, @Nullable BordermineException failure) {
     String statusName = status.name().toLowerCase(Locale.ROOT);
     if (options.json) {
       ObjectNode line =

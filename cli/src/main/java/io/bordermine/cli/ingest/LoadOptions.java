@@ -5,6 +5,7 @@ import io.bordermine.cli.options.InputOptions;
 import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.Load;
 import io.bordermine.client.Load.Operation;
+import io.bordermine.core.SourceNames;
 import io.bordermine.core.Validation;
 import io.bordermine.formats.InputSettings.ItemFormatting;
 import java.time.LocalDate;
@@ -15,7 +16,6 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code ingest} that apply to each input, with or without {@code --follow}. */
 final class LoadOptions {
-  static final String SOURCE_PATTERN = "[\\w.-]{1,64}";
   private static final int MAX_PARALLELISM = 1024;
 
   @Option(names = "--site", paramLabel = "SITE", description = "Default: the site column.")
@@ -100,7 +100,7 @@ final class LoadOptions {
     Validation.checkArgument(
         batchId == null || (site != null && source == null),
         "--batch-id needs --site and excludes --source");
-    if (source != null && !source.matches(SOURCE_PATTERN)) {
+    if (source != null && !source.matches(SourceNames.PATTERN)) {
       throw Validation.createError(
           "--source must have 1 to 64 ASCII letters, digits, '.', '_' or '-', but is '%s'"
               .formatted(source));

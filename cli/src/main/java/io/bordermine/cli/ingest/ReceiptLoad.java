@@ -12,7 +12,9 @@ import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,8 +30,26 @@ final class ReceiptLoad extends SiteLoad {
   /** By batch id, the replies of the dry runs that would change nothing. */
   private final Map<String, WriteReply> unchangedReplies = new ConcurrentHashMap<>();
 
+  /** The baskets whose receipts a newer file has loaded. */
+  private final BitSet superseded = new BitSet();
+
+  /** The dry runs of those of them that the site has, and that are therefore not sent. */
+  private final List<Map.Entry<Partition, WriteReply>> supersededReplies = new ArrayList<>();
+
+  private boolean refusesReplacements;
+
   ReceiptLoad(SiteInput input) {
     super(input);
+  }
+
+  /** Inserts the basket only if the site lacks its receipt. A void applies in any order. */
+  void markSuperseded(int basket) {
+    superseded.set(basket, !spool.voids().get(basket));
+  }
+
+  /** Makes a receipt with other items a conflict, as it is for an insert. */
+  void refuseReplacements() {
+    refusesReplacements = true;
   }
 
   @Override
@@ -39,6 +59,7 @@ final class ReceiptLoad extends SiteLoad {
     }
     batches.clear();
     unchangedReplies.clear();
+    supersededReplies.clear();
     Load load = loadFactory.apply(requests);
     List<PartitionInput> inputs =
         partitions.stream()
@@ -48,7 +69,7 @@ final class ReceiptLoad extends SiteLoad {
         requests.sendRequest(client -> client.getLoader(site).checkLoad(load, inputs));
     List<Batch> compared = new ArrayList<>();
     for (int index = 0; index < partitions.size(); index++) {
-      List<Batch> planned = planBatches(load, partitions.get(index));
+      List<Batch> planned = planBatches(load, partitions.get(index), requests);
       batches.addAll(planned);
       if (actions.get(index) == LoadAction.COMPARE) {
         compared.addAll(planned);
@@ -75,6 +96,13 @@ final class ReceiptLoad extends SiteLoad {
   }
 
   private void sendBatches(SiteRequests requests, boolean dryRun) {
+    for (Map.Entry<Partition, WriteReply> skipped : supersededReplies) {
+      counts.addSkipped(skipped.getKey().date(), skipped.getValue());
+      counts.addCount(
+          skipped.getKey().date(),
+          LoadCounts.Outcome.SUPERSEDED,
+          skipped.getValue().replacedCount());
+    }
     List<Batch> changed = new ArrayList<>();
     for (Batch batch : batches) {
       WriteReply unchanged = unchangedReplies.get(batch.id);
@@ -92,8 +120,24 @@ final class ReceiptLoad extends SiteLoad {
         });
   }
 
-  private List<Batch> planBatches(Load load, Partition partition) {
+  private List<Batch> planBatches(Load load, Partition whole, SiteRequests requests) {
     List<Batch> planned = new ArrayList<>();
+    Partition partition = whole;
+    if (!superseded.isEmpty()) {
+      for (Partition content : spool.splitBatches(filterBaskets(whole, superseded::get))) {
+        addAbsentReceipts(planned, load, content, requests);
+      }
+      partition = filterBaskets(whole, basket -> !superseded.get(basket));
+    }
+    if (refusesReplacements) {
+      IntPredicate isVoid = spool.voids()::get;
+      addBatches(
+          planned,
+          load.withOperation(Operation.INSERT),
+          filterBaskets(partition, isVoid.negate()),
+          false);
+      partition = filterBaskets(partition, isVoid);
+    }
     IntPredicate isExchange = spool.exchanges()::get;
     if (load.getOperation() == Operation.UPSERT && !spool.exchanges().isEmpty()) {
       // Lines that sum below zero are a late part of a receipt, so they must not replace it.
@@ -107,6 +151,28 @@ final class ReceiptLoad extends SiteLoad {
       addBatches(planned, load, partition, false);
     }
     return planned;
+  }
+
+  /**
+   * The newer file's receipts may have expired since. A dry run only counts those that the site
+   * has, so a batch with both kinds is halved.
+   */
+  private void addAbsentReceipts(
+      List<Batch> planned, Load upsert, Partition content, SiteRequests requests) {
+    var batch = new Batch(createBatchId(), upsert, content, false);
+    WriteReply reply = requests.sendRequest(client -> sendBatch(client, batch, true));
+    IntList baskets = content.baskets();
+    if (reply.replacedCount() == 0) {
+      addBatches(planned, upsert.withOperation(Operation.INSERT), content, false);
+    } else if (reply.replacedCount() == reply.basketCount()) {
+      supersededReplies.add(Map.entry(content, reply));
+    } else {
+      int middle = baskets.size() / 2;
+      for (IntList half :
+          List.of(baskets.subList(0, middle), baskets.subList(middle, baskets.size()))) {
+        addAbsentReceipts(planned, upsert, content.withBaskets(half), requests);
+      }
+    }
   }
 
   private void addBatches(List<Batch> planned, Load load, Partition partition, boolean exchanges) {

@@ -4,6 +4,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.site.batch.BasketHashes;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Finds the keys that one input has twice: in two files, or in two spellings. A site would see the
@@ -27,15 +28,20 @@ final class RepeatedReceipts {
       } else if (input.getCell(SpooledInput.ITEM_HASH, first)
           != input.getCell(SpooledInput.ITEM_HASH, basket)) {
         throw Validation.createError(
-            ("%s: the input has one receipt twice, with other items, values or tags: %.200s and %.200s. Ids that"
+            ("%s: the input has one receipt twice, with other items, values or tags%s. Ids that"
                     + " differ only in padding are equal. Pass --one-table if its lines are divided"
                     + " among the files, or add the column that separates them to --basket-column")
-                .formatted(
-                    partition.formatName(), input.decodeLine(first), input.decodeLine(basket)));
+                .formatted(partition.formatName(), formatId(input, basket)));
       }
     }
     int removedCount = baskets.size() - keptCount;
     baskets.size(keptCount);
     return removedCount;
+  }
+
+  /** No message may hold the items. A spread input keeps no ids. */
+  private static String formatId(SpooledInput input, int basket) {
+    String line = input.decodeLine(basket);
+    return line.startsWith("{\"id\"") ? ": id " + JsonMapper.shared().readTree(line).get("id") : "";
   }
 }

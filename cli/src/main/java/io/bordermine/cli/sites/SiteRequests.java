@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Sends the requests of many sites with bounded parallelism. A request that is being retried does
- * not count against the bound, so a site that is down delays no other. Thread-safe.
+ * Sends the requests of many sites with bounded parallelism and memory. A request that is being
+ * retried has another bound, so a site that is down delays no other. Thread-safe.
  */
 public final class SiteRequests {
   public static final int DEFAULT_PARALLELISM = 16;
@@ -34,26 +34,46 @@ public final class SiteRequests {
   /** A site that is silent or fails for this long is unreachable. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A body has up to 8 MiB, and first attempts and retries may each take an eighth of the heap. */
+  private static final long HEAP_BYTES_PER_REQUEST = 64L << 20;
+
   private final BordermineClient client;
   private final BordermineClient singleAttemptClient;
   private final Duration retryTimeout;
   private final Semaphore permits;
+  private final Semaphore retryPermits;
   private final int workersPerSite;
   private final boolean probing;
 
   public SiteRequests(BordermineClient client, Duration retryTimeout, int parallelism) {
-    this(client, retryTimeout, new Semaphore(parallelism, true), parallelism, false);
+    this(client, retryTimeout, parallelism, Runtime.getRuntime().maxMemory());
+  }
+
+  SiteRequests(BordermineClient client, Duration retryTimeout, int parallelism, long heapBytes) {
+    this(
+        client,
+        retryTimeout,
+        createPermits(heapBytes, parallelism),
+        createPermits(heapBytes, Integer.MAX_VALUE),
+        parallelism,
+        false);
+  }
+
+  private static Semaphore createPermits(long heapBytes, int maxCount) {
+    return new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_REQUEST, 1, maxCount), true);
   }
 
   private SiteRequests(
       BordermineClient client,
       Duration retryTimeout,
       Semaphore permits,
+      Semaphore retryPermits,
       int workersPerSite,
       boolean probing) {
     this.client = client.withRetryTimeout(retryTimeout);
     this.retryTimeout = retryTimeout;
     this.permits = permits;
+    this.retryPermits = retryPermits;
     this.workersPerSite = workersPerSite;
     this.probing = probing;
     singleAttemptClient = client.withRetryTimeout(Duration.ZERO);
@@ -62,13 +82,13 @@ public final class SiteRequests {
   /** Returns a view whose requests fail as soon as their site is unreachable. */
   public SiteRequests withProbeTimeout() {
     Duration timeout = Collections.min(List.of(retryTimeout, PROBE_TIMEOUT));
-    return new SiteRequests(client, timeout, permits, workersPerSite, true);
+    return new SiteRequests(client, timeout, permits, retryPermits, workersPerSite, true);
   }
 
   /** Returns a view that divides the parallelism among {@code siteCount} sites. */
   public SiteRequests withSiteCount(int siteCount) {
     int workerCount = Math.ceilDiv(workersPerSite, Math.max(1, siteCount));
-    return new SiteRequests(client, retryTimeout, permits, workerCount, probing);
+    return new SiteRequests(client, retryTimeout, permits, retryPermits, workerCount, probing);
   }
 
   /** Starts a request with a small body and reply, which needs no permit. */
@@ -115,7 +135,12 @@ public final class SiteRequests {
     } finally {
       permits.release();
     }
-    request.accept(client);
+    retryPermits.acquireUninterruptibly();
+    try {
+      request.accept(client);
+    } finally {
+      retryPermits.release();
+    }
   }
 
   /** Runs {@code task} for all {@code sites} concurrently, and returns their failures. */

@@ -11,34 +11,16 @@ import io.bordermine.core.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the passes of {@code ingest --follow} on a clock that the test advances. */
-class DirectoryFeedTest extends CommandFixture {
-  private static final String COMMAND =
-      "ingest in/ --follow --done-directory in/done --rejected-directory rejected/ --retry-seconds=0";
-
-  private long nowNanos;
-  private int fileCount;
-
-  @BeforeEach
-  void createDirectory() throws IOException {
-    Files.createDirectory(directory.resolve("in"));
-  }
-
+class DirectoryFeedTest extends FeedFixture {
   @Test
   void loadsAFileOnceItHasBeenUnchanged() throws IOException {
     try (DirectoryFeed feed = openFeed("")) {
@@ -77,6 +59,20 @@ class DirectoryFeedTest extends CommandFixture {
   }
 
   @Test
+  void refusalInTheLogHasNoBasket() throws IOException {
+    addFile("twice.csv", "at,item\n2024-03-01T10:00Z,tea\n2024-03-01T11:00+01:00,jam\n");
+    addFile("broken.jsonl", "[\"tea\", jam]\n");
+    try (DirectoryFeed feed = openFeed(" --site=a --date=2024-03-01 --basket-column=at:time=at")) {
+      String log = loadFiles(feed);
+      assertFalse(log.contains("tea") || log.contains("jam"), log);
+    }
+    assertEquals(4, listFiles("rejected").size());
+    String message = Files.readString(directory.resolve("rejected/twice.csv.error.txt"));
+    assertContains("one receipt twice", message);
+    assertFalse(message.contains("tea") || message.contains("jam"), message);
+  }
+
+  @Test
   void refusedFilesMoveWithTheirMessagesAndTheOthersLoad() throws IOException {
     addFile("1.csv", HEADER + "a,2024-03-01,1,tea\n");
     addFile("2.csv", HEADER + "b,2024-03-01,1,rye\na,2024-03-01,1,jam\n");
@@ -109,6 +105,13 @@ class DirectoryFeedTest extends CommandFixture {
     }
     assertBaskets("1 2\n1 2");
     assertOutput("1 baskets", "expire --source=till.0900.dat");
+    assertEquals(
+        1,
+        sites
+            .getClient()
+            .getLoader("a")
+            .expirePartitions(Map.of("source", "till.0910 (copy).dat"))
+            .basketCount());
   }
 
   /** A file every 10 minutes corrects one receipt at two sites, and the command restarts hourly. */
@@ -144,7 +147,6 @@ class DirectoryFeedTest extends CommandFixture {
     }
     assertBaskets("a35\nb35\n" + "tea\n".repeat(36));
     assertEquals(List.of(), listFiles("rejected"));
-    assertEquals(List.of("lock"), listFiles("in/.bordermine"));
   }
 
   @Test
@@ -180,19 +182,22 @@ class DirectoryFeedTest extends CommandFixture {
     assertBaskets("tea\njam");
   }
 
-  /** A file in place of the done directory stops the command where a kill could. */
+  /** A file in place of the done directory stops the move where a kill could. */
   @Test
   void startCompletesAnInterruptedMove() throws IOException {
     addFile("store/sales.csv", HEADER + "a,2024-03-01,1,tea\n");
     writeFile("in/done/store", "");
     try (DirectoryFeed feed = openFeed("")) {
-      assertThrows(UncheckedIOException.class, () -> loadFiles(feed));
+      addFile("next.csv", HEADER + "a,2024-03-01,2,jam\n");
+      loadFiles(feed);
     }
     assertEquals(List.of(), listFiles("in/store"));
     Files.delete(directory.resolve("in/done/store"));
-    openFeed("").close();
-    assertEquals(List.of("store/sales.csv"), listFiles("in/done"));
-    assertBaskets("tea");
+    try (DirectoryFeed feed = openFeed("")) {
+      assertEquals("", runPass(feed, 0));
+    }
+    assertEquals(List.of("next.csv", "store/sales.csv"), listFiles("in/done"));
+    assertBaskets("tea\njam");
   }
 
   @Test
@@ -208,60 +213,5 @@ class DirectoryFeedTest extends CommandFixture {
     assertRefused("must not contain", COMMAND.replace("in/done", "in/"));
     assertRefused("one existing directory", COMMAND.replace("ingest in/", "ingest cluster.json"));
     assertRefused("has no site d", COMMAND + " --site=d");
-  }
-
-  private DirectoryFeed openFeed(String options) throws IOException {
-    return ((IngestCommand) parseCommand(COMMAND + options)).openFeed(() -> nowNanos);
-  }
-
-  private String loadFiles(DirectoryFeed feed) {
-    runPass(feed, 0);
-    return runPass(feed, 30);
-  }
-
-  private void runUntilDone(DirectoryFeed feed, int doneCount)
-      throws IOException, InterruptedException {
-    while (listFiles("in/done").size() < doneCount) {
-      String output = runPass(feed, 1);
-      assertEquals(List.of(), listFiles("rejected"), output);
-      Thread.sleep(10);
-    }
-  }
-
-  private String runPass(DirectoryFeed feed, int elapsedSeconds) {
-    nowNanos += Duration.ofSeconds(elapsedSeconds).toNanos();
-    return captureOutput(() -> {
-      try {
-        feed.runPass();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
-  }
-
-  /** Each file is younger than the earlier ones. */
-  private void addFile(String name, String text) {
-    try {
-      writeFile("upload", text);
-      Path upload =
-          Files.setLastModifiedTime(
-              directory.resolve("upload"), FileTime.fromMillis(1000L * ++fileCount));
-      Path file = directory.resolve("in", name);
-      Files.createDirectories(file.getParent());
-      Files.move(upload, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private List<String> listFiles(String name) throws IOException {
-    Path parent = directory.resolve(name);
-    try (Stream<Path> files = Files.walk(parent)) {
-      return files
-          .filter(Files::isRegularFile)
-          .map(file -> parent.relativize(file).toString())
-          .sorted()
-          .toList();
-    }
   }
 }

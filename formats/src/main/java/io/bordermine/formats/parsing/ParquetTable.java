@@ -22,10 +22,7 @@ import io.bordermine.formats.schema.TableFiles;
 import io.bordermine.formats.schema.TableLayout;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -50,30 +47,20 @@ public final class ParquetTable implements Closeable {
   /** The library logs its start-up to standard error. The field keeps the level from being lost. */
   private final Logger libraryLogger = Logger.getLogger("dev.hardwood");
 
+  private final ParquetSource source;
   private final ParquetFileReader reader;
   private final ArrowTypes arrowTypes;
 
   public ParquetTable(InputFile file) throws IOException {
     libraryLogger.setLevel(Level.WARNING);
-    reader = openReader(file);
-    arrowTypes = new ArrowTypes(reader.getFileMetaData().keyValueMetadata());
-  }
-
-  private static ParquetFileReader openReader(InputFile file) throws IOException {
-    if (file.isSeekable()) {
-      TableFiles.checkNotVersioned(file.getPath());
-      return openReader(file.getPath());
-    }
-    // The schema is at the end of the file, so a stream is copied first.
-    Path copy = Files.createTempFile("bordermine", ".parquet");
+    source = ParquetSource.openFile(file);
     try {
-      try (OutputStream output = Files.newOutputStream(copy)) {
-        file.getStream().transferTo(output);
-      }
-      return openReader(copy);
-    } finally {
-      Files.delete(copy);
+      reader = ParquetFileReader.open(source);
+    } catch (IOException | RuntimeException e) {
+      source.close();
+      throw source.explainFailure(e);
     }
+    arrowTypes = new ArrowTypes(reader.getFileMetaData().keyValueMetadata());
   }
 
   public List<String> getHeader() {
@@ -144,7 +131,7 @@ public final class ParquetTable implements Closeable {
     } catch (BordermineException e) {
       throw e;
     } catch (RuntimeException e) {
-      throw createFormatError(e);
+      throw source.explainFailure(e);
     }
     // The library reports a normal end if its thread is interrupted.
     if (rowCount != reader.getFileMetaData().numRows()) {
@@ -291,19 +278,6 @@ public final class ParquetTable implements Closeable {
         System.setProperty("java.io.tmpdir", temporaryDirectory);
       }
     }
-  }
-
-  private static ParquetFileReader openReader(Path path) {
-    try {
-      return ParquetFileReader.open(dev.hardwood.InputFile.of(path));
-    } catch (IOException | RuntimeException e) {
-      throw createFormatError(e);
-    }
-  }
-
-  /** The library reports corrupt data with many types of unchecked exception. */
-  private static InputException createFormatError(Exception cause) {
-    return new InputException("cannot read the file as Parquet: " + cause.getMessage());
   }
 
   private static boolean isUnsigned(SchemaNode node) {

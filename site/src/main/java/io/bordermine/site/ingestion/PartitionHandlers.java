@@ -1,9 +1,11 @@
 package io.bordermine.site.ingestion;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SourceNames;
 import io.bordermine.core.Validation;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.site.partitions.Adoption;
@@ -24,6 +26,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -130,7 +134,10 @@ final class PartitionHandlers {
             "fence",
             "dryRun");
     DayRange range = parseRange(parameters);
-    Set<String> sources = Set.copyOf(parameters.getValues("source"));
+    Set<String> sources =
+        parameters.getValues("source").stream()
+            .flatMap(PartitionHandlers::listSpellings)
+            .collect(Collectors.toSet());
     Validation.checkArgument(!sources.contains(""), "source is empty");
     boolean allDates = parameters.parseFlag("allDates");
     Validation.checkArgument(
@@ -161,6 +168,11 @@ final class PartitionHandlers {
             fromDate, WriteParameters.parseIdFields(parameters), parameters.parseFlag("dryRun"));
     Fence fence = parameters.parseFence();
     return site.runCommand(planner -> planner.adoptBatches(adoption, fence));
+  }
+
+  /** {@code ingest --follow} stores a hash for a file whose name is no valid source. */
+  private static Stream<String> listSpellings(String source) {
+    return Stream.of(source, SourceNames.encodeFileSource(source.getBytes(UTF_8)));
   }
 
   private static boolean hasBothDates(QueryParameters parameters) {

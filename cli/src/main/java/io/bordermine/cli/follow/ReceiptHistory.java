@@ -1,0 +1,145 @@
+package io.bordermine.cli.follow;
+
+import io.bordermine.runtime.system.FileDisk;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * The hashes of the receipt keys of recently loaded files, so that an older file can leave those
+ * receipts as they are. See docs/storage-formats.md.
+ */
+public final class ReceiptHistory {
+  static final Duration RETENTION = Duration.ofDays(7);
+  private static final String SUFFIX = ".keys";
+
+  private final Path directory;
+  private final NavigableSet<Entry> entries =
+      new TreeSet<>(Comparator.comparing(Entry::orderTime).thenComparing(Entry::id));
+
+  /** The latest order time of a file whose keys have been deleted. */
+  private Instant horizon = Instant.MIN;
+
+  private record Entry(Instant orderTime, String id, Instant loadTime) {
+    String formatFileName() {
+      return "%d_%d_%s%s".formatted(orderTime.getEpochSecond(), orderTime.getNano(), id, SUFFIX);
+    }
+  }
+
+  ReceiptHistory(Path directory) throws IOException {
+    this.directory = directory;
+    List<Path> files;
+    try (Stream<Path> listing = Files.list(directory)) {
+      files = listing.filter(file -> file.toString().endsWith(SUFFIX)).toList();
+    }
+    for (Path file : files) {
+      String[] fields = file.getFileName().toString().replace(SUFFIX, "").split("_", -1);
+      entries.add(
+          new Entry(
+              Instant.ofEpochSecond(Long.parseLong(fields[0]), Long.parseLong(fields[1])),
+              fields[2],
+              Files.getLastModifiedTime(file).toInstant()));
+    }
+    if (Files.exists(getHorizonFile())) {
+      horizon = Instant.parse(Files.readString(getHorizonFile()));
+    }
+  }
+
+  /** Records that some sites have loaded their parts of a file. */
+  public <T> void addKeys(
+      Instant orderTime, Map<String, T> partsBySite, Function<T, LongCollection> keyReader)
+      throws IOException {
+    Path partial = directory.resolve("keys.tmp");
+    try (var output =
+        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(partial)))) {
+      output.writeInt(partsBySite.size());
+      for (Map.Entry<String, T> part : partsBySite.entrySet()) {
+        LongCollection keys = keyReader.apply(part.getValue());
+        output.writeUTF(part.getKey());
+        output.writeInt(keys.size());
+        for (LongIterator iterator = keys.iterator(); iterator.hasNext(); ) {
+          output.writeLong(iterator.nextLong());
+        }
+      }
+    }
+    var entry = new Entry(orderTime, UUID.randomUUID().toString(), Instant.now());
+    FileDisk.syncPath(partial);
+    Files.move(partial, directory.resolve(entry.formatFileName()), StandardCopyOption.ATOMIC_MOVE);
+    FileDisk.syncPath(directory);
+    entries.add(entry);
+  }
+
+  public boolean hasNewerFile(Instant orderTime) {
+    return !entries.isEmpty() && entries.last().orderTime.isAfter(orderTime);
+  }
+
+  /** Returns false if the keys of a file after {@code orderTime} have been deleted. */
+  public boolean isCompleteAfter(Instant orderTime) {
+    return !horizon.isAfter(orderTime);
+  }
+
+  /** Passes the keys of all files after {@code orderTime} to the consumers of their sites. */
+  public void readNewerKeys(Instant orderTime, Map<String, LongConsumer> consumers)
+      throws IOException {
+    for (Entry entry : entries.tailSet(new Entry(orderTime.plusNanos(1), "", orderTime))) {
+      Path file = directory.resolve(entry.formatFileName());
+      try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+        for (int siteCount = input.readInt(); siteCount > 0; siteCount--) {
+          LongConsumer consumer = consumers.get(input.readUTF());
+          int keyCount = input.readInt();
+          if (consumer == null) {
+            input.skipNBytes((long) keyCount * Long.BYTES);
+            continue;
+          }
+          for (; keyCount > 0; keyCount--) {
+            consumer.accept(input.readLong());
+          }
+        }
+      }
+    }
+  }
+
+  /** Keeps the keys that a waiting file of {@code oldestOrderTime} needs. */
+  void deleteOldKeys(Instant oldestOrderTime) throws IOException {
+    Instant cutoff = Instant.now().minus(RETENTION);
+    List<Entry> expired =
+        entries.stream()
+            .takeWhile(entry -> !entry.orderTime.isAfter(oldestOrderTime))
+            .filter(entry -> entry.loadTime.isBefore(cutoff))
+            .toList();
+    if (expired.isEmpty()) {
+      return;
+    }
+    // A file from the future must not leave all later ones before the horizon.
+    Instant lastTime = Collections.min(List.of(expired.getLast().orderTime, cutoff));
+    horizon = Collections.max(List.of(horizon, lastTime));
+    FileDisk.replaceFile(getHorizonFile(), horizon.toString());
+    for (Entry entry : expired) {
+      Files.deleteIfExists(directory.resolve(entry.formatFileName()));
+      entries.remove(entry);
+    }
+  }
+
+  private Path getHorizonFile() {
+    return directory.resolve("horizon");
+  }
+}

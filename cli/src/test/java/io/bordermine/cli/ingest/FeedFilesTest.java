@@ -1,0 +1,146 @@
+package io.bordermine.cli.ingest;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+
+/** Followed files that grow, have unusual names, or meet a failure that is not theirs. */
+class FeedFilesTest extends FeedFixture {
+  private static final String ROWS = HEADER + "a,2024-03-01,1,tea\n";
+
+  @Test
+  void fileThatGrowsAfterItsMoveIsLoadedAgain() throws IOException {
+    assertLoadsGrownFile();
+  }
+
+  @Test
+  void fileThatGrowsAfterItWasCopiedToAnotherFileSystemIsLoadedAgain() throws IOException {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(
+        Files.isWritable(memory)
+            && !Files.getFileStore(memory).equals(Files.getFileStore(directory)));
+    Path done = Files.createTempDirectory(memory, "bordermine-test");
+    try {
+      Files.createSymbolicLink(directory.resolve("in/done"), done);
+      assertLoadsGrownFile();
+    } finally {
+      PathUtils.deleteDirectory(done);
+    }
+  }
+
+  private void assertLoadsGrownFile() throws IOException {
+    addFile("sales.csv", ROWS + "a,2024-03-01,2,tea\n");
+    try (Writer producer = Files.newBufferedWriter(directory.resolve("in/sales.csv"), APPEND)) {
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        addFile("correction.csv", HEADER + "a,2024-03-01,1,jam\n");
+        loadFiles(feed);
+      }
+      producer.write("a,2024-03-01,2,oat\na,2024-03-01,3,rye\n");
+    }
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      runPass(feed, 0);
+      assertContains("sales.csv: done", loadFiles(feed));
+      assertEquals("", loadFiles(feed) + loadFiles(feed));
+    }
+    assertBaskets("jam\noat tea\nrye");
+    assertEquals(5, Files.readAllLines(directory.resolve("in/done/sales.csv")).size());
+  }
+
+  @Test
+  void fileWithoutIdsThatGrowsAfterItsMoveIsRejected() throws IOException {
+    try (DirectoryFeed feed = openFeed(DATED + " --source=till")) {
+      addFile("sales.dat", "1 2\n");
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/sales.dat"), "3 4\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.dat: rejected", loadFiles(feed));
+    }
+    assertBaskets("1 2");
+  }
+
+  @Test
+  void fileThatTakesTheNameOfADeletedOneIsLoadedOnce() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("sales.csv", ROWS);
+      loadFiles(feed);
+      Files.delete(directory.resolve("in/done/sales.csv"));
+      addFile("sales.csv", HEADER + "a,2024-03-01,2,jam\n");
+      loadFiles(feed);
+      assertEquals("", loadFiles(feed) + loadFiles(feed) + loadFiles(feed));
+    }
+  }
+
+  @Test
+  void partialCopyOfAnEarlierReleaseIsNotLoaded() throws IOException {
+    addFile("sales.dat", "1 2\n3 4\n", 1);
+    UUID id =
+        UUID.nameUUIDFromBytes(
+            "sales.dat\n8\n1970-01-01T00:00:01Z".getBytes(StandardCharsets.UTF_8));
+    writeFile("in/.bordermine/" + id, "1 2\n");
+    writeFile(
+        "in/.bordermine/" + id + ".json",
+        "{\"name\": \"sales.dat\", \"loadedSites\": [], \"refusal\": null}");
+    try (DirectoryFeed feed = openFeed(DATED + " --source=till")) {
+      loadFiles(feed);
+      loadFiles(feed);
+    }
+    assertBaskets("1 2\n3 4");
+  }
+
+  @Test
+  void namesOfTheGreatestLengthMoveTwice() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      for (int round = 0; round < 2; round++) {
+        addFile("x".repeat(251) + ".csv", HEADER + "unknown,2024-03-01,1,tea\n");
+        addFile("y." + "y".repeat(249) + ".csv", ROWS);
+        loadFiles(feed);
+      }
+    }
+    assertEquals(4, listFiles("rejected").size());
+    assertEquals(2, listFiles("in/done").size());
+  }
+
+  @Test
+  void namesThatAreNotUtf8KeepTheirBytesAndAreDifferentSources() throws IOException {
+    List<String> names = List.of("M%FCller%20+.dat", "M%F6ller%20+.dat");
+    for (String name : names) {
+      Files.writeString(Path.of(URI.create(directory.toUri() + "in/" + name)), "1 2\n");
+    }
+    try (DirectoryFeed feed = openFeed(DATED + " --source=till")) {
+      loadFiles(feed);
+    }
+    assertBaskets("1 2\n1 2");
+    for (String name : names) {
+      assertTrue(Files.exists(Path.of(URI.create(directory.toUri() + "in/done/" + name))), name);
+    }
+  }
+
+  @Test
+  void fileWaitsAndTheOthersLoadWhileItsProgressCannotBeStored() throws IOException {
+    addFile("first.csv", ROWS);
+    // A directory in place of the temporary file fails as a full disk does.
+    Path obstacle = Files.createDirectories(directory.resolve("in/.bordermine/keys.tmp"));
+    addFile("empty.csv", HEADER);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      String log = loadFiles(feed);
+      assertContains("first.csv: waiting", log);
+      assertContains("empty.csv: done", log);
+      assertEquals("", runPass(feed, 0));
+      Files.delete(obstacle);
+      assertContains("first.csv: done", runPass(feed, 1));
+    }
+    assertBaskets("tea");
+  }
+}

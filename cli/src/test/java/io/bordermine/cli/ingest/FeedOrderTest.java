@@ -1,0 +1,152 @@
+package io.bordermine.cli.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.bordermine.core.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No followed file undoes a newer one. */
+class FeedOrderTest extends FeedFixture {
+  private static final String EXPORT = HEADER + "a,2024-03-01,1,tea\na,2024-03-01,2,tea\n";
+  private static final String CORRECTION = HEADER + "a,2024-03-01,1,jam\n";
+
+  @Test
+  void newerFileWaitsForAnOlderOneThatHasArrivedLater() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("correction.csv", CORRECTION, 20);
+      runPass(feed, 0);
+      addFile("export.csv", EXPORT, 10);
+      runPass(feed, 2);
+      assertEquals("", runPass(feed, 28));
+      runPass(feed, 2);
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void olderFileThatKeepsChangingDelaysTheOthersOnce() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("new.csv", CORRECTION, 100);
+      for (int second = 0; second <= 60; second += 20) {
+        addFile("growing.csv", EXPORT, second);
+        runPass(feed, 20);
+      }
+    }
+    assertBaskets("jam");
+  }
+
+  @Test
+  void lateFileReplacesOnlyTheReceiptsThatNoNewerFileHas() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("first.csv", HEADER + "a,2024-03-01,2,rye\n", 5);
+      addFile("correction.csv", CORRECTION + "b,2024-03-01,2,oat\na,2024-03-02,2,oat\n", 20);
+      loadFiles(feed);
+    }
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT, 10);
+      assertContains("1 replaced, 1 skipped as corrected", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea\noat\noat");
+  }
+
+  @Test
+  void lateFileInsertsTheReceiptsOfANewerFileThatHaveExpired() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("correction.csv", CORRECTION + "a,2024-03-01,2,jam\n", 20);
+      loadFiles(feed);
+      runCommand("expire --date=2024-03-01");
+      writeFile("manual.csv", CORRECTION);
+      runCommand("ingest manual.csv");
+      addFile("export.csv", EXPORT, 10);
+      loadFiles(feed);
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void fileThatWaitsForTheDayRuleOfOneSiteUndoesNothingAtAnother() throws Exception {
+    String header = "site,receipt,time,item\n";
+    writeFile("first.csv", header + "a,1,2024-03-01 12:00,rye\n");
+    runCommand("ingest first.csv --time-column=time --day-start=04:00 --time-zone=UTC");
+    addFile(
+        "export.csv",
+        header + "a,5,2024-03-02 23:59,egg\na,5,2024-03-03 00:01,oat\nb,1,2024-03-02 12:00,tea\n");
+    addFile("correction.csv", header + "b,1,2024-03-02 12:00,jam\n");
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      proxy.setFailingRequests(ErrorCode.UNAVAILABLE, request -> request.contains("/sites/a/"));
+      try (DirectoryFeed feed = openFeed(" --replace --time-column=time")) {
+        assertContains("export.csv: waiting", loadFiles(feed));
+        proxy.setFailingRequests(ErrorCode.UNAVAILABLE, _ -> false);
+        runUntilDone(feed, 2);
+      }
+    }
+    assertBaskets("rye\negg oat\njam");
+  }
+
+  @Test
+  void rejectedFileThatIsMovedBackSkipsTheSitesThatHaveIt() throws IOException {
+    addFile("export.csv", EXPORT + "b,2024-03-01,1,oat\n");
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      proxy.setFailingRequests(
+          ErrorCode.BATCH_CONFLICT, request -> request.startsWith("PUT /v1/sites/b/"));
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        assertContains("export.csv: rejected", loadFiles(feed));
+      }
+    }
+    connectTo(sites.getUrl());
+    writeFile("manual.csv", CORRECTION);
+    runCommand("ingest manual.csv --replace");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      runPass(feed, 0);
+      Files.move(directory.resolve("rejected/export.csv"), directory.resolve("in/export.csv"));
+      assertContains("export.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea\noat");
+  }
+
+  @Test
+  void rejectedFileKeepsItsPositionWhenItIsEdited() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT + "unknown,2024-03-01,3,oat\n");
+      addFile("correction.csv", CORRECTION);
+      loadFiles(feed);
+      Files.delete(directory.resolve("rejected/export.csv"));
+      addFile("export.csv", EXPORT);
+      loadFiles(feed);
+      assertBaskets("jam\ntea");
+      // The next file of that name is a new one.
+      addFile("export.csv", HEADER + "a,2024-03-01,1,rye\n");
+      loadFiles(feed);
+    }
+    assertBaskets("rye\ntea");
+  }
+
+  @Test
+  void fileFromBeforeTheHistoryReplacesNothing() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("correction.csv", CORRECTION, 20);
+      loadFiles(feed);
+    }
+    for (String name : listFiles("in/.bordermine")) {
+      Files.setLastModifiedTime(
+          directory.resolve("in/.bordermine", name),
+          FileTime.from(Instant.now().minus(Duration.ofDays(8))));
+    }
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      runPass(feed, 0);
+      assertEquals(List.of("horizon", "lock"), listFiles("in/.bordermine"));
+      addFile("export.csv", EXPORT, 10);
+      addFile("other.csv", HEADER + "a,2024-03-01,3,oat\n", 11);
+      assertContains("older than one that was loaded over a week ago", loadFiles(feed));
+    }
+    assertBaskets("jam\noat");
+  }
+}
