@@ -33,7 +33,7 @@ A void takes a receipt out of the counts, but its items stay in the log, an over
 - The id stays, in the payloads and as hashes; one of several unnamed values also stays in the record. So do the batch's content hash and checksum, which can confirm a guess of the items, and any tag value in the batch's dictionary.
 - A load without ids, or with another date or other id fields, cannot be recognized. Baskets without ids cannot be erased.
 - An id of several values that was stored without field names is recognized in a load with names only while its date has an adoption. Otherwise `3,5` may be till 3's receipt 5 or till 5's receipt 3, and the site's bytes are equal in both cases.
-  Skipping both would drop another customer's sale for good, so the load inserts both, and a second `erase` with the names is final.
+  Skipping both would drop another customer's sale for good, so the load [is refused](../bugs/loading/l526-receipt-keys.md) until a second `erase` with the names decides.
 - A receipt that only another node's expired payload holds is reported as absent.
 - Deleting a file does not overwrite its blocks. Counts at the coordinators (the reply log has the difference across the erasure), saved results and earlier backups are not changed, and `restore-site` from an earlier backup undoes the erasure.
 

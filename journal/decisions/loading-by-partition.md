@@ -88,7 +88,7 @@ and 92 and 111 ms on an empty one.
 ## Limits
 
 - A false site, date, source or adoption counts twice. The site has equal bytes for a true statement about other baskets.
-- The loads without a source or a batch id of the user's count as one input, so the expiry of one of their batches ignores a later one that was wholly skipped ([L69](../bugs/loading/l68-l69-expiry-of-shared-receipts.md)).
+- A load without a source that equals an earlier one is its repeat ([L522](../bugs/loading/l520-repeats.md)). Since 0.6.0, [exact copies](equal-inputs.md) are refused, and [padding](one-receipt-key.md) and [voids](../bugs/loading/w531-voids.md) have other rules than those above.
 - An overwrite with ids counts as a repeat only with the same spelling of the ids. Otherwise it replaces the dates with equal baskets.
 
 ## Tests

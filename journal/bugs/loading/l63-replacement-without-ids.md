@@ -9,3 +9,5 @@
 
 **Undone attempt** (e7ac2187). A replacement was compared with the cleared batches by the items of its baskets, and one equal basket gave 409. Its independent tests found that two unrelated slices of real data always
 share a basket, so undoing a wrong file was refused. So were 18 of 771 expiries of a checked history, and a replacement of several dates could expire only in part.
+
+**Since 0.6.0** the expiry of a load's overwrite needs `force`, and the original loads again: [L523](l520-repeats.md).
