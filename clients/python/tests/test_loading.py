@@ -47,6 +47,19 @@ def test_late_return_removes_no_receipt(client: Client, caplog: pytest.LogCaptur
     assert fetch_counts(client) == {"tea": 1, "jam": 1, "jam,tea": 1}
 
 
+@pytest.mark.parametrize("options", [{}, {"source": "again"}, {"replace_dates": True}])
+def test_equal_baskets_of_another_date_need_additional(
+    client: Client, monkeypatch: pytest.MonkeyPatch, options: dict[str, Any]
+) -> None:
+    monkeypatch.setattr("bordermine.loads._BATCH_BYTES", 50)
+    baskets = [["tea"]] * 20
+    client.insert_baskets(baskets, site="site-000", date=MONDAY)
+    with pytest.raises(InvalidInputError, match="count the input twice"):
+        client.insert_baskets(baskets, site="site-000", date=TUESDAY, **options)
+    client.insert_baskets(baskets, site="site-000", date=TUESDAY, additional=True, **options)
+    assert fetch_counts(client) == {"tea": 40}
+
+
 def test_negative_sales_empty_no_date(client: Client) -> None:
     insert_rows(client, f"{MONDAY} 1 tea 1")
     options = {"replace_dates": True, "date": MONDAY}
