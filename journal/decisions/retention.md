@@ -15,6 +15,8 @@ stores close for holidays. So the second expires them too. **Early hiding is a l
 A machine that stayed up could tell the histories apart, but a machine that was suspended has the same readings as one that ran through a jump. Acting on its report stops the expiry of healthy
 sites. So we no longer ask: the limit holds whenever the primary's own machine has rebooted, and what it hides can be undone.
 
+Release 0.6.0 lets such a gap [wait for a confirmation](running-clocks.md) instead, and the copies exchange their trusted readings again.
+
 ## Decision
 
 An automatic expiry *retains* its batch. It is purged only on evidence that no wall clock supplies:

@@ -26,6 +26,6 @@ has stored wrongly, unless its scope has dates or tags: there the site's own cou
 
 **Cost.** One recount of each tier on each copy after the upgrade. A scope with dates reads one more header for each batch outside it.
 
-**Tests.** `DroppedBatchTest` has the three paths, and a reply that is corrupted in transit. All five cases failed on 0.5.0's code, with 25, 30, 40,295, 40,295 and 28. My first versions of the refresh and the lookup passed
+**Tests.** `DroppedBatchTest` has the three paths, and a reply that is corrupted in transit. All five cases failed on 0.5.0's code, each by the baskets of the old batch or of the corruption. My first versions of the refresh and the lookup passed
 there: the leader's pending long poll moved the counts past the expiry, which is probably why the independent script of the lookup can pass too. `TierLifecycleTest.scanThatContradictsTheLogIsRefusedAndThenRepeated` and
 `updateThatContradictsTheLogIsRecounted` failed there too. Every seeded simulation now fails if either check fires.

@@ -4,6 +4,7 @@ import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.util.List;
 import java.util.Optional;
@@ -58,8 +59,12 @@ public interface ClusterStateStore {
 
   /**
    * Adds the last change to {@code assignment}, and those of {@code echoes} that it may replace.
+   * The mark tells a retired site of its retirement.
    */
   SiteAssignment describeLastChange(SiteAssignment assignment, List<ChangeMark> echoes);
+
+  /** Returns the settings, or empty ones unless this leader knows that they are the last. */
+  SharedSettings getCurrentSettings();
 
   /**
    * Sets the listener that runs, on any thread, when an assignment has changed without a new

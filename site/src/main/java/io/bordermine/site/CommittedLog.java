@@ -2,6 +2,7 @@ package io.bordermine.site;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteAssignment;
 import java.io.IOException;
@@ -108,8 +109,8 @@ public interface CommittedLog {
     return (int) (batchKey >>> SEQUENCE_BITS);
   }
 
-  /** Supplies the leading coordinator's wall clock. Call it on the site's event loop. */
-  void observeCoordinatorTime(long timeMillis);
+  /** Supplies the leading coordinator's clocks and settings. Call it on the site's event loop. */
+  void observeAnnouncement(ActivePlans announcement);
 
   /** Passes on what the leading coordinator knows of the site. Call it on the site's event loop. */
   void assign(SiteAssignment assignment);

@@ -1,5 +1,6 @@
 package io.bordermine.site;
 
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteDirective;
@@ -23,6 +24,19 @@ public final class TestDirectives {
 
   public static SiteAssignment createMessage(SiteDirective directive) {
     return SiteAssignment.newBuilder().setDirective(directive).build();
+  }
+
+  /** Returns a leader's time, which confirms any settings and vouches for no shutdown. */
+  public static ActivePlans createAnnouncement(long timeMillis) {
+    return ActivePlans.newBuilder().setTimeMillis(timeMillis).build();
+  }
+
+  /** Adds the monotonic clock of a leader that never restarts. */
+  public static ActivePlans createAnnouncement(long timeMillis, long uptimeMillis) {
+    return createAnnouncement(timeMillis).toBuilder()
+        .setUptimeId(1)
+        .setUptimeMillis(uptimeMillis)
+        .build();
   }
 
   public static SiteSettings createSettings(

@@ -6,6 +6,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.protocol.LruMap;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.State;
@@ -103,7 +104,7 @@ final class GeneratedLog implements CommittedLog {
   public void addListener(Runnable listener) {}
 
   @Override
-  public void observeCoordinatorTime(long timeMillis) {}
+  public void observeAnnouncement(ActivePlans announcement) {}
 
   @Override
   public void assign(SiteAssignment assignment) {}

@@ -73,6 +73,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final FrequentSetMonitor monitor;
   final JoiningSites joiningSites;
   private final QuerySources sources;
+  private final long uptimeId;
   private final List<Execution> executions = new ArrayList<>();
   private final List<ThresholdWatch> watches = new ArrayList<>();
   private ActivePlans announcedPlans = ActivePlans.getDefaultInstance();
@@ -92,7 +93,9 @@ final class LeaderSession implements ChildRegistry.Listener {
       EngineMetrics metrics,
       ChildRegistry children,
       ClusterStateStore store,
-      LogReplicator replicator) {
+      LogReplicator replicator,
+      long uptimeId) {
+    this.uptimeId = uptimeId;
     this.children = children;
     this.store = store;
     context = new EngineContext(runtime, settings, metrics, this::schedulePass);
@@ -198,12 +201,21 @@ final class LeaderSession implements ChildRegistry.Listener {
       return Optional.empty();
     }
     SiteDirective directive = addKnownState(assignment.getSite(), assignment.getDirective());
-    return Optional.of(
-        store.describeLastChange(
-            assignment.toBuilder().setDirective(directive).build(),
-            children.getCopies(assignment.getSite()).stream()
-                .map(copy -> copy.status().getLastChange())
-                .toList()));
+    return Optional.of(addLastChange(assignment.toBuilder().setDirective(directive).build()));
+  }
+
+  /** A retired site gets the marks, and so the settings, but no directive. */
+  Optional<SiteAssignment> announceRetirement(String site) {
+    return Optional.of(addLastChange(SiteAssignment.newBuilder().setSite(site).build()))
+        .filter(assignment -> assignment.getLastChange().getSiteRetired());
+  }
+
+  private SiteAssignment addLastChange(SiteAssignment assignment) {
+    return store.describeLastChange(
+        assignment,
+        children.getCopies(assignment.getSite()).stream()
+            .map(copy -> copy.status().getLastChange())
+            .toList());
   }
 
   private SiteDirective addKnownState(String siteName, SiteDirective logged) {
@@ -387,6 +399,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     ActivePlans described = tiers.describePlans();
     ActivePlans plans =
         described.toBuilder()
+            .setSettings(store.getCurrentSettings())
             .addAllPendingVersions(
                 joiningSites
                     .streamVersionIds()
@@ -398,7 +411,11 @@ final class LeaderSession implements ChildRegistry.Listener {
       nextAnnouncementNanos = context.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       children.broadcast(
           DownstreamMessage.newBuilder()
-              .setActivePlans(plans.toBuilder().setTimeMillis(context.loop().currentTimeMillis()))
+              .setActivePlans(
+                  plans.toBuilder()
+                      .setTimeMillis(context.loop().currentTimeMillis())
+                      .setUptimeMillis(context.loop().getUptimeMillis())
+                      .setUptimeId(uptimeId))
               .build());
     }
   }

@@ -53,6 +53,9 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
   private final EngineMetrics metrics;
   private final ChildRegistry children;
 
+  /** Names this process's monotonic clock, which a reboot restarts. */
+  private final long uptimeId;
+
   private long term;
   private volatile @Nullable LeaderSession session;
 
@@ -63,6 +66,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
       LogReplicator replicator,
       MeterRegistry registry) {
     this.runtime = runtime;
+    uptimeId = runtime.random().nextLong() | 1;
     statusReports = new SharedComputation<>(runtime.loop(), this::createStatus);
     this.settings = settings;
     this.store = store;
@@ -80,7 +84,8 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
         : store
             .findAssignment(site)
             .or(() -> leader.joiningSites.findAssignment(site))
-            .flatMap(leader::addKnownPosition);
+            .map(leader::addKnownPosition)
+            .orElseGet(() -> leader.announceRetirement(site));
   }
 
   @Override
@@ -118,7 +123,9 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
             if (session == null) {
               term = state.term();
               children.exchangeCommitReports();
-              session = new LeaderSession(runtime, settings, metrics, children, store, replicator);
+              session =
+                  new LeaderSession(
+                      runtime, settings, metrics, children, store, replicator, uptimeId);
               session.start(standby, state);
             } else {
               session.updateMembership(state);

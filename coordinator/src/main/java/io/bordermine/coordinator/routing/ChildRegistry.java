@@ -117,7 +117,7 @@ public final class ChildRegistry {
     assignments
         .apply(status.getSite())
         .filter(assignment ->
-            needsDirective(status, assignment.getDirective())
+            (assignment.hasDirective() && needsDirective(status, assignment.getDirective()))
                 || status.getLastChange().getNumber() < assignment.getLastChange().getNumber()
                 || (assignment.getRememberLeadership() && !isEchoed(assignment, status)))
         .ifPresent(assignment -> {

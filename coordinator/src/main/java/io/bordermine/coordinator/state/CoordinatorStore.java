@@ -221,11 +221,14 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
 
   @Override
   public SiteAssignment describeLastChange(SiteAssignment assignment, List<ChangeMark> echoes) {
-    ChangeHistory changes = log.getState().getChanges();
+    ClusterState state = log.getState();
+    ChangeHistory changes = state.getChanges();
     return changes.getLastChange().getNumber() == 0
         ? assignment
         : assignment.toBuilder()
-            .setLastChange(changes.getLastChange())
+            .setLastChange(
+                changes.getLastChange().toBuilder()
+                    .setSiteRetired(state.isRetired(assignment.getSite())))
             .addAllCheckedChanges(
                 echoes.stream()
                     .filter(changes::containsChange)
@@ -233,6 +236,14 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                     .distinct()
                     .toList())
             .build();
+  }
+
+  @Override
+  public SharedSettings getCurrentSettings() {
+    LeaderTerm current = leaderTerm;
+    return current != null && current.areSettingsCurrent()
+        ? log.getState().getChanges().settings()
+        : SharedSettings.getDefaultInstance();
   }
 
   @Override

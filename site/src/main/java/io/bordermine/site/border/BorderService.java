@@ -303,7 +303,7 @@ public final class BorderService {
         case ASSIGNMENT -> log.assign(message.getAssignment());
         case ACTIVE_PLANS -> {
           leaderLink = link;
-          log.observeCoordinatorTime(message.getActivePlans().getTimeMillis());
+          log.observeAnnouncement(message.getActivePlans());
           runner.registry.acceptActivePlans(message.getActivePlans());
           polls.retainPlans(message.getActivePlans());
           scheduleMaintenance();

@@ -1,7 +1,5 @@
 package io.bordermine.site.ingestion;
 
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
@@ -186,7 +184,7 @@ public final class IngestionService {
   }
 
   private CompletableFuture<PartitionExpiry.Result> expireGroups(PartitionExpiry expiry) {
-    return runCommand(planner -> planner.expirePartitions(expiry))
+    return log.submitCommand(log::requireMembership, planner -> planner.expirePartitions(expiry))
         .thenCompose(result ->
             expiry.isCompletedBy(result)
                 ? CompletableFuture.completedFuture(result)
@@ -207,6 +205,7 @@ public final class IngestionService {
   }
 
   private void checkWindow(Load load, Collection<Integer> epochDays) {
+    log.requireMembership();
     DayRange range = load.range();
     epochDays.forEach(this::checkWindow);
     if (range != null) {
@@ -220,8 +219,7 @@ public final class IngestionService {
     if (epochDay != RecordHeader.UNDATED) {
       window.resolveDate(LocalDate.ofEpochDay(epochDay));
     } else if (log.getWindow().windowDays() > 0) {
-      throw new BordermineException(
-          ErrorCode.OUTSIDE_WINDOW,
+      throw window.createRefusal(
           "site %s has a window of %d days, so the input needs a date; pass --date, or name its date column"
               .formatted(settings.getSite(), log.getWindow().windowDays()));
     }

@@ -70,8 +70,12 @@ final class Compactor {
     this.settings = settings;
   }
 
-  /** Does at most one rewrite, and returns whether it did. */
-  boolean compactOnce() throws IOException {
+  /**
+   * Does at most one rewrite, and returns whether it did.
+   *
+   * @param lastOldSequence the last record that has outlasted the retention
+   */
+  boolean compactOnce(long lastOldSequence) throws IOException {
     var extent =
         new Extent(
             index.getCommitted().sequence(), files.getSealedSizes().size(), index.getLiveBytes());
@@ -79,7 +83,7 @@ final class Compactor {
       return false;
     }
     compactExtent = null;
-    dropOldRecords();
+    dropOldRecords(lastOldSequence);
     long reclaimSequence = findReclaimSequence();
     List<Usage> usages = List.copyOf(measureSegments(reclaimSequence).values());
     // With this much garbage tolerated, expiry in insertion order never copies a payload.
@@ -126,17 +130,13 @@ final class Compactor {
   }
 
   /** Advances the base up to the first record whose batch is unexpired or expired recently. */
-  private void dropOldRecords() {
-    long committedSequence = index.getCommitted().sequence();
-    long limit = committedSequence - settings.minRetainedRecords();
+  private void dropOldRecords(long lastOldSequence) {
+    long limit = index.getCommitted().sequence() - settings.minRetainedRecords();
     if (limit <= index.getBase().getSequence()) {
       return;
     }
-    List<RecordHeader> recent = List.of(index.getHeader(limit), index.getHeader(committedSequence));
     Predicate<RecordHeader> isOld =
-        record ->
-            record.getSequence() < limit
-                && recent.stream().noneMatch(header -> isWithinRetention(record, header));
+        record -> record.getSequence() < limit && record.getSequence() <= lastOldSequence;
     while (true) {
       RecordHeader expiry = findExpiry(index.getHeader(index.getBase().getSequence() + 1));
       if (expiry == null || !isOld.test(expiry)) {
@@ -184,12 +184,6 @@ final class Compactor {
     LongList taken = relocations;
     relocations = LongList.of();
     return taken;
-  }
-
-  /** In either direction, so that a record from a clock that was years ahead is dropped too. */
-  private boolean isWithinRetention(RecordHeader first, RecordHeader second) {
-    return Math.abs(second.stamp().timeMillis() - first.stamp().timeMillis())
-        < settings.retention().toMillis();
   }
 
   /** Verifies the next sealed segment in rotation, and rewrites it if any byte is invalid. */

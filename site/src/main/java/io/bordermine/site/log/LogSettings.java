@@ -9,8 +9,9 @@ import java.time.Duration;
  * @param groupBytes one sync or one replication message covers at most this, or a single record
  * @param minRetainedBytes the most recently expired batches are retained up to this size or a tenth
  *     of the window, whichever is larger
- * @param retention how long after its expiry a batch's records, and so its id, are kept
- * @param minRetainedRecords they are also kept for this many operations, in case a clock is wrong
+ * @param retention how long a node runs after a batch's expiry before it drops its records, and so
+ *     its id
+ * @param minRetainedRecords they are also kept for this many operations
  */
 public record LogSettings(
     int segmentBytes,

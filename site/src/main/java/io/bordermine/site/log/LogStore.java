@@ -49,6 +49,7 @@ public final class LogStore implements Closeable {
   private final SegmentFiles files;
   private final SegmentWriter writer;
   private final Compactor compactor;
+  private final RecordAges ages;
   private final GenerationFiles generationFiles;
   private final CommitFile commitFile;
   private volatile long generation;
@@ -72,6 +73,7 @@ public final class LogStore implements Closeable {
     files = new SegmentFiles(disk, site, index);
     writer = new SegmentWriter(disk, files, settings.segmentBytes());
     compactor = new Compactor(files, index, settings);
+    ages = new RecordAges(disk, index, settings.retention());
     generationFiles = new GenerationFiles(disk);
     commitFile = new CommitFile(disk);
   }
@@ -307,11 +309,21 @@ public final class LogStore implements Closeable {
   }
 
   /** Rewrites at most one segment to reclaim space, and returns whether it did. */
-  public boolean compactOnce() throws IOException {
+  public boolean compactOnce(long uptimeMillis) throws IOException {
     synchronized (compactor) {
-      boolean rewroteSegment = index.isComplete() && compactor.compactOnce();
+      boolean rewroteSegment =
+          index.isComplete() && compactor.compactOnce(ages.advanceAges(uptimeMillis));
       index.unloadMappedBlocks();
       return rewroteSegment;
+    }
+  }
+
+  /** Lets the records of an idle log age across restarts. */
+  public void advanceRecordAges(long uptimeMillis) {
+    synchronized (compactor) {
+      if (index.isComplete()) {
+        var _ = ages.advanceAges(uptimeMillis);
+      }
     }
   }
 

@@ -1,12 +1,13 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
 
-/** The last reading of each wall clock that a copy knows of. Confined to the site's event loop. */
+/** The last reading of each clock that a copy knows of. Confined to the site's event loop. */
 public final class ClockReadings {
   /** Clocks that differ by more are not both right. */
   private static final long MAX_SKEW_MILLIS = Duration.ofMinutes(5).toMillis();
@@ -17,11 +18,18 @@ public final class ClockReadings {
     /** The replica's clock, on the primary. */
     REPLICA,
     /** This node's clock, when it last agreed with the replica's. */
-    AGREED
+    AGREED,
+    /** This node's trusted time, once another clock has confirmed it. */
+    TRUSTED,
+    /** The same of the other copy. */
+    PEER_TRUSTED,
+    /** The leader's monotonic clock. */
+    LEADER_UPTIME
   }
 
   private final EventLoop loop;
   private final Map<Source, Long> offsetsMillis = new EnumMap<>(Source.class);
+  private long leaderUptimeId;
 
   ClockReadings(EventLoop loop) {
     this.loop = loop;
@@ -31,6 +39,28 @@ public final class ClockReadings {
     offsetsMillis.put(source, timeMillis - getMonotonicMillis());
     if (source == Source.REPLICA && agreesWithReplica()) {
       recordTime(Source.AGREED, loop.currentTimeMillis());
+    }
+  }
+
+  void recordLeaderClocks(ActivePlans announcement) {
+    recordTime(Source.COORDINATOR, announcement.getTimeMillis());
+    recordTime(Source.LEADER_UPTIME, announcement.getUptimeMillis());
+    leaderUptimeId = announcement.getUptimeId();
+  }
+
+  /** Returns the id of the clock of {@link Source#LEADER_UPTIME}, or 0 if it is unknown. */
+  public long getLeaderUptimeId() {
+    return leaderUptimeId;
+  }
+
+  /** Returns the reading for the other copy, or 0. */
+  long getTrustedMillis() {
+    return estimateTime(Source.TRUSTED).orElse(0);
+  }
+
+  void recordPeerTrustedTime(long trustedMillis) {
+    if (trustedMillis != 0) {
+      recordTime(Source.PEER_TRUSTED, trustedMillis);
     }
   }
 
@@ -60,6 +90,6 @@ public final class ClockReadings {
   }
 
   public long getMonotonicMillis() {
-    return loop.nanoTime() / 1_000_000;
+    return loop.getUptimeMillis();
   }
 }

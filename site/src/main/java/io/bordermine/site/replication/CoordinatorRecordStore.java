@@ -1,15 +1,22 @@
 package io.bordermine.site.replication;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.FirstSettings;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CoordinatorRecord;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.LogBackup;
 import io.bordermine.site.log.files.DiskQueue;
 import io.bordermine.site.log.files.StateFile;
+import java.time.Duration;
 
 /**
  * What this node stores for the coordinators: their last change, with the settings, and their last
@@ -18,18 +25,33 @@ import io.bordermine.site.log.files.StateFile;
  * method says otherwise.
  */
 final class CoordinatorRecordStore {
+  /** Covers several announcements, and the election of another leader. */
+  private static final Duration CONFIRMATION_LIFETIME = Duration.ofMinutes(1);
+
+  private final EventLoop loop;
+  private final String site;
   private final StateFile backupMarkFile;
   private final CopyState state;
   private final ChangeMarkFile mark;
   private final LeadershipRecord leadership;
   private volatile SharedSettings initialSettings;
 
-  /** The leader's cluster version, for a spare, which stores no mark. */
-  private volatile int announcedVersion;
+  /** The settings of the leader's last mark, for a node that has stored none, such as a spare. */
+  private volatile SharedSettings assignedSettings = SharedSettings.getDefaultInstance();
+
+  private SharedSettings announcedSettings = SharedSettings.getDefaultInstance();
+  private long announcementUptimeMillis;
+
+  /** Whether the log had records before this node had any settings but the configured ones. */
+  private volatile boolean predatesSettings;
 
   private CoordinatorRecord peerRecord = CoordinatorRecord.getDefaultInstance();
 
-  CoordinatorRecordStore(Disk disk, SiteSettings settings, DiskQueue queue, CopyState state) {
+  CoordinatorRecordStore(
+      NodeRuntime runtime, SiteSettings settings, DiskQueue queue, CopyState state) {
+    Disk disk = runtime.disk();
+    loop = runtime.loop();
+    site = settings.getSite();
     this.state = state;
     initialSettings = settings.initialSettings();
     backupMarkFile = new StateFile(disk, LogBackup.BACKUP_MARK_FILE);
@@ -48,15 +70,53 @@ final class CoordinatorRecordStore {
     leadership.recoverLeadership();
   }
 
+  /** Runs in the disk queue, after the recovery of a log that this node has served. */
+  void recordServedLog() {
+    predatesSettings = !mark.getMark().hasSettings();
+  }
+
   /** Returns the coordinators' last known settings, or the configured ones. Thread-safe. */
   SharedSettings getSettings() {
     ChangeMark stored = mark.getMark();
-    return stored.hasSettings() ? stored.getSettings() : initialSettings;
+    SharedSettings assigned = assignedSettings;
+    if (stored.hasSettings()) {
+      return stored.getSettings();
+    }
+    return assigned.getVersion() > 0 && !omitsConfiguration(assigned) ? assigned : initialSettings;
+  }
+
+  /** The leader adds the configuration that {@link #describeRecord} reports. */
+  private boolean omitsConfiguration(SharedSettings settings) {
+    return predatesSettings
+        && !mark.getMark().hasSettings()
+        && !FirstSettings.includeConfiguration(settings, initialSettings).equals(settings);
+  }
+
+  void recordAnnouncement(ActivePlans announcement) {
+    // A leader of version 5 states no settings, and confirms the stored ones.
+    announcedSettings = announcement.hasSettings() ? announcement.getSettings() : getSettings();
+    announcementUptimeMillis = loop.getUptimeMillis();
+  }
+
+  boolean areSettingsConfirmed() {
+    return announcedSettings.getVersion() > 0
+        && announcedSettings.equals(getSettings())
+        && loop.getUptimeMillis() - announcementUptimeMillis < CONFIRMATION_LIFETIME.toMillis();
+  }
+
+  /** Thread-safe. */
+  void requireMembership() {
+    if (mark.getMark().getSiteRetired()) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "site %s is retired, so no answer would count the write; it takes writes again after `cluster add-site %1$s`"
+              .formatted(site));
+    }
   }
 
   /** Thread-safe. */
   int getFinalizedVersion() {
-    return Math.max(announcedVersion, getSettings().getClusterVersion());
+    return Math.max(assignedSettings.getClusterVersion(), getSettings().getClusterVersion());
   }
 
   /** Returns the durable record, for the other copy. */
@@ -69,7 +129,9 @@ final class CoordinatorRecordStore {
 
   /** Must precede the disk task of the message that carried {@code record}. */
   void mergePeerRecord(CoordinatorRecord record) {
-    mark.mergePeerMark(record.getLastChange());
+    if (!omitsConfiguration(record.getLastChange().getSettings())) {
+      mark.mergePeerMark(record.getLastChange());
+    }
     leadership.mergePeerEcho(record.getLeadership());
     if (!record.equals(peerRecord)) {
       peerRecord = record;
@@ -79,12 +141,12 @@ final class CoordinatorRecordStore {
 
   /** After a failed write, the leader sees the former echo and repeats {@code message}. */
   void applyLeaderMessage(SiteAssignment message) {
-    announcedVersion = message.getLastChange().getSettings().getClusterVersion();
+    assignedSettings = message.getLastChange().getSettings();
     if (message.getRememberLeadership()) {
       leadership.storeLeadership(message);
     }
     // An old disk lacks the site's last mark, which the leader would then replace unchecked.
-    if (state.getPublished().committed() != null) {
+    if (state.getPublished().committed() != null && !omitsConfiguration(assignedSettings)) {
       mark.storeLeaderMark(message);
     }
   }
@@ -95,7 +157,7 @@ final class CoordinatorRecordStore {
       status.setLastChange(stored);
     }
     if (!stored.hasSettings()) {
-      status.setInitialSettings(initialSettings);
+      status.setInitialSettings(initialSettings).setInitialSettingsInUse(predatesSettings);
     }
     leadership.describeLeadership(status);
     status.setPeerHasRecord(peerRecord.equals(getRecord()));

@@ -72,12 +72,22 @@ final class LogMaintenance implements Cancellable {
   private void scrubOrCompact() {
     RecordId committed = copy.getIndex().getCommitted();
     long now = copy.runtime().loop().nanoTime();
+    long uptimeMillis = copy.runtime().loop().getUptimeMillis();
     if (now - lastScrubNanos >= SCRUB_INTERVAL.toNanos()) {
       lastScrubNanos = now;
-      queue.submitAction(copy.store()::scrubNextSegment, this::runDueTask, this::reportFailure);
+      queue.submitAction(
+          () -> {
+            copy.store().advanceRecordAges(uptimeMillis);
+            copy.store().scrubNextSegment();
+          },
+          this::runDueTask,
+          this::reportFailure);
     } else if (committed.sequence() != compactedSequence) {
       compactedSequence = committed.sequence();
-      queue.submitTask(copy.store()::compactOnce, this::continueCompaction, this::reportFailure);
+      queue.submitTask(
+          () -> copy.store().compactOnce(uptimeMillis),
+          this::continueCompaction,
+          this::reportFailure);
     } else {
       scheduleCheck();
     }

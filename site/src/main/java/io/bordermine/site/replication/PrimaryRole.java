@@ -156,6 +156,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
         return;
       }
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
+      copy.clocks().recordPeerTrustedTime(reply.getTrustedMillis());
       copy.coordinatorRecord().mergePeerRecord(reply.getCoordinatorRecord());
       RecordId replicaTail = Reconciler.getTail(reply);
       if (reconciled && copy.getIndex().containsRecord(replicaTail)) {
@@ -258,6 +259,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
     private void sendRequest(ReplicationRequest.Builder request) {
       exchange.setNumber(exchange.getNumber() + 1);
       request.setExchange(exchange).setCoordinatorRecord(copy.coordinatorRecord().getRecord());
+      request.setTrustedMillis(copy.clocks().getTrustedMillis());
       byte[] message = request.build().toByteArray();
       PeerConnections.sendMessage(connection, message);
       writes.startExchange();

@@ -133,6 +133,7 @@ final class ReplicaRole implements RoleRunner.PairRole {
         if (expected.getNumber() == 1 && request.getExchange().getNumber() == 1) {
           handleFirstRequest(request);
         } else if (session == this && request.getExchange().equals(expected.build())) {
+          copy.clocks().recordPeerTrustedTime(request.getTrustedMillis());
           copy.coordinatorRecord().mergePeerRecord(request.getCoordinatorRecord());
           handleRequest(request);
         }
@@ -193,6 +194,7 @@ final class ReplicaRole implements RoleRunner.PairRole {
       reply
           .setExchange(exchange)
           .setCoordinatorRecord(copy.coordinatorRecord().getRecord())
+          .setTrustedMillis(copy.clocks().getTrustedMillis())
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());
     }

@@ -7,6 +7,7 @@ import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.PackedNames;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Positions;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -78,7 +79,7 @@ public final class ReplicatedLog implements CommittedLog {
             new ClockReadings(runtime.loop()),
             new PeerRoutes(),
             new SpareRecords(index),
-            new CoordinatorRecordStore(runtime.disk(), settings, queue, state));
+            new CoordinatorRecordStore(runtime, settings, queue, state));
     writes = new WriteQueue(copy);
     maintenance = new LogMaintenance(copy, writes);
     witness =
@@ -102,6 +103,9 @@ public final class ReplicatedLog implements CommittedLog {
     if (copy.store().hasNeverReconciled()) {
       // This disk has never accepted a write, so its records were copied or restored.
       index.advanceCommitted(RecordId.of(index.getTail()));
+    }
+    if (copy.store().getGeneration() > 0 && index.getTail().sequence() > 0) {
+      copy.coordinatorRecord().recordServedLog();
     }
     startedEmpty = copy.store().getGeneration() == 0 && index.getTail().sequence() == 0;
     if (witness.isPresent()) {
@@ -238,11 +242,14 @@ public final class ReplicatedLog implements CommittedLog {
     return WindowSettings.decode(copy.coordinatorRecord().getSettings());
   }
 
-  /**
-   * Returns whether {@link #getWindow} is from the coordinators. A configuration may be outdated.
-   */
+  /** Returns whether a leader has just confirmed {@link #getWindow}. Call it on the event loop. */
   public boolean isWindowConfirmed() {
-    return copy.coordinatorRecord().getSettings().getVersion() > 0;
+    return copy.coordinatorRecord().areSettingsConfirmed();
+  }
+
+  /** Refuses a client's write at a site that knows of its retirement. Thread-safe. */
+  public void requireMembership() {
+    copy.coordinatorRecord().requireMembership();
   }
 
   /**
@@ -420,8 +427,9 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   @Override
-  public void observeCoordinatorTime(long timeMillis) {
-    copy.clocks().recordTime(ClockReadings.Source.COORDINATOR, timeMillis);
+  public void observeAnnouncement(ActivePlans announcement) {
+    copy.clocks().recordLeaderClocks(announcement);
+    copy.coordinatorRecord().recordAnnouncement(announcement);
   }
 
   @Override

@@ -115,6 +115,7 @@ final class WriteGroup {
   }
 
   private WritePlanner.Command<WriteResult> prepareInsert(WriteRequest.Insert insert) {
+    copy.coordinatorRecord().requireMembership();
     int epochDay = insert.epochDay().getAsInt();
     payloadBytes += insert.batch().payload().length;
     hasInsertWithIds |= insert.batch().hashes() != null;
@@ -129,6 +130,7 @@ final class WriteGroup {
   }
 
   private WritePlanner.Command<WriteResult> prepareExpiry(WriteRequest.Expiry expiry) {
+    copy.coordinatorRecord().requireMembership();
     RecordHeader insert = copy.getIndex().findInsert(expiry.batchId());
     if (insert == null) {
       throw new BordermineException(

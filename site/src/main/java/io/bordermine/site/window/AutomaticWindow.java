@@ -136,8 +136,7 @@ public final class AutomaticWindow {
     if (log.getWindow().windowDays() > 0
         && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
       requireLoadedClock();
-      throw new BordermineException(
-          ErrorCode.OUTSIDE_WINDOW,
+      throw createRefusal(
           "date %s is outside the %d-day window of site %s, which accepts %s to %s"
               .formatted(
                   date,
@@ -149,6 +148,18 @@ public final class AutomaticWindow {
     return Math.toIntExact(date.toEpochDay());
   }
 
+  /**
+   * Returns the error for a write that the window excludes. Only current settings make it final.
+   */
+  public BordermineException createRefusal(String reason) {
+    return log.isWindowConfirmed()
+        ? new BordermineException(ErrorCode.OUTSIDE_WINDOW, reason)
+        : new BordermineException(
+            ErrorCode.UNAVAILABLE,
+            "no leading coordinator has confirmed the site's settings, so repeat the request; by the last known ones, "
+                + reason);
+  }
+
   /** Returns the first day that is inside the window by any of the clocks. */
   private long getFirstDay() {
     return computeFirstDay(clock.getEarliestMillis());
@@ -158,22 +169,32 @@ public final class AutomaticWindow {
     return log.getWindow().computeFirstDay(timeMillis);
   }
 
+  private boolean isClockReady() {
+    return clockLoaded && clock.hasReading();
+  }
+
   private void requireLoadedClock() {
-    if (!clockLoaded) {
+    if (!isClockReady()) {
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "site " + settings.getSite() + " is starting");
     }
   }
 
+  /** Reads the stored reading before the copy serves, because the other copy may lack one. */
   private void loadClock() {
-    SitePosition committed = log.getState().committed();
-    if (committed != null && !clockRequested && log.getWindow().windowDays() > 0) {
+    if (!clockRequested && log.getWindow().windowDays() > 0) {
       clockRequested = true;
-      long lastWriteMillis =
+      clock.loadReading(() -> {
+        clockLoaded = true;
+        loadClock();
+      });
+    }
+    SitePosition committed = log.getState().committed();
+    if (committed != null && clockLoaded && !clock.hasReading()) {
+      clock.initializeReading(
           committed.sequence() == 0
               ? loop.currentTimeMillis()
-              : log.getIndex().getHeader(committed.sequence()).stamp().timeMillis();
-      clock.loadReading(lastWriteMillis, () -> clockLoaded = true);
+              : log.getIndex().getHeader(committed.sequence()).stamp().timeMillis());
     }
   }
 
@@ -185,11 +206,13 @@ public final class AutomaticWindow {
 
   private void checkWindow() {
     if (log.getWindow().windowDays() == 0) {
-      clock.followCoordinator();
+      if (log.isWindowConfirmed()) {
+        clock.followCoordinator();
+      }
       reportProblem("");
     } else {
       loadClock();
-      if (clockLoaded) {
+      if (isClockReady()) {
         expireDueBatches();
       }
     }
@@ -213,13 +236,11 @@ public final class AutomaticWindow {
 
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
-    clock.adoptExpiryTime(log.getIndex().findLastExpiryMillis(), log.isPrimary());
-    reportProblem(clock.findProblem());
+    reportProblem(clock.findProblem(log.isPrimary()));
     if (!log.isPrimary()
         || suspended
         || !log.isWindowConfirmed()
         || log.getWindow().windowDays() == 0
-        || !clock.hasCoordinatorTime()
         || !pendingExpiries.isDone()) {
       return;
     }

@@ -16,17 +16,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects a large jump of the site's wall clock, or a large difference from the coordinator's. The
- * last trusted reading is stored, so a restart does not hide a jump. Each node judges only its own
- * clock; see journal/decisions/retention.md.
+ * last trusted reading is stored, so a restart does not hide a jump. A gap after it is accepted
+ * only if a clock that kept running, or an administrator, vouches for it; see
+ * journal/decisions/running-clocks.md.
  */
 final class ClockMonitor {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long MAX_JUMP_MILLIS = DAY_MILLIS;
 
-  /** Limits what expires if the site and the coordinator start with the same wrong clock. */
-  private static final long MAX_SHUTDOWN_MILLIS = 31 * DAY_MILLIS;
-
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 4;
+  private static final int CONTENT_BYTES = 3 * Long.BYTES + 2;
   private static final Duration PERSIST_INTERVAL = Duration.ofMinutes(10);
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockMonitor.class);
 
@@ -54,11 +53,22 @@ final class ClockMonitor {
   /** Whether the reading follows the coordinator's clock, at a site without a window. */
   private boolean followsCoordinator;
 
-  /** The longest gap after the trusted reading that can be a shutdown of this machine. */
-  private long maxShutdownMillis = Long.MAX_VALUE;
+  /** Whether the trusted reading has a source other than this process's first reading. */
+  private boolean hasReading;
 
+  private boolean rebooted = true;
+  private LeaderAnchor anchor = new LeaderAnchor(0, 0);
   private long persistedMillis;
   private State persistedState = State.RESTARTED;
+  private LeaderAnchor persistedAnchor = anchor;
+
+  /** The trusted time minus the reading of the leader's monotonic clock {@code uptimeId}. */
+  private record LeaderAnchor(long uptimeId, long offsetMillis) {
+    boolean isNear(LeaderAnchor other) {
+      return uptimeId == other.uptimeId
+          && Math.abs(offsetMillis - other.offsetMillis) < PERSIST_INTERVAL.toMillis();
+    }
+  }
 
   private record StoredReadings(byte @Nullable [] disk, byte @Nullable [] memory) {}
 
@@ -79,9 +89,13 @@ final class ClockMonitor {
     setTrustedMillis(loop.currentTimeMillis());
   }
 
-  /** Reads the stored reading, or takes {@code fallbackMillis} if there is none. */
-  void loadReading(long fallbackMillis, Runnable onLoaded) {
-    setTrustedMillis(fallbackMillis);
+  /** Reads the stored reading, unless this process has followed the leader's clock. */
+  void loadReading(Runnable onLoaded) {
+    if (followsCoordinator) {
+      trustReading(getTrustedMillis(), true);
+      onLoaded.run();
+      return;
+    }
     predatesRestart = true;
     queue.submitTask(
         () ->
@@ -107,13 +121,33 @@ final class ClockMonitor {
       }
       // Format 1 has no version, and may hold a reading that no other clock has confirmed.
       confirmed = content.hasRemaining();
-      maxShutdownMillis = MAX_SHUTDOWN_MILLIS;
+      if (confirmed && content.get() == FORMAT_VERSION) {
+        anchor = new LeaderAnchor(content.getLong(), content.getLong());
+      }
     }
     if (readings.memory != null) {
       setTrustedMillis(ByteBuffer.wrap(readings.memory).getLong() + loop.getUptimeMillis());
       confirmed = true;
-      maxShutdownMillis = 0;
+      rebooted = false;
     }
+    hasReading = readings.disk != null || readings.memory != null;
+    publishReading();
+  }
+
+  boolean hasReading() {
+    return hasReading;
+  }
+
+  /**
+   * Gives a node without a stored reading the other copy's. The time of the last record, {@code
+   * lastWriteMillis}, is worse evidence, because it may follow a jump.
+   */
+  void initializeReading(long lastWriteMillis) {
+    OptionalLong peerMillis = clocks.estimateTime(Source.PEER_TRUSTED);
+    setTrustedMillis(peerMillis.orElse(lastWriteMillis));
+    confirmed = peerMillis.isPresent();
+    hasReading = true;
+    enterState(State.RESTARTED);
   }
 
   /** Replaces {@link #findProblem} at a site without a window, where no jump needs a decision. */
@@ -128,50 +162,36 @@ final class ClockMonitor {
   void trustReading(long nowMillis, boolean isConfirmed) {
     setTrustedMillis(nowMillis);
     confirmed = isConfirmed;
+    hasReading = true;
     predatesRestart = false;
+    if (clocks.getLeaderUptimeId() != 0) {
+      long uptimeMillis = clocks.estimateTime(Source.LEADER_UPTIME).orElseThrow();
+      anchor = new LeaderAnchor(clocks.getLeaderUptimeId(), nowMillis - uptimeMillis);
+    }
     enterState(State.TRUSTED);
   }
 
-  /**
-   * Takes the time of the log's last automatic expiry as trusted, which the primary's then was. So
-   * an old disk is no long shutdown, and a confirmed jump needs no second confirmation after a
-   * failover. A running primary has better evidence of its own.
-   */
-  void adoptExpiryTime(OptionalLong expiryMillis, boolean isPrimary) {
-    long nowMillis = loop.currentTimeMillis();
-    if (expiryMillis.isEmpty() || isNearTrusted(nowMillis)) {
-      return;
-    }
-    if (!isPrimary
-        && Math.abs(nowMillis - expiryMillis.getAsLong()) <= MAX_JUMP_MILLIS
-        && agreesWith(Source.COORDINATOR, nowMillis)) {
-      trustReading(nowMillis, true);
-    } else if (state == State.RESTARTED
-        && maxShutdownMillis > 0
-        && expiryMillis.getAsLong() > getTrustedMillis()
-        && expiryMillis.getAsLong() <= nowMillis) {
-      setTrustedMillis(expiryMillis.getAsLong());
-    }
-  }
-
   /** Returns why the clocks cannot be trusted, or "". */
-  String findProblem() {
+  String findProblem(boolean isPrimary) {
     long nowMillis = loop.currentTimeMillis();
-    if (!isPlausible(nowMillis)) {
+    if (!isNearTrusted(nowMillis) && !isVouchedFor(nowMillis, isPrimary)) {
       if (mayFollowShutdown(nowMillis) && !hasCoordinatorTime()) {
         return "the node was off, and waits for a coordinator's clock";
       }
-      if (state != State.RESTARTED || maxShutdownMillis == 0) {
+      if (state != State.RESTARTED || !rebooted) {
         // The coordinator's clock may have arrived only after the last accepted reading.
         confirmed |= state == State.TRUSTED && agreesWith(Source.COORDINATOR, getTrustedMillis());
         enterState(State.JUMPED);
       }
-      return "the clock moved by %d days; correct it, or an administrator must confirm it with POST clock/confirm"
+      return "the clock moved by %d days, and no running clock vouches for that; correct it, or an administrator must confirm it with POST clock/confirm"
           .formatted(roundToDays(nowMillis - getTrustedMillis()));
     }
     // The two copies may share a wrong time server, so the replica confirms no first reading.
-    boolean replicaConfirms = confirmed && agreesWith(Source.REPLICA, nowMillis);
-    trustReading(nowMillis, replicaConfirms || agreesWith(Source.COORDINATOR, nowMillis));
+    boolean peerConfirms =
+        confirmed
+            && (agreesWith(Source.REPLICA, nowMillis)
+                || agreesWith(Source.PEER_TRUSTED, nowMillis));
+    trustReading(nowMillis, peerConfirms || agreesWith(Source.COORDINATOR, nowMillis));
     long skewMillis =
         Math.abs(clocks.estimateTime(Source.COORDINATOR).orElse(nowMillis) - nowMillis);
     return skewMillis > MAX_JUMP_MILLIS
@@ -180,9 +200,12 @@ final class ClockMonitor {
         : "";
   }
 
-  private boolean isPlausible(long nowMillis) {
-    return isNearTrusted(nowMillis)
-        || (mayFollowShutdown(nowMillis) && agreesWith(Source.COORDINATOR, nowMillis));
+  /** A primary that has kept running has better evidence than the other copy's reading. */
+  private boolean isVouchedFor(long nowMillis, boolean isPrimary) {
+    return (anchor.uptimeId != 0
+            && anchor.uptimeId == clocks.getLeaderUptimeId()
+            && agreesWith(Source.LEADER_UPTIME, nowMillis - anchor.offsetMillis))
+        || ((!isPrimary || state == State.RESTARTED) && agreesWith(Source.PEER_TRUSTED, nowMillis));
   }
 
   private boolean isNearTrusted(long millis) {
@@ -190,8 +213,7 @@ final class ClockMonitor {
   }
 
   private boolean mayFollowShutdown(long nowMillis) {
-    long gapMillis = nowMillis - getTrustedMillis();
-    return state == State.RESTARTED && gapMillis > 0 && gapMillis <= maxShutdownMillis;
+    return state == State.RESTARTED && rebooted && nowMillis > getTrustedMillis();
   }
 
   private boolean agreesWith(Source source, long millis) {
@@ -199,7 +221,7 @@ final class ClockMonitor {
         .anyMatch(other -> Math.abs(other - millis) <= MAX_JUMP_MILLIS);
   }
 
-  boolean hasCoordinatorTime() {
+  private boolean hasCoordinatorTime() {
     return clocks.estimateTime(Source.COORDINATOR).isPresent();
   }
 
@@ -284,13 +306,17 @@ final class ClockMonitor {
   private void enterState(State next) {
     long trustedMillis = getTrustedMillis();
     state = next;
+    publishReading();
     if (confirmed
         && (next != persistedState
+            || !anchor.isNear(persistedAnchor)
             || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
       persistedState = next;
       persistedMillis = trustedMillis;
-      ByteBuffer content = ByteBuffer.allocate(Long.BYTES + 2).putLong(trustedMillis);
+      persistedAnchor = anchor;
+      ByteBuffer content = ByteBuffer.allocate(CONTENT_BYTES).putLong(trustedMillis);
       content.put((byte) (next == State.JUMPED ? 1 : 0)).put(FORMAT_VERSION);
+      content.putLong(anchor.uptimeId).putLong(anchor.offsetMillis);
       long bootMillis = trustedMillis - loop.getUptimeMillis();
       queue.submitAction(
           () -> {
@@ -305,6 +331,12 @@ final class ClockMonitor {
           },
           () -> {},
           error -> LOGGER.warn("cannot store the clock reading: {}", error));
+    }
+  }
+
+  private void publishReading() {
+    if (confirmed) {
+      clocks.recordTime(Source.TRUSTED, getTrustedMillis());
     }
   }
 

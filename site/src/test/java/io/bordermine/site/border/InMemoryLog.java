@@ -6,6 +6,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.BasketBatchBuilder;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.State;
@@ -194,8 +195,8 @@ final class InMemoryLog implements CommittedLog {
   }
 
   @Override
-  public void observeCoordinatorTime(long timeMillis) {
-    coordinatorTimeMillis = timeMillis;
+  public void observeAnnouncement(ActivePlans announcement) {
+    coordinatorTimeMillis = announcement.getTimeMillis();
   }
 
   @Override

@@ -608,7 +608,7 @@ class LogStoreTest {
 
   private static int compactFully(LogStore store) throws IOException {
     int rewriteCount = 0;
-    while (store.compactOnce()) {
+    while (store.compactOnce(0)) {
       rewriteCount++;
     }
     return rewriteCount;

@@ -62,6 +62,33 @@ class LogBaseTest {
     assertEquals(0, site.getPrimary().getLog().getBaseSequence());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-365, 365})
+  void wrongClocksOfAllNodesDropNothing(int skewDays) {
+    WriteResult first = site.insertBatch("first");
+    site.expireBatch("first");
+    for (Node node : List.of(site.primary, site.replica, site.spare)) {
+      node.machine.setClockSkew(Duration.ofDays(skewDays));
+    }
+    slideWindow(20);
+    assertEquals(first.asDuplicate(), site.insertBatch("first"));
+  }
+
+  @Test
+  void recordsAgeAcrossRebootsButNotDuringThem() {
+    slideWindow(WINDOW_BATCHES + 5);
+    for (int round = 1; round <= 6; round++) {
+      Node rebooted = site.spare;
+      rebooted.machine.losePower();
+      site.runSeconds(100);
+      rebooted.start();
+      site.waitUntil(rebooted.getLog()::isSpare);
+      assertTrue(round > 2 || rebooted.getLog().getBaseSequence() == 0);
+      slideWindow(8);
+    }
+    assertTrue(site.spare.getLog().getBaseSequence() > 0);
+  }
+
   @Test
   void unexpiredBatchKeepsItsBasketsAndReplyButNoLaterRecords() throws IOException {
     WriteResult first = site.insertBatch("permanent");

@@ -44,7 +44,9 @@ class SpareTest {
     if (names.equals("clock")) {
       // A node stores its first reading only after a coordinator's clock has confirmed it.
       long nowMillis = first.machine.getCurrentTimeMillis();
-      nodes.forEach(node -> node.runOnLoop(log -> log.observeCoordinatorTime(nowMillis)));
+      nodes.forEach(node ->
+          node.runOnLoop(
+              log -> log.observeAnnouncement(TestDirectives.createAnnouncement(nowMillis))));
       site.runSeconds(6);
     }
     insertBatches("batch", 5);

@@ -9,6 +9,7 @@ import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.TestDirectives;
 import io.bordermine.site.log.files.StateFile;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.RecordHeader;
@@ -32,6 +33,9 @@ class AutomaticWindowTest {
       LocalDate.ofInstant(SimulatedNode.START_TIME, ZoneOffset.UTC);
 
   private SimulatedSite site = SimulatedSite.startPair(90);
+
+  /** What the shutdowns of the site have added to the coordinator's monotonic clock. */
+  private Duration shutdownTime = Duration.ZERO;
 
   @Test
   void expiresByDateAlsoWhenNoBatchArrives() {
@@ -181,7 +185,7 @@ class AutomaticWindowTest {
   void expiryResumesAfterAShutdownIfTheCoordinatorsClockAgrees() {
     site.waitFor(insertBatch("oldest", -90));
     setClocks(0, 0);
-    restartSiteAfterHours(96);
+    shutDownSiteUntilHour(96);
     assertTrue(
         site.primary.getProblem().contains("coordinator's clock"), site.primary.getProblem());
     setClocks(96, 0);
@@ -294,7 +298,7 @@ class AutomaticWindowTest {
   void emptyDiskOfAnIdlePrimaryDoesNotSuspendExpiry() {
     site.waitFor(insertBatch("batch", -50));
     for (int hours : new int[] {0, 480, 960}) {
-      restartSiteAfterHours(hours);
+      shutDownSiteUntilHour(hours);
       setClocks(hours, hours);
     }
     site.primary.restartWith(SimulatedDisk::wipe);
@@ -321,7 +325,7 @@ class AutomaticWindowTest {
       setClocks(480, 480);
       setClocks(480, 480);
     }
-    assertOldestIsRecoverable();
+    assertJumpAwaitsConfirmation();
   }
 
   @Test
@@ -392,14 +396,13 @@ class AutomaticWindowTest {
     assertDatedToday("undated");
   }
 
-  /** Every disk and memory equals that after a shutdown of 20 days. */
   @Test
   void jumpDuringARebootOfEveryMachineLosesNothing() {
     site.waitFor(insertBatch("oldest", -90));
     setClocks(0, 0);
     restartSiteAfterHours(480);
     setClocks(480, 480);
-    assertOldestIsRecoverable();
+    assertJumpAwaitsConfirmation();
   }
 
   @Test
@@ -422,11 +425,12 @@ class AutomaticWindowTest {
     site.waitFor(insertBatch("oldest", -90));
     setClocks(0, 0);
     long nowMillis = site.primary.machine.getCurrentTimeMillis();
-    site.replica.runOnLoop(log -> log.observeCoordinatorTime(nowMillis));
+    site.replica.runOnLoop(
+        log -> log.observeAnnouncement(TestDirectives.createAnnouncement(nowMillis)));
     site.runSeconds(12);
     site.replica.machine.setClockSkew(Duration.ofDays(5));
     site.runSeconds(12);
-    restartSiteAfterHours(72);
+    shutDownSiteUntilHour(72);
     setClocks(72, 72);
     assertEquals("", site.primary.getProblem());
     assertEquals(List.of("oldest"), getExpiredIds());
@@ -440,7 +444,7 @@ class AutomaticWindowTest {
     site.runSeconds(12);
     long nowMillis = site.primary.machine.getCurrentTimeMillis();
     for (Node node : List.of(site.primary, site.replica)) {
-      node.runOnLoop(log -> log.observeCoordinatorTime(nowMillis));
+      node.runOnLoop(log -> log.observeAnnouncement(TestDirectives.createAnnouncement(nowMillis)));
     }
     site.runSeconds(secondsBeforeJump);
     site.replica.machine.setClockSkew(Duration.ofDays(20));
@@ -451,11 +455,7 @@ class AutomaticWindowTest {
     }
     restartSiteAfterHours(480);
     setClocks(480, 480);
-    if (primaryDiskLost) {
-      assertOldestIsRecoverable();
-    } else {
-      assertEquals(List.of(), getExpiredIds());
-    }
+    assertJumpAwaitsConfirmation();
   }
 
   @Test
@@ -485,8 +485,12 @@ class AutomaticWindowTest {
     setClocks(clockSkewHours, clockSkewHours);
   }
 
-  /** Expects only the batch {@code oldest} to be hidden, corrects the clocks, and reinserts it. */
-  private void assertOldestIsRecoverable() {
+  /** Expects no expiry until a confirmation, which hides only {@code oldest}, and undoes that. */
+  private void assertJumpAwaitsConfirmation() {
+    assertEquals(List.of(), getExpiredIds());
+    assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
+    site.waitFor(site.primary.getService().confirmClock());
+    site.runSeconds(2);
     assertEquals(List.of("oldest"), getExpiredIds());
     long windowCount = site.primary.getCommitted().getBasketCount();
     site.replica.machine.setClockSkew(Duration.ZERO);
@@ -495,6 +499,12 @@ class AutomaticWindowTest {
     assertEquals(
         windowCount + TestBatches.createBatch("oldest").getBasketCount(),
         site.primary.getCommitted().getBasketCount());
+  }
+
+  /** Unlike {@link #restartSiteAfterHours}, it lets the time pass at the coordinator. */
+  private void shutDownSiteUntilHour(int hours) {
+    shutdownTime = Duration.ofHours(hours);
+    restartSiteAfterHours(hours);
   }
 
   private void restartSiteAfterHours(int hours) {
@@ -533,8 +543,10 @@ class AutomaticWindowTest {
     site.primary.machine.setClockSkew(Duration.ofHours(siteSkewHours));
     Duration elapsed =
         Duration.ofHours(coordinatorSkewHours).plusNanos(site.simulation.getNanoTime());
+    long uptimeMillis = shutdownTime.plusNanos(site.simulation.getNanoTime()).toMillis();
     long coordinatorMillis = SimulatedNode.START_TIME.plus(elapsed).toEpochMilli();
-    site.primary.runOnLoop(log -> log.observeCoordinatorTime(coordinatorMillis));
+    var announcement = TestDirectives.createAnnouncement(coordinatorMillis, uptimeMillis);
+    site.primary.runOnLoop(log -> log.observeAnnouncement(announcement));
     site.runSeconds(12);
   }
 

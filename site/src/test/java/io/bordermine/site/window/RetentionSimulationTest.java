@@ -111,9 +111,12 @@ class RetentionSimulationTest {
       switch (random.nextInt(10)) {
         case 0, 1 -> {
           int gapDays = random.nextInt(1, 40);
-          // A jump or a shutdown.
-          errorDays += random.nextBoolean() ? gapDays : 0;
-          window.rebootAfterDays(gapDays);
+          if (random.nextBoolean()) {
+            errorDays += gapDays;
+            window.rebootDuringJump(gapDays);
+          } else {
+            window.rebootAfterDays(gapDays);
+          }
           node.disk.scheduleFault(random.nextInt(6), node.machine::losePower);
           if (window.getPrimary().machine.isRunning()) {
             var _ = window.getPrimary().getService().confirmClock();

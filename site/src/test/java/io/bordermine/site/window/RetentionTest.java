@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A site with a window of 3 days, whose clocks jump by 20 days while it reboots. */
+/** A site with a window of 3 days, whose administrator confirms a wrong jump of 20 days. */
 class RetentionTest {
   private static final int WINDOW_DAYS = 3;
   private static final int JUMP_DAYS = 20;
@@ -388,7 +388,7 @@ class RetentionTest {
   void promotedReplicaNeedsNoSecondConfirmation() {
     insertReceipt(0, "1", "milk");
     window.runChecks();
-    window.rebootAfterDays(100);
+    window.rebootDuringJump(100);
     assertTrue(site.primary.getProblem().contains("must confirm"), site.primary.getProblem());
     window.confirmClock();
     window.swapRoles();
@@ -410,12 +410,12 @@ class RetentionTest {
   @Test
   void jumpThatRepeatsAfterAReinsertionNeedsConfirmation() {
     insertReceipt(0, "1", "milk");
-    window.rebootAfterDays(100);
+    window.rebootDuringJump(100);
     window.confirmClock();
     window.moveWallClocks(-100);
     window.confirmClock();
     window.reinsertAll();
-    window.rebootAfterDays(101);
+    window.rebootDuringJump(101);
     assertWindow("milk");
   }
 
@@ -434,9 +434,10 @@ class RetentionTest {
     return listRetainedDays(site.primary).contains(day);
   }
 
-  /** Lets the jump expire every batch, and then corrects the clocks. */
+  /** Lets a confirmed jump expire every batch, and then corrects the clocks. */
   private void expireEarly() {
-    window.rebootAfterDays(JUMP_DAYS);
+    window.rebootDuringJump(JUMP_DAYS);
+    window.confirmClock();
     assertWindow();
     window.moveWallClocks(-JUMP_DAYS);
     window.confirmClock();

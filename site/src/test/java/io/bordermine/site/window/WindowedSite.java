@@ -11,6 +11,7 @@ import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.TestBatches;
+import io.bordermine.site.TestDirectives;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.index.RetainedDate;
 import io.bordermine.site.ndjson.NdjsonParser;
@@ -38,6 +39,9 @@ final class WindowedSite {
   private final List<Node> nodes;
   private Duration skew = Duration.ZERO;
 
+  /** The part of {@link #skew} that has really passed. */
+  private Duration elapsed = Duration.ZERO;
+
   WindowedSite(SimulatedSite site) {
     this.site = site;
     nodes = List.of(site.primary, site.replica);
@@ -53,13 +57,20 @@ final class WindowedSite {
     Duration step = Duration.ofHours(12);
     for (int count = 0; count < 2 * dayCount; count++) {
       skew = skew.plus(step);
+      elapsed = elapsed.plus(step);
       nodes.forEach(node -> node.machine.advanceClocks(step));
       runChecks();
     }
   }
 
-  /** Reboots both machines, and moves all wall clocks by {@code dayCount} meanwhile. */
+  /** Switches both machines off for {@code dayCount} days, while the coordinator runs. */
   void rebootAfterDays(int dayCount) {
+    elapsed = elapsed.plusDays(dayCount);
+    rebootDuringJump(dayCount);
+  }
+
+  /** Reboots both machines, and moves all wall clocks by {@code dayCount} meanwhile. */
+  void rebootDuringJump(int dayCount) {
     nodes.forEach(node -> node.machine.losePower());
     moveWallClocks(dayCount);
     nodes.forEach(Node::start);
@@ -75,7 +86,9 @@ final class WindowedSite {
   void runChecks() {
     long millis =
         SimulatedNode.START_TIME.plus(skew).plusNanos(site.simulation.getNanoTime()).toEpochMilli();
-    nodes.forEach(node -> node.runOnLoop(log -> log.observeCoordinatorTime(millis)));
+    long uptimeMillis = elapsed.plusNanos(site.simulation.getNanoTime()).toMillis();
+    var announcement = TestDirectives.createAnnouncement(millis, uptimeMillis);
+    nodes.forEach(node -> node.runOnLoop(log -> log.observeAnnouncement(announcement)));
     site.runSeconds(11);
   }
 

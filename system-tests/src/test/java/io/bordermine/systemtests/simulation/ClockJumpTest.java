@@ -15,7 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rebooted site must lose nothing after a clock jump, and resume expiry after a shutdown. */
+/**
+ * A rebooted site must expire nothing after a clock jump, and resume expiry after a shutdown during
+ * which the leader has run.
+ */
 class ClockJumpTest {
   private static final Duration GAP = Duration.ofDays(20);
   private static final String OTHER_SITE_HOST = "site-001-replica";
@@ -76,6 +79,21 @@ class ClockJumpTest {
     test.assertNothingLost();
   }
 
+  /** The leader has run with its wrong clock for longer than that clock is ahead. */
+  @Test
+  void siteThatRebootsWithTheLeadersOldErrorLosesNothing() {
+    var test = new Fixture(0, 1);
+    test.cluster.getLeader().machine.setClockSkew(Duration.ofDays(3));
+    for (int step = 0; step < 12; step++) {
+      test.listRunningMachines().forEach(machine -> machine.advanceClocks(Duration.ofHours(12)));
+      test.runSeconds(12);
+    }
+    test.copies.forEach(SimulatedNode::losePower);
+    test.setAllClocks(Duration.ofDays(9));
+    test.copies.forEach(test.cluster::startIfStopped);
+    test.assertSuspended();
+  }
+
   /** A suspend stops the monotonic clock, and the wall clock is corrected after the resume. */
   @ParameterizedTest
   @CsvSource({
@@ -84,7 +102,7 @@ class ClockJumpTest {
     "site-001-replica, false",
     "site-001-replica, true"
   })
-  void suspendedMachineDoesNotSuspendExpiry(String host, boolean parentsReboot) {
+  void shutdownNeedsAConfirmationOnlyIfTheLeadersClockStopped(String host, boolean parentsReboot) {
     var test = new Fixture(2, 1);
     SimulatedNode suspended = test.findMachine(host);
     test.copies.forEach(SimulatedNode::losePower);
@@ -100,7 +118,11 @@ class ClockJumpTest {
     test.rebootAfterGap(test.copies);
     test.runSeconds(60);
     suspended.setClockSkew(GAP);
-    test.assertExpired();
+    if (parentsReboot || host.equals("coordinator-0")) {
+      test.assertExpiredAfterConfirmation();
+    } else {
+      test.assertExpired();
+    }
   }
 
   @ParameterizedTest
@@ -114,7 +136,7 @@ class ClockJumpTest {
   })
   void oneWrongClockAfterAShutdownDoesNotSuspendExpiry(String host, int skewDays) {
     var test = new Fixture(1, 1);
-    test.rebootAfterGap(test.listRunningMachines());
+    test.shutDownBesideLeader(test.listRunningMachines());
     test.findMachine(host).setClockSkew(Duration.ofDays(skewDays));
     test.runSeconds(15);
     test.setAllClocks(GAP);
@@ -215,9 +237,9 @@ class ClockJumpTest {
   void copyWithAnEmptyDiskResumesExpiryAfterAShutdown(int copyIndex) {
     var test = new Fixture(0, 1);
     List<SimulatedNode> machines = test.listRunningMachines();
-    machines.forEach(SimulatedNode::losePower);
+    test.copies.forEach(SimulatedNode::losePower);
     test.copies.get(copyIndex).getDisk().wipe();
-    test.rebootAfterGap(machines);
+    test.shutDownBesideLeader(machines);
     test.assertExpired();
     test.site.primary().machine.losePower();
     test.assertExpired();
@@ -256,7 +278,7 @@ class ClockJumpTest {
   /** With {@code sharedClock}, the aggregator has the leader's clock, as on the same machine. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void leaderThatRestartsWithACorrectedClockResumesExpiry(boolean sharedClock) {
+  void shutdownOfAllMachinesNeedsOneConfirmation(boolean sharedClock) {
     var test = new Fixture(1, 1);
     SimulatedNode leader = test.cluster.getLeader().machine;
     List<SimulatedNode> skewed =
@@ -269,7 +291,7 @@ class ClockJumpTest {
     skewed.forEach(SimulatedNode::crash);
     test.setAllClocks(GAP);
     skewed.forEach(test.cluster::startIfStopped);
-    test.assertExpired();
+    test.assertExpiredAfterConfirmation();
   }
 
   @Test
@@ -277,7 +299,7 @@ class ClockJumpTest {
     var test = new Fixture(0, 1);
     SimulatedNode suspended = test.findMachine(OTHER_SITE_HOST);
     suspended.pause();
-    test.rebootAfterGap(test.listMachinesExcept(suspended));
+    test.shutDownBesideLeader(test.listMachinesExcept(suspended));
     suspended.resume();
     test.assertExpired();
   }
@@ -291,7 +313,7 @@ class ClockJumpTest {
     var _ = test.site.primary().getIngestion().confirmClock();
     test.runSeconds(20);
     assertEquals(0, test.cluster.sumCounter("bordermine.window.memory.bytes"));
-    test.assertNothingLost();
+    test.assertFirstBatchRetained();
   }
 
   @Test
@@ -370,6 +392,13 @@ class ClockJumpTest {
       machines.forEach(cluster::startIfStopped);
     }
 
+    /** Switches {@code machines} off for the gap, except the leader. */
+    void shutDownBesideLeader(List<SimulatedNode> machines) {
+      SimulatedNode leader = cluster.getLeader().machine;
+      leader.advanceClocks(GAP);
+      rebootAfterGap(machines.stream().filter(machine -> !machine.equals(leader)).toList());
+    }
+
     CommittedLog.State getState() {
       return site.primary().getIngestion().getLog().getState();
     }
@@ -380,8 +409,17 @@ class ClockJumpTest {
       assertTrue(getState().problem().contains("clock/confirm"), getState().problem());
     }
 
-    /** Expects the jump to hide the first batch only, and its reinsertion to restore the answer. */
+    /** Expects every batch in the answers, during the jump and after its correction. */
     void assertNothingLost() {
+      runSeconds(120);
+      assertEquals(Map.of("milk", (long) batchCount), client.queryCounts("50%"));
+      setAllClocks(Duration.ZERO);
+      runSeconds(30);
+      assertEquals(Map.of("milk", (long) batchCount), client.queryCounts("50%"));
+    }
+
+    /** Expects the jump to hide the first batch only, and its reinsertion to restore the answer. */
+    void assertFirstBatchRetained() {
       runSeconds(120);
       assertEquals(
           batchCount - 1, client.queryCounts("50%").getOrDefault("milk", 0L), "visible batches");
@@ -390,6 +428,13 @@ class ClockJumpTest {
       cluster.simulation.waitFor(
           site.primary().getIngestion().reinsertRetained(DayRange.ALL), SimulatedCluster.TIMEOUT);
       assertEquals(Map.of("milk", (long) batchCount), client.queryCounts("50%"));
+    }
+
+    /** The history equals that of a jump, because no clock has run through the gap. */
+    void assertExpiredAfterConfirmation() {
+      assertSuspended();
+      var _ = site.primary().getIngestion().confirmClock();
+      assertExpired();
     }
 
     void assertExpired() {

@@ -56,8 +56,9 @@ class DroppedBatchTest {
       insertReceipts("old.1", Mode.REPLACE_RECEIPTS, 0, 5, "");
     }
     nextReceiptId = 100;
-    insertTea("kept", 20);
-    assertEquals(Map.of("tea", staged ? 31L : 25L), client.queryCounts("50%"));
+    // They are too many for a relocation, and so keep the base below the former copy's window.
+    IntStream.range(0, 100).forEach(index -> insertTea("kept-" + index, 1));
+    assertEquals(Map.of("tea", staged ? 111L : 105L), client.queryCounts("50%"));
     Copy former = site.primary();
     cluster.simulation.runFor(Duration.ofSeconds(5));
     former.machine.pause();
@@ -79,8 +80,8 @@ class DroppedBatchTest {
     assertEquals(former, site.primary());
     // The other copy must not answer in its place.
     cluster.simulation.getNetwork().cutLink(site.replica().id, "coordinator-0");
-    assertEquals(20, lookUpTea());
-    assertEquals(Map.of("tea", 20L), client.queryCounts("10%"));
+    assertEquals(100, lookUpTea());
+    assertEquals(Map.of("tea", 100L), client.queryCounts("10%"));
     assertNoMismatch();
   }
 

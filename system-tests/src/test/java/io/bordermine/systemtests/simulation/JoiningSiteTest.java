@@ -1,12 +1,17 @@
 package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.formats.FimiParser;
+import io.bordermine.site.log.format.EncodedBatch;
+import io.bordermine.site.partitions.InsertOptions;
+import io.bordermine.site.partitions.WriteConditions;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
@@ -65,6 +70,28 @@ class JoiningSiteTest extends SimulatedClusterTest {
         .thenRun(() -> client.history.endAbsence(getSite()));
   }
 
+  /** Stands for an automatic expiry or an erasure, because a retired site refuses its tills. */
+  private void commitRefusedBatch() {
+    String batchId = client.createBatch(getSite(), RecordingClient.parseBaskets("100x tea"));
+    CompletableFuture<?> write = client.sendWrite(getSite(), batchId, true);
+    cluster.simulation.waitUntil(write::isCompletedExceptionally, TIMEOUT);
+    EncodedBatch batch = EncodedBatch.of(FimiParser.parse("tea\n".repeat(100).getBytes(UTF_8)));
+    int epochDay = (int) SimulatedHistory.START_DATE.toEpochDay();
+    cluster.simulation.waitFor(
+        getSite()
+            .primary()
+            .getIngestion()
+            .runCommand(planner ->
+                planner.insertBatch(
+                    batchId,
+                    batch,
+                    epochDay,
+                    false,
+                    InsertOptions.DEFAULT,
+                    WriteConditions.DEFAULT)),
+        TIMEOUT);
+  }
+
   private Duration measureQuery() {
     long startNanos = cluster.simulation.getNanoTime();
     assertEquals(List.of(), client.runQuery("1%", AllowLag.NONE).getExactAnswer().laggingSites());
@@ -83,7 +110,7 @@ class JoiningSiteTest extends SimulatedClusterTest {
     long startNanos = cluster.simulation.getNanoTime();
     CompletableFuture<?> addition = startAddition();
     runSeconds(3);
-    client.insertBatch(JOINING_INDEX, "100x tea");
+    commitRefusedBatch();
     Duration maxWait = Duration.ZERO;
     for (int laterCount = 0; laterCount < 5; laterCount += addition.isDone() ? 1 : 0) {
       maxWait = Collections.max(List.of(maxWait, measureQuery()));

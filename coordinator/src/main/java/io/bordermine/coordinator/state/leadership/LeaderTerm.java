@@ -60,6 +60,7 @@ public final class LeaderTerm {
   private volatile boolean leadershipAnnounced;
   private boolean loggingFirstStart;
   private boolean loggingSettings;
+  private volatile boolean settingsCurrent;
   private @Nullable SharedSettings configuredSettings;
   private boolean ended;
 
@@ -190,6 +191,10 @@ public final class LeaderTerm {
   /** Takes the marks of {@code reports}, and returns whether a loss has yet to be logged. */
   public boolean recordChangeEchoes(List<CopyStatus> reports) {
     witnesses.recordEchoes(log.getState(), reports);
+    SharedSettings stored = log.getState().getChanges().settings();
+    if (!InitialSettings.includeLateSites(stored, reports).equals(stored)) {
+      logSettings(state -> createLateSettingsChange(state, reports));
+    }
     checkConditions();
     return witnesses.hasUnloggedLoss(log.getState());
   }
@@ -214,6 +219,11 @@ public final class LeaderTerm {
                 + ClusterStateStore.UNCERTAIN_SITE_REMEDY);
   }
 
+  /** Returns whether no site is known to hold other settings. Any thread may call it. */
+  public boolean areSettingsCurrent() {
+    return settingsCurrent;
+  }
+
   private boolean hasReceivedAllMarks() {
     ClusterState state = log.getState();
     return state.isInitialized()
@@ -223,20 +233,33 @@ public final class LeaderTerm {
 
   private void checkConditions() {
     SharedSettings configured = configuredSettings;
-    if (configured != null
-        && !loggingSettings
-        && !log.getState().getChanges().hasSettings()
-        && hasReceivedAllMarks()) {
+    settingsCurrent = hasReceivedAllMarks() && !isOutdated();
+    if (configured != null && !log.getState().getChanges().hasSettings() && hasReceivedAllMarks()) {
+      logSettings(state -> createSettingsChange(state, configured));
+    }
+    conditions.checkConditions();
+  }
+
+  private void logSettings(Function<ClusterState, StateChange.Builder> createChange) {
+    if (!loggingSettings) {
       loggingSettings = true;
       CompletableFuture<Void> result = new CompletableFuture<>();
-      submitCommand(state -> createSettingsChange(state, configured), result);
+      submitCommand(createChange, result);
       Tasks.addCallbacks(
           result,
           loop,
           _ -> loggingSettings = false,
           _ -> loop.schedule(RETRY_DELAY, () -> loggingSettings = false));
     }
-    conditions.checkConditions();
+  }
+
+  private StateChange.Builder createLateSettingsChange(
+      ClusterState state, List<CopyStatus> reports) {
+    SharedSettings stored = state.getChanges().settings();
+    SharedSettings merged = InitialSettings.includeLateSites(stored, reports);
+    return merged.equals(stored)
+        ? StateChange.newBuilder()
+        : StateChange.newBuilder().setSettings(merged);
   }
 
   private StateChange.Builder createSettingsChange(ClusterState state, SharedSettings configured) {

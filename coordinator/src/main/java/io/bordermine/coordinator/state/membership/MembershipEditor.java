@@ -141,7 +141,7 @@ public record MembershipEditor(ClusterState state, long timeMillis) {
   }
 
   public StateChange.Builder retireSite(String site) {
-    if (state.findSite(site).isEmpty() && state.findRetirement(site).isPresent()) {
+    if (state.isRetired(site)) {
       return StateChange.newBuilder();
     }
     SiteRecord record = state.getSite(site);

@@ -121,6 +121,10 @@ public final class ClusterState {
         .findFirst();
   }
 
+  public boolean isRetired(String site) {
+    return findSite(site).isEmpty() && findRetirement(site).isPresent();
+  }
+
   /** Returns those of {@code sites} that have never been members. */
   public List<SiteNodes> listUnknownSites(List<SiteNodes> sites) {
     return sites.stream()

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,9 +39,6 @@ public final class LogIndex {
   private NativeHashTable insertsByBatchId;
   private LiveBatches liveBatches = new LiveBatches();
   private RetainedBatches retainedBatches = new RetainedBatches();
-
-  /** The last record that has retained a batch, unless a reinsertion follows it; else 0. */
-  private long lastRetainSequence;
 
   private RevisionTable revisions;
   private final Erasures erasures = new Erasures();
@@ -188,15 +184,6 @@ public final class LogIndex {
     return record.getTransition() == Transition.TRANSITION_PURGE
         ? getHeader(record.fields().getRetainSequence())
         : record;
-  }
-
-  /**
-   * Returns the time of the last committed automatic expiry, unless a reinsertion has undone it.
-   */
-  public synchronized OptionalLong findLastExpiryMillis() {
-    return isInChain(lastRetainSequence) && lastRetainSequence <= committed.sequence()
-        ? OptionalLong.of(getHeader(lastRetainSequence).stamp().timeMillis())
-        : OptionalLong.empty();
   }
 
   /**
@@ -543,7 +530,6 @@ public final class LogIndex {
     insertsByBatchId = new NativeHashTable(1, disk);
     liveBatches = new LiveBatches();
     retainedBatches = new RetainedBatches();
-    lastRetainSequence = 0;
     erasures.clear();
     revisions.release();
     revisions = new RevisionTable(disk);
@@ -625,9 +611,6 @@ public final class LogIndex {
       return;
     }
     boolean retains = header.getTransition() == Transition.TRANSITION_RETAIN;
-    if (header.getTransition() != Transition.TRANSITION_PURGE) {
-      lastRetainSequence = retains && !undo ? header.getSequence() : 0;
-    }
     if (isInChain(header.insertSequence())) {
       IndexEntry insert = getEntry(header.insertSequence());
       RecordHeader retain = retains ? header : getHeader(header.fields().getRetainSequence());
