@@ -13,6 +13,7 @@ import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.node.NodeTuning;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
@@ -39,7 +40,9 @@ class CorrectionFaultsTest {
     /** The writes are those of files. */
     LOADS,
     /** Queries have item groups, a maximum length or a catalog level. */
-    RESTRICTIONS
+    RESTRICTIONS,
+    /** Sites have spares, and run until their logs drop records by the default limits. */
+    AGING
   }
 
   @Test
@@ -75,6 +78,26 @@ class CorrectionFaultsTest {
     assertTrue(relocationCount > 0 || Long.getLong("seedCount", 0) == 1);
   }
 
+  @Test
+  void droppedRecordsChangeNoAnswerUnderRandomFaults() {
+    List<Long> baseSequences = SeededRuns.runSeeds(12, CorrectionFaultsTest::runForAYear);
+    assertTrue(
+        baseSequences.stream().anyMatch(base -> base > LogSettings.DEFAULT.minRetainedRecords())
+            || Long.getLong("seedCount", 0) == 1,
+        baseSequences::toString);
+  }
+
+  /** Returns the base sequence of the primary. */
+  private static long runForAYear(long seed) {
+    var scenario = new Scenario(seed, Variant.AGING);
+    for (int period = 0; period < 4; period++) {
+      scenario.runSteps();
+      scenario.passRetention();
+    }
+    scenario.runSteps();
+    return scenario.cluster.sites.getFirst().primary().getLog().getBaseSequence();
+  }
+
   private static long countRelocations(long seed) {
     var scenario = new Scenario(seed, Variant.RELOCATIONS);
     scenario.runSteps();
@@ -83,19 +106,26 @@ class CorrectionFaultsTest {
 
   /** Lets the sites drop records, and so relocate batches, after seconds instead of 90 days. */
   private static Shape shortenRetention(Shape shape) {
-    NodeTuning tuning = shape.tuning();
-    var log =
+    LogSettings log = shape.tuning().log();
+    return replaceLogSettings(
+        shape,
+        shape.windowDays(),
         new LogSettings(
-            tuning.log().segmentBytes(),
-            tuning.log().groupBytes(),
-            tuning.log().minRetainedBytes(),
+            log.segmentBytes(),
+            log.groupBytes(),
+            log.minRetainedBytes(),
             Duration.ofSeconds(1),
-            12);
+            12));
+  }
+
+  private static Shape replaceLogSettings(
+      Shape shape, @Nullable Integer windowDays, LogSettings log) {
+    NodeTuning tuning = shape.tuning();
     return new Shape(
         shape.siteCount(),
         shape.aggregatorCount(),
         shape.coordinatorCount(),
-        shape.windowDays(),
+        windowDays,
         new NodeTuning(tuning.engine(), log, tuning.border(), tuning.borderBytes()));
   }
 
@@ -127,11 +157,16 @@ class CorrectionFaultsTest {
     Scenario(long seed, Variant variant) {
       this.variant = variant;
       boolean provokesRelocations = variant == Variant.RELOCATIONS;
-      stepCount = provokesRelocations ? 3 * STEP_COUNT : STEP_COUNT;
+      boolean ages = variant == Variant.AGING;
+      stepCount = provokesRelocations ? 3 * STEP_COUNT : ages ? STEP_COUNT / 3 : STEP_COUNT;
       random = new SplittableRandom(~seed);
       Shape shape =
-          Shape.drawRandom(random, provokesRelocations ? 1 : random.nextInt(1, 4), 100_000);
-      cluster = new SimulatedCluster(seed, provokesRelocations ? shortenRetention(shape) : shape);
+          Shape.drawRandom(random, provokesRelocations || ages ? 1 : random.nextInt(1, 4), 100_000);
+      if (ages) {
+        shape = replaceLogSettings(shape, null, new LogSettings(64 << 10, 16 << 10, 16 << 10));
+      }
+      cluster =
+          new SimulatedCluster(seed, provokesRelocations ? shortenRetention(shape) : shape, ages);
       client = new RecordingClient(cluster);
       faults = new FaultInjector(cluster);
       writers =
@@ -153,6 +188,13 @@ class CorrectionFaultsTest {
         switch (random.nextInt(10)) {
           case 0 -> faults.healAll();
           case 1, 2, 3 -> sendQuery(faults.chooseElement(List.of(AllowLag.values())));
+          case 4 -> {
+            if (variant == Variant.AGING) {
+              pauseCopy();
+            } else {
+              faults.chooseElement(writers).drawOperationsIfIdle();
+            }
+          }
           default -> faults.chooseElement(writers).drawOperationsIfIdle();
         }
         writers.forEach(ReceiptWriter::sendPendingOperation);
@@ -161,16 +203,46 @@ class CorrectionFaultsTest {
       }
       faults.healAll();
       cluster.waitUntilRecovered();
-      for (int second = 0; second < 120; second++) {
-        writers.forEach(ReceiptWriter::sendPendingOperation);
-        cluster.simulation.runFor(Duration.ofSeconds(1));
-      }
-      assertTrue(writers.stream().allMatch(ReceiptWriter::isIdle));
+      finishOperations();
       AnswerStream last = sendQuery(AllowLag.NONE);
       cluster.simulation.waitUntil(last::hasEnded, SimulatedCluster.TIMEOUT);
       last.getExactAnswer();
       sequencesByStream.forEach(this::checkStream);
       return sequencesByStream.keySet().stream().mapToInt(stream -> stream.answers.size()).sum();
+    }
+
+    private void finishOperations() {
+      for (int second = 0; second < 120; second++) {
+        writers.forEach(ReceiptWriter::sendPendingOperation);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+      }
+      assertTrue(writers.stream().allMatch(ReceiptWriter::isIdle));
+    }
+
+    /** If the spare takes over, the former copy keeps its window and its counts. */
+    private void pauseCopy() {
+      SimulatedNode machine = faults.chooseElement(writers.getFirst().site.getCopies()).machine;
+      machine.pause();
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+      machine.resume();
+      cluster.simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    /** Expires some batches, and adds the time and the operations that let the log drop them. */
+    void passRetention() {
+      if (random.nextBoolean()) {
+        cluster.coordinators.forEach(coordinator -> coordinator.machine.pause());
+      }
+      ReceiptWriter writer = writers.getFirst();
+      writer.expireOldestBatches();
+      finishOperations();
+      faults.skipTime(LogSettings.DEFAULT.retention().plusDays(1));
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      for (int count = 0; count <= LogSettings.DEFAULT.minRetainedRecords(); count += 2 * 300) {
+        cluster.simulation.waitFor(writer.sendStagedBatches(300), SimulatedCluster.TIMEOUT);
+      }
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      faults.healAll();
     }
 
     private AnswerStream sendQuery(AllowLag allowLag) {

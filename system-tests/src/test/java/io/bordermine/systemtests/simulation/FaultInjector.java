@@ -44,6 +44,9 @@ final class FaultInjector {
   private final List<ByteString> corruptContents = new ArrayList<>();
   private @Nullable Coordinator damagedCoordinator;
 
+  /** The skew of a right clock. */
+  private Duration skippedTime = Duration.ZERO;
+
   FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.random = cluster.simulation.getRandom();
@@ -93,6 +96,12 @@ final class FaultInjector {
     }
   }
 
+  /** Lets {@code duration} pass at once, by the wall clocks and the monotonic clocks. */
+  void skipTime(Duration duration) {
+    skippedTime = skippedTime.plus(duration);
+    listMachines().forEach(machine -> machine.advanceClocks(duration));
+  }
+
   void healOneMachine() {
     healMachine(chooseElement(listMachines()));
     if (random.nextInt(3) == 0) {
@@ -109,7 +118,7 @@ final class FaultInjector {
     machine.getDisk().cancelFault();
     machine.getDisk().setFull(false);
     machine.setMaxWorkerDelay(Duration.ofMillis(10));
-    machine.setClockSkew(Duration.ZERO);
+    machine.setClockSkew(skippedTime);
     machine.resume();
     cluster.startIfStopped(machine);
   }
@@ -162,9 +171,9 @@ final class FaultInjector {
   }
 
   private void setWrongClock(SimulatedNode machine) {
-    listMachines().forEach(node -> node.setClockSkew(Duration.ZERO));
+    listMachines().forEach(node -> node.setClockSkew(skippedTime));
     long maxSeconds = 1L << random.nextInt(4, 30);
-    machine.setClockSkew(Duration.ofSeconds(random.nextLong(-maxSeconds, maxSeconds)));
+    machine.setClockSkew(skippedTime.plusSeconds(random.nextLong(-maxSeconds, maxSeconds)));
   }
 
   private void failCoordinator() {

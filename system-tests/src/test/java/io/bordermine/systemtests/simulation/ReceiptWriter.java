@@ -32,6 +32,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +52,10 @@ class ReceiptWriter {
       new TreeMap<>(Map.of(0L, Map.of()));
   final List<Tombstone> tombstones = new ArrayList<>();
   final Map<String, LocalDate> datesByLiveBatch = new TreeMap<>();
+  private final List<String> insertedIds = new ArrayList<>();
   final Deque<Operation> operations = new ArrayDeque<>();
   private @Nullable CompletableFuture<WriteResult> attempt;
+  private boolean hasStagedBatches;
   int batchCount;
 
   record ReceiptKey(LocalDate date, int id) {}
@@ -110,7 +113,7 @@ class ReceiptWriter {
     assertTrue(result.sequence() > getAcknowledgedSequence());
     operation.modelUpdate().run();
     recordWindow(result.sequence());
-    assertTrue(provokesRelocations || countRelocations() == 0);
+    assertTrue(provokesRelocations || hasStagedBatches || countRelocations() == 0);
   }
 
   void recordWindow(long sequence) {
@@ -158,6 +161,29 @@ class ReceiptWriter {
         addExpiry(id);
       }
     }
+  }
+
+  /** Expires a random number of the oldest batches. */
+  void expireOldestBatches() {
+    insertedIds.retainAll(datesByLiveBatch.keySet());
+    insertedIds.stream().limit(random.nextInt(insertedIds.size() + 1)).forEach(this::addExpiry);
+  }
+
+  /** Stages and expires {@code count} batches, which no window includes. */
+  CompletableFuture<?> sendStagedBatches(int count) {
+    hasStagedBatches = true;
+    IngestionService service = site.primary().getIngestion();
+    var batch =
+        EncodedBatch.of(NdjsonParser.parse(formatItems(1).getBytes(UTF_8), BatchLimits.INGESTION));
+    var options = new InsertOptions(Mode.STAGE, false, 0);
+    return CompletableFuture.allOf(
+        Stream.generate(() -> "unused-" + batchCount++ + ".1")
+            .limit(count)
+            .map(id ->
+                service
+                    .insertBatch(id, getDate(-1), batch, options)
+                    .thenCompose(_ -> service.expireBatch(id)))
+            .toArray(CompletableFuture[]::new));
   }
 
   private void addExpiry(String batchId) {
@@ -256,6 +282,7 @@ class ReceiptWriter {
             .collect(Collectors.joining())
             .getBytes(UTF_8);
     datesByLiveBatch.put(batchId, date);
+    insertedIds.add(batchId);
     operations.add(
         new Operation(
             service ->
