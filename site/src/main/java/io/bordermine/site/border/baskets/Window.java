@@ -108,7 +108,9 @@ public final class Window {
     if (fromSequence != toSequence && firstSequence < log.getOldestWindowSequence()) {
       throw RefusalException.forReclaimedSequence(firstSequence);
     }
-    return fromSequence <= toSequence ? forward : new Difference(forward.removed, forward.added);
+    return fromSequence <= toSequence
+        ? forward
+        : new Difference(/* added= */ forward.removed, /* removed= */ forward.added);
   }
 
   private Difference replayOperations(long afterSequence, long lastSequence) {
