@@ -4,6 +4,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Loopback;
+import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.transport.ConnectionLimit;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -225,9 +226,20 @@ public final class HttpServer implements AutoCloseable {
           Requests.getJettyRequest(context),
           endpoint.access(),
           context.pathParamMap(),
-          token -> {
-            context.attribute(Requests.TOKEN_ATTRIBUTE, token);
-            handler.handle(context);
+          new RequestGuard.Action() {
+            @Override
+            public void run(@Nullable Token token) throws Exception {
+              context.attribute(Requests.TOKEN_ATTRIBUTE, token);
+              handler.handle(context);
+            }
+
+            @Override
+            public void onDenied(Token token) {
+              context.attribute(Requests.TOKEN_ATTRIBUTE, token);
+              if (handler instanceof Routes.DenialListener listener) {
+                listener.onDenied(context);
+              }
+            }
           });
     } catch (Error e) {
       // Javalin would end a committed response normally, and send an empty 500 otherwise.

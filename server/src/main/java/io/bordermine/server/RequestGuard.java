@@ -45,6 +45,9 @@ final class RequestGuard {
   /** The handling of an admitted request, whose token is null if it needs none. */
   interface Action {
     void run(@Nullable Token token) throws Exception;
+
+    /** Runs in place of {@link #run} if the valid {@code token} lacks the access. */
+    default void onDenied(Token token) {}
   }
 
   /** Runs {@code action} if {@code request} has {@code access}, and throws otherwise. */
@@ -57,7 +60,15 @@ final class RequestGuard {
       checkBrowserHeaders(request, access);
     } else if (access != Access.PUBLIC) {
       token = verifyToken(request, credentials);
-      checkPermission(request, access, token, pathParameters);
+      if (!hasPermission(access, token, pathParameters)) {
+        action.onDenied(token);
+        throw createDenial(
+            "%s requires %s access, but the token is for %s"
+                .formatted(
+                    request.getHttpURI().getPath(),
+                    access.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    describeToken(token)));
+      }
       activeTokens.put(socket, token);
     }
     if (access != Access.PUBLIC) {
@@ -149,8 +160,8 @@ final class RequestGuard {
     return token;
   }
 
-  private static void checkPermission(
-      Request request, Access access, Token token, Map<String, String> pathParameters) {
+  private static boolean hasPermission(
+      Access access, Token token, Map<String, String> pathParameters) {
     Token.Role role = token.role() == Token.Role.TRUSTED ? Token.Role.ANALYST : token.role();
     boolean permitted =
         switch (access) {
@@ -164,14 +175,7 @@ final class RequestGuard {
                   && token.sites().contains(pathParameters.getOrDefault("site", ""));
           case ADMINISTRATOR -> false;
         };
-    if (!permitted && role != Token.Role.ADMINISTRATOR) {
-      throw createDenial(
-          "%s requires %s access, but the token is for %s"
-              .formatted(
-                  request.getHttpURI().getPath(),
-                  access.name().toLowerCase(Locale.ROOT).replace('_', ' '),
-                  describeToken(token)));
-    }
+    return permitted || role == Token.Role.ADMINISTRATOR;
   }
 
   private static String describeToken(Token token) {

@@ -1,5 +1,6 @@
 package io.bordermine.server;
 
+import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,6 +16,11 @@ public final class Routes {
 
   /** {@code path} uses Javalin's syntax, such as {@code /v1/sites/{site}/log}. */
   record Endpoint(String method, String path, Access access) {}
+
+  /** A handler that is also told of the requests whose token lacks its access. */
+  public interface DenialListener extends Handler {
+    void onDenied(Context context);
+  }
 
   public void get(String path, Access access, Handler handler) {
     handlers.put(new Endpoint("GET", path, access), handler);

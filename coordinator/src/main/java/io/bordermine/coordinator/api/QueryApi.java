@@ -164,41 +164,30 @@ public final class QueryApi implements AutoCloseable {
     var comparisons = new ComparisonEndpoint(services, router.localId());
     var substitutes = new SubstitutesEndpoint(services, router.localId());
     var status =
-        new StatusEndpoint(engine, router, warningSource, processSource, nodeProblemSource);
+        new StatusEndpoint(
+            engine, router, disclosure, warningSource, processSource, nodeProblemSource);
     var console = new ConsoleEndpoints(router);
 
-    routes.post(
-        "/v1/queries",
-        Access.ANALYST,
-        documentRouter.requireLeader(limitConcurrency("queries", query::handleQuery)));
-    routes.post(
-        "/v1/watch",
-        Access.ANALYST,
-        documentRouter.requireLeader(limitConcurrency("watches", watch::handleWatch)));
-    routes.post(
-        "/v1/counts",
-        Access.ANALYST,
-        documentRouter.requireLeader(limitConcurrency("count requests", counts::handleCounts)));
-    routes.post(
-        "/v1/trends",
-        Access.ANALYST,
-        documentRouter.requireLeader(limitConcurrency("trends", counts::handleTrend)));
-    routes.post(
-        "/v1/comparisons",
-        Access.ANALYST,
-        documentRouter.requireLeader(
-            limitConcurrency("comparisons", comparisons::handleComparison)));
-    routes.post(
-        "/v1/substitutes",
-        Access.ANALYST,
-        documentRouter.requireLeader(
-            limitConcurrency("substitute searches", substitutes::handleSubstitutes)));
+    addAuditedRoute(routes, "/v1/queries", "queries", query::handleQuery);
+    addAuditedRoute(routes, "/v1/watch", "watches", watch::handleWatch);
+    addAuditedRoute(routes, "/v1/counts", "count requests", counts::handleCounts);
+    addAuditedRoute(routes, "/v1/trends", "trends", counts::handleTrend);
+    addAuditedRoute(routes, "/v1/comparisons", "comparisons", comparisons::handleComparison);
+    addAuditedRoute(
+        routes, "/v1/substitutes", "substitute searches", substitutes::handleSubstitutes);
     routes.get("/", Access.PUBLIC, console::handlePage);
     routes.get("/console/{file}", Access.PUBLIC, console::handleFile);
     routes.get("/v1/status", Access.ANALYST, router.requireLeader(status::handleStatus));
     registerResultRoutes(routes, services);
     registerCatalogRoutes(routes, scopes.catalogs());
     registerSiteGroupRoutes(routes, scopes.groups());
+  }
+
+  private void addAuditedRoute(Routes routes, String path, String description, Handler handler) {
+    routes.post(
+        path,
+        Access.ANALYST,
+        audit.recordRefusals(documentRouter.requireLeader(limitConcurrency(description, handler))));
   }
 
   private void registerResultRoutes(Routes routes, ApiServices services) {

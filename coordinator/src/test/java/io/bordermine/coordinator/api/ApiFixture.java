@@ -87,6 +87,9 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   /** The basket count of the site's last heartbeat. No cut is published. */
   volatile long reportedBasketCount;
 
+  volatile List<EngineStatus.TierStatus> tiers = List.of();
+  volatile List<EngineStatus.FrequentSetStatus> frequentSets = List.of();
+
   volatile boolean publishedPositionKnown = true;
 
   /** For each site, the baskets of each epoch day. */
@@ -171,7 +174,8 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
         directory, "leader", "127.0.0.1", new NodeIdentity("coordinator", Set.of()));
     var fixture =
         new ApiFixture(directory, limits, SOLE_LEADER, new Credentials(directory, "leader"));
-    for (Token.Role role : List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR)) {
+    for (Token.Role role :
+        List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR, Token.Role.MONITORING)) {
       fixture.tokens.put(role, authority.issueToken(role.toString(), role));
     }
     return fixture;
@@ -352,8 +356,8 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
             Cut.EMPTY,
             0,
             0,
-            List.of(),
-            List.of(),
+            tiers,
+            frequentSets,
             List.of(site)));
   }
 

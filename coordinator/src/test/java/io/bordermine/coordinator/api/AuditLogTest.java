@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -57,6 +59,55 @@ final class AuditLogTest {
     assertEquals(5, readLastRequest().path("minCount").asInt(0));
     ApiFixture.assertJson(
         "{'sites': ['north', 'south'], 'toDate': '2027-01-01'}", readLastRequest().path("scope"));
+  }
+
+  @Test
+  void paddingHidesNoOtherTag() throws IOException {
+    ObjectNode body = JsonMapper.shared().createObjectNode();
+    ObjectNode tags = body.putObject("scope").putObject("tags");
+    var hours = tags.putArray("hour");
+    var lanes = tags.putArray("lane");
+    for (int index = 0; index < 4000; index++) {
+      hours.add("7");
+      lanes.add("lane-" + index);
+    }
+    tags.putArray("segment").add("vip");
+    new AuditLog(file).recordRequest(TOKEN, "127.0.0.1", "/v1/queries", body);
+    ApiFixture.assertJson("['7']", readLastRequest().at("/scope/tags/hour"));
+    ApiFixture.assertJson("['vip']", readLastRequest().at("/scope/tags/segment"));
+  }
+
+  @Test
+  void recordsEachRefusalOnce() throws Exception {
+    var defaults = QueryApi.Limits.createDefault();
+    // No request fits in this limit.
+    var limits =
+        new QueryApi.Limits(
+            0,
+            defaults.resultMemoryBytes(),
+            defaults.workingMemoryBytes(),
+            defaults.resultRetention(),
+            5);
+    try (var api = ApiFixture.startSecured(file.resolveSibling(""), limits)) {
+      assertNotEquals(200, api.sendRequest("POST", "/v1/watch", "{'minCount': 5}").statusCode());
+      api.role = Token.Role.MONITORING;
+      assertEquals(403, api.sendRequest("POST", "/v1/counts", "{}").statusCode());
+    }
+    assertEquals(
+        List.of("/v1/watch", "/v1/counts"),
+        Files.readAllLines(file).stream()
+            .map(line -> JsonMapper.shared().readTree(line).path("path").asString())
+            .toList());
+  }
+
+  @Test
+  void recordsARequestThatIsNestedTooDeeply() throws Exception {
+    try (var api =
+        ApiFixture.startSecured(file.resolveSibling(""), QueryApi.Limits.createDefault())) {
+      String body = "{'scope': " + "[".repeat(499) + "]".repeat(499) + "}";
+      assertEquals(400, api.sendRequest("POST", "/v1/queries", body).statusCode());
+    }
+    ApiFixture.assertJson("{}", readLastRequest());
   }
 
   @Test

@@ -324,6 +324,26 @@ class ScopeDisclosureTest {
   }
 
   @Test
+  void statusOmitsTheSizesBelowTheMask() throws Exception {
+    api.tiers =
+        List.of(
+            new EngineStatus.TierStatus(0.5, 3, 0, true),
+            new EngineStatus.TierStatus(0.01, 17, 0, true));
+    api.frequentSets =
+        List.of(
+            new EngineStatus.FrequentSetStatus(new Threshold.MinCount(5), false, 3, 0),
+            new EngineStatus.FrequentSetStatus(new Threshold.MinCount(1), false, 17, 0));
+    for (Token.Role role : List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR)) {
+      api.role = role;
+      JsonNode status =
+          JsonMapper.shared().readTree(api.sendRequest("GET", "/v1/status", "").body());
+      List<String> expected = role == Token.Role.ANALYST ? List.of("3") : List.of("3", "17");
+      assertEquals(expected, status.findValuesAsString("trackedItemsetCount"));
+      assertEquals(expected, status.findValuesAsString("itemsetCount"));
+    }
+  }
+
+  @Test
   void auditLogHasEveryRequestWithItsSerial() throws Exception {
     assertDenied("{'fromDate': '1971-01-01'}", "no baskets");
     sendRequest("/v1/queries", "{}");

@@ -4,8 +4,10 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteFeed;
 import io.bordermine.coordinator.api.admission.ClientConnection;
+import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
 import io.bordermine.coordinator.api.endpoints.ReplyFields;
 import io.bordermine.coordinator.api.http.LeaderRouter;
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.Release;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 public record StatusEndpoint(
     QueryEngine engine,
     LeaderRouter router,
+    DisclosurePolicy policy,
     Supplier<List<String>> warningSource,
     Supplier<List<UpgradeApi.NodeRelease>> processSource,
     Function<String, Optional<String>> nodeProblemSource) {
@@ -86,9 +89,23 @@ public record StatusEndpoint(
             : status.published().getBasketCount());
     reply.put("activeQueryCount", status.activeQueryCount());
     reply.put("warnings", warningSource.get());
-    reply.put("tiers", status.tiers());
+    // The sizes at two low thresholds would show how many itemsets have a masked count.
+    Disclosure disclosure = policy.getDisclosure(context);
+    long basketCount = status.countLatestBaskets();
     reply.put(
-        "frequentSets", status.frequentSets().stream().map(StatusEndpoint::describeSet).toList());
+        "tiers",
+        status.tiers().stream()
+            .filter(tier ->
+                disclosure.permitsThreshold(
+                    Math.max(1, (long) Math.ceil(tier.floorSupport() * basketCount)), basketCount))
+            .toList());
+    reply.put(
+        "frequentSets",
+        status.frequentSets().stream()
+            .filter(set ->
+                disclosure.permitsThreshold(set.threshold().getMinCount(basketCount), basketCount))
+            .map(StatusEndpoint::describeSet)
+            .toList());
     Optional<LocalDate> usualDate = SiteFeed.findUsualDate(status.sites());
     reply.put(
         "sites",

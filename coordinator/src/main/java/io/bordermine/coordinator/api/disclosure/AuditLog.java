@@ -7,7 +7,9 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.server.Requests;
+import io.bordermine.server.Routes;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Appends one JSON line for each request that asks the sites for counts. Thread-safe. */
 public final class AuditLog {
@@ -41,6 +44,8 @@ public final class AuditLog {
   private static final int MAX_FIELD_COUNT = 32;
 
   private static final int MAX_NAME_LENGTH = 100;
+
+  private static final String RECORDED_ATTRIBUTE = "bordermine.audited";
 
   /** Each request waits for its line, so the limits on requests bound the threads. */
   private static final Executor WRITERS =
@@ -82,8 +87,31 @@ public final class AuditLog {
     }
   }
 
+  /** Returns a handler that records, without its body, each request that is refused unrecorded. */
+  public Handler recordRefusals(Handler handler) {
+    return new Routes.DenialListener() {
+      @Override
+      public void handle(Context context) throws Exception {
+        try {
+          handler.handle(context);
+        } catch (BordermineException e) {
+          onDenied(context);
+          throw e;
+        }
+      }
+
+      @Override
+      public void onDenied(Context context) {
+        if (context.attribute(RECORDED_ATTRIBUTE) == null) {
+          startRecording(context, JsonMapper.shared().createObjectNode()).close();
+        }
+      }
+    };
+  }
+
   /** Does nothing in a cluster without tokens. */
   public PendingLine startRecording(Context context, JsonNode body) {
+    context.attribute(RECORDED_ATTRIBUTE, true);
     return new PendingLine(
         Requests.findToken(context)
             .map(token -> formatLine(token, context.req().getRemoteAddr(), context.path(), body))
@@ -105,14 +133,17 @@ public final class AuditLog {
             token.role().toString(),
             address,
             path,
-            truncateFields(body, true));
+            truncateFields(body, Set.of("scope", "baseScope")));
     String text = JsonMapper.shared().writeValueAsString(line) + "\n";
     quota.chargeBytes(line.serial() + "@" + address, text.getBytes(StandardCharsets.UTF_8).length);
     return text;
   }
 
-  /** Truncates each field by itself, so that padding in one cannot hide another. */
-  private static Map<String, Object> truncateFields(JsonNode object, boolean hasScopes) {
+  /**
+   * Truncates each field by itself, so that padding in one cannot hide another. So are the fields
+   * of the objects {@code nestedNames}.
+   */
+  private static Map<String, Object> truncateFields(JsonNode object, Set<String> nestedNames) {
     Map<String, Object> fields = new LinkedHashMap<>();
     object
         .propertyStream()
@@ -122,26 +153,39 @@ public final class AuditLog {
           JsonNode value = field.getValue();
           fields.put(
               name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)),
-              hasScopes && Set.of("scope", "baseScope").contains(name) && value.isObject()
-                  ? truncateFields(value, false)
+              nestedNames.contains(name) && value.isObject()
+                  ? truncateFields(value, name.equals("tags") ? Set.of() : Set.of("tags"))
                   : truncateValue(value));
         });
     return fields;
   }
 
   private static Object truncateValue(JsonNode value) {
-    // Repeated entries of a list do not change a request.
-    Set<String> seen = new HashSet<>();
-    JsonNode distinct =
-        value.isArray() && value.toString().length() > MAX_FIELD_LENGTH
-            ? JsonMapper.shared()
-                .createArrayNode()
-                .addAll(value.valueStream().filter(entry -> seen.add(entry.toString())).toList())
-            : value;
+    JsonNode distinct = value.toString().length() > MAX_FIELD_LENGTH ? removeRepeats(value) : value;
     String text = distinct.toString();
     return text.length() <= MAX_FIELD_LENGTH
         ? distinct
         : text.substring(0, MAX_FIELD_LENGTH) + "...";
+  }
+
+  /** Repeated entries of a list do not change a request. */
+  private static JsonNode removeRepeats(JsonNode value) {
+    if (value.isObject()) {
+      ObjectNode object = JsonMapper.shared().createObjectNode();
+      value.forEachEntry((name, field) -> object.set(name, removeRepeats(field)));
+      return object;
+    }
+    Set<String> seen = new HashSet<>();
+    return value.isArray()
+        ? JsonMapper.shared()
+            .createArrayNode()
+            .addAll(
+                value
+                    .valueStream()
+                    .map(AuditLog::removeRepeats)
+                    .filter(entry -> seen.add(entry.toString()))
+                    .toList())
+        : value;
   }
 
   /** Syncs outside the lock, so that concurrent requests share a flush of the disk. */

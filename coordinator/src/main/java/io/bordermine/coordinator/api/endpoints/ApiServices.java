@@ -11,7 +11,6 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.javalin.http.Context;
 import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
 
 /** What the endpoints of one coordinator share. */
 public record ApiServices(
@@ -23,19 +22,9 @@ public record ApiServices(
     AuditLog audit) {
   /** Reads the body of a request for counts, and records it before it is checked. */
   RequestParameters readAuditedBody(Context context) throws IOException {
-    RequestParameters parameters = readBody(context);
+    RequestParameters parameters = RequestParameters.readBody(context);
     audit.startRecording(context, parameters.getFields()).close();
     return parameters;
-  }
-
-  /** Records only a body that cannot be read. The caller must record any other. */
-  RequestParameters readBody(Context context) throws IOException {
-    try {
-      return RequestParameters.readBody(context);
-    } catch (BordermineException e) {
-      audit.startRecording(context, JsonMapper.shared().createObjectNode()).close();
-      throw e;
-    }
   }
 
   /** Leases a result that the current request has just stored. */

@@ -85,7 +85,7 @@ public final class QueryEndpoint {
 
   public void handleQuery(Context context)
       throws IOException, InterruptedException, ExecutionException {
-    RequestParameters parameters = services.readBody(context);
+    RequestParameters parameters = RequestParameters.readBody(context);
     try (var auditLine = services.audit().startRecording(context, parameters.getFields())) {
       var request =
           QueryRequest.readParameters(
