@@ -103,7 +103,10 @@ def test_counts_and_watches_have_intervals(server: ScriptedServer) -> None:
             CONVERGED
             | {"basketCountBounds": {"lowerBound": 0, "upperBound": 9}}
             | {"siteBasketCountBounds": {"north": {"lowerBound": 0, "upperBound": 9}}}
-            | {"siteBasketCounts": {"north": 0}, "itemsets": [row | {"siteCounts": {"north": BOUNDS}}]}
+            | {
+                "siteBasketCounts": {"north": 0},
+                "itemsets": [row | {"siteCounts": {"north": BOUNDS}}],
+            }
         ],
         [
             CONVERGED | watch_fields | {"status": "snapshot", "added": [row]},
