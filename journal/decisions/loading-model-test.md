@@ -19,6 +19,9 @@ A seed has 30 steps on two sites, with 4 dates and 4 ids, so most commands meet 
 | Killed client | A proxy forwards its first writes, withholds the last reply, and fails all further requests. An overwrite or append must be whole or absent. The command is then repeated. |
 | Killed node | Twice for each cluster, under the commands of all running seeds: once until spares have taken over, once with a restart |
 | Concurrent loads | Two at once; the model keeps every order that explains the replies and counts |
+| Rare sequences | Each seed ends with one of eight, on an emptied site: a batch id on another date or as a source's name, a reload after an expired overwrite, 20 equal baskets, padded ids, an array without fields, a skipped load with a rule |
+| Automatic window | Every third seed goes on under a window that excludes its first date, then under a longer one with retained batches, and after their reinsertion. The date at the window's edge is unused, so midnight changes nothing. |
+| Retirement | One seed of each cluster writes to its retired sites over HTTP, and through all interfaces after `add-site` |
 | Earlier releases | Every fourth seed starts on a log that 0.1.0 to 0.4.0 wrote (`write-loading-fixture`); adoptions are among its commands |
 
 | Choice | Rejected |
@@ -29,7 +32,7 @@ A seed has 30 steps on two sites, with 4 dates and 4 ids, so most commands meet 
 
 **Not predicted.** The counts that an adoption, a repeated batch id or an equal overwrite with ids or a new day rule reports; the window is still compared. If a refused command of several requests
 took 5 s, a site may have missed its check while others wrote, as documented: both sites are emptied, and the seed goes on. The readers' refusal of one id on both sides of midnight without
-`--day-start` depends on values, so such times are not generated. Spread shares are equal, and `windowDays` is off.
+`--day-start` depends on values, so such times are not generated. Spread shares are equal.
 
 ```sh
 bin/test -pl system-tests -am -Dtest=LoadingModelTest -Dloading.seed=48 -Dloading.seedCount=2000
@@ -49,6 +52,13 @@ A list of counts starts with the number of baskets.
 | W136 | Another time zone | `expected a refusal for [OTHER_DAY_RULE], but was {} with [8, ...]` |
 
 The first version of the L65 scenario passed on 0.4.0: its two dates had equal receipts, so a similarity check refused the file, and the pattern for the reason matched any message with "date".
+
+## Against 0.5.0
+
+The model of 0.5.0 passed beside a dozen loading bugs. It had copied the site's rules for voids and skipped loads, and drew no second date for a batch id, no array from a till and no input of 20 baskets.
+It now has the manual's rules. The new steps follow the earlier ones, so each seed keeps its first 30.
+
+Not modelled: erasure, a detected date column, a rule that moves a sale by two dates, and a till's refused write to a retained date, which reinserts that date.
 
 ## What it found
 

@@ -26,4 +26,6 @@ A batch whose overwrite has expired holds no key any more, as was already true o
 **Cost.** 10 bytes in the header of a correction, part or commit. A load without a source that brings only present receipts writes their ids once for each distinct batch. An export whose dates exceed
 one batch, and whose order changes in each run, therefore writes them in each run. A till that computes `date` anew for a retry after midnight gets 409.
 
+**Upgrade.** On real processes, 0.6.0 recognized the repeats of batches of 0.5.0, and 0.5.0 then copied the new records to an empty replica and recognized their repeats.
+
 **Tests.** `RepeatedLoadTest`. The test of each row failed before the fix. `DateReplacementTest.waitingPartWithAnotherDateIsNoRepeat` asserted a duplicate for another date, and now asserts 409.

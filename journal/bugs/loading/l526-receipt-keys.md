@@ -21,7 +21,7 @@ A stored id with an invalid time is still recognized, because only a request wit
 **L539.** Before a receipt is replaced or voided, the site decodes its batch and compares the normalized ids. It does not do so for a skip: the tombstones, replaced versions and erasures hold only hashes, so
 that would not close the case, and every rerun would decode its dates again. What remains needs a collision (3 in 10 billion for a date of 100,000 receipts) and also equal items, a void or an erasure. The manual states it.
 
-**Cost.** A correction decodes each batch that it changes.
+**Cost.** A correction decodes each batch that it changes. One receipt in a batch of 50,000 took a median of 25 ms, against 15 ms in 0.5.0: one run of 200 each, on a busy machine.
 
 **Tests.** `LoadContractTest`, `ErasureTest` and `ReceiptKeysTest`; the test of each row failed before the fix. The script for S527 probes with an array without `idFields`, which is now refused;
 `ErasureTest.idArrayWithoutFieldsIsRefusedBesideAnErasure` has that case.

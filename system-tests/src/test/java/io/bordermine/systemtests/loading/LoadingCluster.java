@@ -2,7 +2,11 @@ package io.bordermine.systemtests.loading;
 
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
+import io.bordermine.client.Load;
+import io.bordermine.client.PartitionInput;
 import io.bordermine.client.RequestBody;
+import io.bordermine.client.SiteLoader;
+import io.bordermine.core.BordermineException;
 import io.bordermine.systemtests.ClusterFixture;
 import io.bordermine.systemtests.PortRange;
 import io.bordermine.systemtests.loading.drivers.Launcher;
@@ -11,6 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,8 +88,7 @@ final class LoadingCluster implements AutoCloseable {
   Map<String, List<Long>> countItemsets(List<String> sites, Selection selection) {
     Map<String, Object> scope = selection.createScope(sites);
     JsonNode reply =
-        Objects.requireNonNull(client)
-            .withRetryTimeout(TIMEOUT)
+        getClient()
             .callCoordinator(
                 ApiRequest.createPost("/v1/counts", Map.of("itemsets", ITEMSETS, "scope", scope)));
     Map<String, List<Long>> counts = new TreeMap<>();
@@ -107,12 +113,63 @@ final class LoadingCluster implements AutoCloseable {
     faultVersion.incrementAndGet();
     fixture.killProcess(process);
     if (awaitsFailover) {
-      Objects.requireNonNull(client)
-          .withRetryTimeout(TIMEOUT)
+      getClient()
           .insertBatch(site, "failover-" + faultVersion, null, RequestBody.ofText(new byte[0]));
     }
     fixture.startProcesses(process);
     faultVersion.incrementAndGet();
+  }
+
+  /** Makes {@code firstDate} the first of the window, and waits until {@code sites} apply that. */
+  void changeWindow(LocalDate firstDate, LocalDate probeDate, List<String> sites) throws Exception {
+    long dayCount = ChronoUnit.DAYS.between(firstDate, LocalDate.now(ZoneOffset.UTC));
+    runClusterCommand("settings", "--window-days=" + dayCount);
+    boolean excludesProbe = probeDate.isBefore(firstDate);
+    for (String site : sites) {
+      SiteLoader loader = getClient().getLoader(site);
+      ClusterFixture.waitUntil(
+          site + " applies the window",
+          () ->
+              excludesProbe
+                  ? isRefused(site, probeDate, "window")
+                      && loader.listPartitions(probeDate, probeDate).isEmpty()
+                  : !isRefused(site, probeDate, "accepts"));
+    }
+  }
+
+  void reinsertRetained(List<String> sites) {
+    sites.forEach(site -> getClient().getRetainedBatches(site).reinsertBatches(Map.of()));
+  }
+
+  /** Retires or adds {@code sites}, and waits until they know of it. */
+  void setRetired(List<String> sites, boolean retired) throws Exception {
+    for (String site : sites) {
+      runClusterCommand(retired ? "retire-site" : "add-site", site);
+      ClusterFixture.waitUntil(
+          site + " knows of its membership",
+          () -> isRefused(site, CommandGenerator.DATES.getLast(), "retired") == retired);
+    }
+  }
+
+  private boolean isRefused(String site, LocalDate date, String messagePart) {
+    try {
+      getClient()
+          .withRetryTimeout(Duration.ofSeconds(1))
+          .getLoader(site)
+          .checkLoad(Load.of(Load.Operation.APPEND), List.of(new PartitionInput(date, 0)));
+      return false;
+    } catch (BordermineException e) {
+      return String.valueOf(e.getMessage()).contains(messagePart);
+    }
+  }
+
+  private void runClusterCommand(String name, String argument) throws Exception {
+    Launcher.runProcess(List.of("cluster", name, argument, "--cluster=" + directory))
+        .assertSuccess();
+  }
+
+  private BordermineClient getClient() {
+    return Objects.requireNonNull(client).withRetryTimeout(TIMEOUT);
   }
 
   int getFaultVersion() {

@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.loading;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.systemtests.loading.drivers.CommandLineDriver;
@@ -10,10 +11,13 @@ import io.bordermine.systemtests.loading.drivers.Launcher;
 import io.bordermine.systemtests.loading.drivers.PythonDriver;
 import io.bordermine.systemtests.loading.drivers.PythonWorkers;
 import io.bordermine.systemtests.loading.drivers.RequestDriver;
+import io.bordermine.systemtests.loading.model.Command.SiteChange.Type;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -57,6 +61,13 @@ final class LoadingModelTest {
 
   /** It takes the writes that show a failover. */
   private static final String PROBE_SITE = "site-999";
+
+  /** The seeds that are multiples of this go on with an automatic window. */
+  private static final int WINDOW_SEED_INTERVAL = 3;
+
+  private interface Phase {
+    void runSteps(SeededScenario scenario) throws Exception;
+  }
 
   private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
   private final Map<String, Integer> eventCounts = new ConcurrentSkipListMap<>();
@@ -115,13 +126,21 @@ final class LoadingModelTest {
     seeds.forEach(seed -> sites.addAll(SeededScenario.listSites(seed)));
     cluster.startSites(sites);
     var finishedSeeds = new Semaphore(0);
+    Map<Integer, SeededScenario> scenarios = new TreeMap<>();
+    for (int seed : seeds) {
+      var scenario =
+          new Scenario(
+              cluster,
+              SeededScenario.listSites(seed),
+              event -> eventCounts.merge(event, 1, Integer::sum));
+      scenarios.put(seed, new SeededScenario(seed, scenario, drivers));
+    }
     try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
-      for (int seed : seeds) {
-        executor.execute(() -> {
-          runSeed(cluster, seed, drivers);
-          finishedSeeds.release();
-        });
-      }
+      scenarios.forEach((seed, scenario) ->
+          executor.execute(() -> {
+            runPhase(seed, scenario, SeededScenario::runSteps);
+            finishedSeeds.release();
+          }));
       // Each fault hits the commands of all running seeds.
       for (boolean awaitsFailover : List.of(true, false)) {
         finishedSeeds.acquire(seeds.size() / 4);
@@ -129,22 +148,53 @@ final class LoadingModelTest {
             seeds.getFirst() / seeds.size() + (awaitsFailover ? 0 : 1), awaitsFailover, PROBE_SITE);
       }
     }
+    scenarios.keySet().removeIf(seed -> seed % WINDOW_SEED_INTERVAL != 0);
+    runSiteChanges(cluster, scenarios);
   }
 
-  private void runSeed(LoadingCluster cluster, int seed, List<Driver> drivers) {
-    Scenario scenario = null;
+  /** The window is a setting of the cluster, so all {@code scenarios} pass each change together. */
+  private void runSiteChanges(LoadingCluster cluster, Map<Integer, SeededScenario> scenarios)
+      throws Exception {
+    List<String> sites =
+        scenarios.keySet().stream()
+            .flatMap(seed -> SeededScenario.listSites(seed).stream())
+            .toList();
+    LocalDate earliestDate = CommandGenerator.DATES.getFirst();
+    LocalDate longStart = earliestDate.minusDays(7);
+    runPhases(scenarios, SeededScenario::prepareWindow);
+    for (LocalDate firstDate : List.of(SeededScenario.WINDOW_EDGE, longStart)) {
+      cluster.changeWindow(firstDate, earliestDate, sites);
+      runPhases(scenarios, scenario -> scenario.runAfterChange(Type.WINDOW, firstDate));
+    }
+    cluster.reinsertRetained(sites);
+    runPhases(scenarios, scenario -> scenario.runAfterChange(Type.REINSERTION, longStart));
+    for (int seed : scenarios.keySet().stream().limit(1).toList()) {
+      for (Type type : List.of(Type.RETIREMENT, Type.ADDITION)) {
+        cluster.setRetired(SeededScenario.listSites(seed), type == Type.RETIREMENT);
+        runPhase(
+            seed,
+            requireNonNull(scenarios.get(seed)),
+            scenario -> scenario.runAfterChange(type, longStart));
+      }
+    }
+  }
+
+  private void runPhases(Map<Integer, SeededScenario> scenarios, Phase phase) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      scenarios.forEach(
+          (seed, scenario) -> executor.execute(() -> runPhase(seed, scenario, phase)));
+    }
+  }
+
+  /** A seed ends with its first failure. */
+  private void runPhase(int seed, SeededScenario scenario, Phase phase) {
     try {
-      scenario =
-          new Scenario(
-              cluster,
-              SeededScenario.listSites(seed),
-              event -> eventCounts.merge(event, 1, Integer::sum));
-      new SeededScenario(seed, scenario, drivers).runSteps();
+      if (!failures.containsKey(seed)) {
+        phase.runSteps(scenario);
+      }
     } catch (Exception | AssertionError failure) {
       failures.put(
-          seed,
-          "seed %d: %s, after%n%s%n"
-              .formatted(seed, failure, scenario == null ? "" : scenario.formatHistory()));
+          seed, "seed %d: %s, after%n%s%n".formatted(seed, failure, scenario.formatHistory()));
     }
   }
 }

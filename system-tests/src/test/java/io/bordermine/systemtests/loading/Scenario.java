@@ -86,6 +86,27 @@ final class Scenario {
     runCall(call, true);
   }
 
+  /** Applies to the model what the cluster has done. */
+  void addChange(Command.SiteChange change) {
+    history.add(change.toString());
+    eventListener.accept("change " + change.type());
+    models = models.stream().map(model -> model.predictOutcome(change).next()).toList();
+  }
+
+  /** Requires the refusal of a command for a site that no answer includes. */
+  void assertRefused(Call call) throws Exception {
+    history.add(call.toString());
+    Outcome outcome = call.driver.runCommand(call.command, call.layout, clusterFile);
+    assertTrue(
+        outcome.refusal() != null && !selectModels(models, call.command, outcome, true).isEmpty(),
+        () ->
+            "expected "
+                + formatPrediction(models.getFirst().predictOutcome(call.command))
+                + ", but was "
+                + outcome);
+    eventListener.accept("refusal of a retired site");
+  }
+
   /** Kills the client after {@code writeCount} writes, and then repeats its command. */
   void runWithCrash(Call call, int writeCount) throws Exception {
     history.add("killed after " + writeCount + " writes: " + call);
@@ -256,7 +277,7 @@ final class Scenario {
     }
   }
 
-  private void assertCounts(Selection selection) {
+  void assertCounts(Selection selection) {
     LoadingModel first = models.getFirst();
     Map<String, List<Long>> actual = cluster.countItemsets(sites, selection);
     models = models.stream().filter(model -> hasCounts(model, selection, actual)).toList();

@@ -42,7 +42,8 @@ public record CommandLineDriver(Launcher launcher, PythonWorkers python) impleme
           case Load load -> createIngestArguments(load, layout, clusterFile);
           case Expiry expiry -> createExpireArguments(expiry);
           case Adoption adoption -> formatCommand("adopt", CommandOptions.getOptions(adoption));
-          case TillWrite _ -> throw new IllegalArgumentException("unsupported: " + command);
+          case TillWrite _, Command.SiteChange _ ->
+              throw new IllegalArgumentException("unsupported: " + command);
         };
     arguments.add("--cluster=" + clusterFile);
     Commands.Result result = launcher.runCommand(arguments);

@@ -110,7 +110,7 @@ public final class HttpSiteApi implements SiteApi {
                     .timeout(TIMEOUT)
                     .build(),
                 HttpResponse.BodyHandlers.ofByteArray());
-        if (response.statusCode() != 503 && response.statusCode() != 307) {
+        if ((response.statusCode() != 503 && response.statusCode() != 307) || isRetired(response)) {
           return response;
         }
         failure = new String(response.body(), UTF_8);
@@ -120,6 +120,12 @@ public final class HttpSiteApi implements SiteApi {
       assertTrue(System.nanoTime() - deadline < 0, target + ": " + failure);
       Thread.sleep(Math.min(20L * attempt, 200));
     }
+  }
+
+  /** Its 503 lasts until an administrator adds the site again. */
+  private static boolean isRetired(HttpResponse<byte[]> response) {
+    return response.statusCode() == 503
+        && new String(response.body(), UTF_8).contains("is retired");
   }
 
   private JsonNode fetchJson(
@@ -143,7 +149,7 @@ public final class HttpSiteApi implements SiteApi {
                 .header("Content-Type", contentType)
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body)));
     JsonNode reply = JsonMapper.shared().readTree(response.body());
-    if (Set.of(400, 404, 409).contains(response.statusCode())) {
+    if (Set.of(400, 404, 409, 422).contains(response.statusCode()) || isRetired(response)) {
       throw new RefusedException(reply.at("/error/message").asString());
     }
     assertEquals(200, response.statusCode(), () -> target + ": " + reply);

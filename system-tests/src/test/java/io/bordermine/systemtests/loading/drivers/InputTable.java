@@ -170,6 +170,10 @@ final class InputTable {
     } else {
       addColumn("item_column", "item", "string");
       addColumn("quantity_column", "quantity", "integer");
+      if (load.dating().option() != Command.DateOption.DATE) {
+        // The rows of a receipt are often at both ends of its date.
+        options.put("max_basket_hours", 24);
+      }
       if (load.baskets().stream().anyMatch(Basket::hasReturn)) {
         options.put("sales_sign", "positive");
       }

@@ -28,7 +28,11 @@ import tools.jackson.databind.json.JsonMapper;
 /** Makes each request by the method that the Java client has for it. */
 public final class JavaSiteApi implements SiteApi {
   private static final Set<ErrorCode> REFUSAL_CODES =
-      Set.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND, ErrorCode.BATCH_CONFLICT);
+      Set.of(
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.NOT_FOUND,
+          ErrorCode.BATCH_CONFLICT,
+          ErrorCode.OUTSIDE_WINDOW);
 
   private final BordermineClient client;
 

@@ -55,6 +55,8 @@ public record PythonDriver(PythonWorkers workers) implements Driver {
               createCall(
                   expiry.batchId() == null ? "expire_baskets" : "expire_batch",
                   CommandOptions.getOptions(expiry));
+          case Command.SiteChange _ ->
+              throw new IllegalArgumentException("unsupported: " + command);
           case Adoption adoption ->
               createCall("adopt_batches", CommandOptions.getOptions(adoption));
         });

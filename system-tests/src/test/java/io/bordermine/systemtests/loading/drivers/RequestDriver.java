@@ -84,6 +84,7 @@ public record RequestDriver(String name, Function<Path, SiteApi> connector) impl
       return Counts.ZERO;
     }
     return switch (command) {
+      case Command.SiteChange _ -> throw new IllegalArgumentException("unsupported: " + command);
       case Load load -> sendLoad(api, site, load, layout, isCheck);
       case TillWrite write ->
           parseCounts(

@@ -31,6 +31,11 @@ public record Basket(
     return new Basket(site, date, id, items, hasReturn, newHour);
   }
 
+  Basket removePadding() {
+    List<String> values = id.stream().map(value -> value.replaceFirst("^0+", "")).toList();
+    return new Basket(site, date, values, items, hasReturn, hour);
+  }
+
   /** Divides {@code baskets} by site and date, in the order of their first occurrences. */
   public static List<List<Basket>> groupByPartition(List<Basket> baskets) {
     return List.copyOf(

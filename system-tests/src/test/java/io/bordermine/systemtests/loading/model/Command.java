@@ -47,7 +47,7 @@ public sealed interface Command {
   }
 
   /**
-   * A request of the API of release 0.4.0, whose ids have one unnamed value.
+   * A request of the API of release 0.4.0, whose ids have no field names.
    *
    * @param operation insert, upsert, append or overwrite
    * @param date {@link SiteModel#ARRIVAL_DATE} if the request has none
@@ -78,6 +78,20 @@ public sealed interface Command {
   /** {@code idFields} is in the order in which the earlier release was given the columns. */
   record Adoption(List<String> sites, LocalDate fromDate, List<String> idFields)
       implements Command {}
+
+  /**
+   * What an administrator changes. No driver runs it.
+   *
+   * @param firstDate that of the automatic window, from this change on
+   */
+  record SiteChange(List<String> sites, Type type, LocalDate firstDate) implements Command {
+    public enum Type {
+      WINDOW,
+      REINSERTION,
+      RETIREMENT,
+      ADDITION
+    }
+  }
 
   /** The name of a load, and its statement that it repeats no baskets of another kind. */
   record LoadKey(@Nullable String source, @Nullable String batchId, boolean statesAdditional) {

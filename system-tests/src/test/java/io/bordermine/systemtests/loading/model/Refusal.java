@@ -20,6 +20,9 @@ public enum Refusal {
   UNDATED_BESIDE_DATED("undated|without a date"),
   UNCONFIRMED_DATE("adopt"),
   DATE_NOT_NAMED("is dated|outside|needs|fromDate|date="),
+  OUTSIDE_WINDOW("window|accepts"),
+  RETAINED_BASKETS("retained reinsert"),
+  RETIRED_SITE("retired"),
   SHARED_RECEIPTS("force"),
   UNKNOWN_BATCH("batch");
 

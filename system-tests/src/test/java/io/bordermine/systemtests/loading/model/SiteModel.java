@@ -5,6 +5,7 @@ import io.bordermine.systemtests.loading.model.Command.DateOption;
 import io.bordermine.systemtests.loading.model.Command.Expiry;
 import io.bordermine.systemtests.loading.model.Command.Load;
 import io.bordermine.systemtests.loading.model.Command.LoadKey;
+import io.bordermine.systemtests.loading.model.Command.SiteChange;
 import io.bordermine.systemtests.loading.model.Command.TillWrite;
 import io.bordermine.systemtests.loading.model.Write.Kind;
 import java.time.LocalDate;
@@ -38,6 +39,11 @@ public final class SiteModel {
   /** The content of each named batch, also after its expiry. */
   private final Map<String, Object> requestsByBatchId = new HashMap<>();
 
+  /** Null without an automatic window. */
+  private @Nullable LocalDate firstWindowDate;
+
+  private boolean isRetired;
+
   SiteModel(String site) {
     this.site = site;
   }
@@ -47,14 +53,14 @@ public final class SiteModel {
   }
 
   List<Basket> listBaskets() {
-    return writes.stream()
+    return selectWrites(_ -> true).stream()
         .flatMap(write -> write.listLiveVersions().stream())
         .map(version -> version.basket)
         .toList();
   }
 
   @Nullable DayRule getDayRule() {
-    return writes.stream()
+    return selectWrites(_ -> true).stream()
         .flatMap(write -> Stream.ofNullable(write.dayRule))
         .reduce((_, last) -> last)
         .orElse(null);
@@ -75,7 +81,14 @@ public final class SiteModel {
    * Returns null if the reply is not specified, as that of an adoption or of a repeated batch id.
    */
   @Nullable Counts applyCommand(Command command) {
+    if (isRetired && (command instanceof Load || command instanceof TillWrite)) {
+      refusals.add(Refusal.RETIRED_SITE);
+    }
     return switch (command) {
+      case SiteChange change -> {
+        applyChange(change);
+        yield null;
+      }
       case Load load -> applyLoad(load);
       case TillWrite write -> applyTillWrite(write);
       case Expiry expiry -> applyExpiry(expiry);
@@ -84,6 +97,21 @@ public final class SiteModel {
         yield null;
       }
     };
+  }
+
+  /** A longer window counts no retained write again until its reinsertion. */
+  private void applyChange(SiteChange change) {
+    firstWindowDate = change.firstDate();
+    isRetired = change.type() == SiteChange.Type.RETIREMENT;
+    for (Write write : writes) {
+      write.isRetained =
+          isBeforeWindow(write)
+              || (write.isRetained && change.type() != SiteChange.Type.REINSERTION);
+    }
+  }
+
+  private boolean isBeforeWindow(Write write) {
+    return firstWindowDate != null && write.date != null && write.date.isBefore(firstWindowDate);
   }
 
   private @Nullable Counts applyLoad(Load load) {
@@ -114,6 +142,7 @@ public final class SiteModel {
       }
     }
     dates.forEach(this::checkDate);
+    baskets.forEach(basket -> checkWindow(basket.date()));
     checkDating(load, dates);
     DayRule storedRule = getDayRule();
     DayRule statedRule = load.dating().resolveRule(storedRule);
@@ -310,8 +339,20 @@ public final class SiteModel {
     }
   }
 
+  private void checkWindow(@Nullable LocalDate date) {
+    if (firstWindowDate != null && (date == null || date.isBefore(firstWindowDate))) {
+      refusals.add(Refusal.OUTSIDE_WINDOW);
+    }
+  }
+
   private void checkDate(@Nullable LocalDate date) {
-    for (Write write : writes) {
+    checkWindow(date);
+    if (writes.stream()
+        .anyMatch(write ->
+            write.isRetained && !isBeforeWindow(write) && !write.listLiveVersions().isEmpty())) {
+      refusals.add(Refusal.RETAINED_BASKETS);
+    }
+    for (Write write : selectWrites(_ -> true)) {
       if (!write.listLiveVersions().isEmpty() && (write.date == null) != (date == null)) {
         refusals.add(Refusal.UNDATED_BESIDE_DATED);
       }
@@ -386,8 +427,13 @@ public final class SiteModel {
     if (isRepeat(request.batchId(), request)) {
       return null;
     }
+    checkWindow(request.date());
+    // A till's write first reinserts its date.
+    writes.stream()
+        .filter(write -> request.date().equals(write.date))
+        .forEach(write -> write.isRetained = false);
     PartitionModel partition = getPartition(request.date());
-    List<Basket> baskets = request.baskets();
+    List<Basket> baskets = request.baskets().stream().map(Basket::removePadding).toList();
     boolean hasIds = !baskets.getFirst().id().isEmpty();
     Kind kindWithoutIds = request.operation() == Operation.OVERWRITE ? Kind.SNAPSHOT : Kind.BATCHES;
     var write =
@@ -411,7 +457,9 @@ public final class SiteModel {
       }
       return partition.appendBaskets(write, baskets);
     }
-    if (partition.hasOtherIdFields(write.idFields) && !request.isAdditional()) {
+    // The order of several values without names would be a guess.
+    if (partition.hasOtherIdFields(write.idFields)
+        && (!request.isAdditional() || baskets.getFirst().id().size() > 1)) {
       refusals.add(Refusal.OTHER_ID_FIELDS);
     }
     return partition.writeReceipts(write, baskets, request.operation() == Operation.UPSERT, true);
@@ -422,10 +470,12 @@ public final class SiteModel {
     String source = expiry.source();
     String batchId = expiry.batchId();
     List<Write> expired =
-        selectWrites(write ->
-            (range == null || range.contains(write.date))
-                && (source == null || source.equals(write.key.source()))
-                && (batchId == null || batchId.equals(write.key.batchId())));
+        writes.stream()
+            .filter(write ->
+                (range == null || range.contains(write.date))
+                    && (source == null || source.equals(write.key.source()))
+                    && (batchId == null || batchId.equals(write.key.batchId())))
+            .toList();
     if (batchId != null && expired.isEmpty()) {
       if (!requestsByBatchId.containsKey(batchId)) {
         refusals.add(Refusal.UNKNOWN_BATCH);
@@ -437,7 +487,7 @@ public final class SiteModel {
     for (Write write : expired) {
       write.isExpired = true;
       for (Write.Version version : write.listLiveVersions()) {
-        basketCount++;
+        basketCount += write.isRetained ? 0 : 1;
         List<String> id = version.basket.id();
         if (!expiry.isForced()
             && !id.isEmpty()
@@ -482,7 +532,8 @@ public final class SiteModel {
     return new PartitionModel(selectWrites(write -> Objects.equals(write.date, date)), refusals);
   }
 
+  /** Omits the retained writes, which decide no other. */
   private List<Write> selectWrites(Predicate<Write> filter) {
-    return writes.stream().filter(filter).toList();
+    return writes.stream().filter(write -> !write.isRetained).filter(filter).toList();
   }
 }

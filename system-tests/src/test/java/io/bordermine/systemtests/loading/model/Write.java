@@ -50,6 +50,9 @@ final class Write {
   boolean isOverwritten;
   boolean isExpired;
 
+  /** Whether the automatic window has taken the write out of the answers. */
+  boolean isRetained;
+
   Write(@Nullable LocalDate date, Command.LoadKey key, @Nullable Kind kind) {
     this.date = date;
     this.key = key;
