@@ -522,6 +522,30 @@ paths:
                   type: boolean
                   default: false
                   description: States that no former host keeps a coordinator's data directory
+                acceptLowerCut:
+                  type: array
+                  items: {type: string}
+                  description: The absent sites that may go backwards, if the coordinators know that their disks are old or empty
+      responses:
+        "200":
+          description: The membership
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/membership/confirm-state:
+    post:
+      tags: [coordinator]
+      summary: End the refusal or the warning after lost changes (administrator)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                acceptLossOf:
+                  type: array
+                  items: {type: string, enum: [sites, replaced-machines, settings, catalog, site-groups, saved-results]}
+                  description: The parts that may differ from the lost state
       responses:
         "200":
           description: The membership

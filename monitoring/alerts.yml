@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No coordinator leads, so queries fail."
+      - alert: QueriesRefused
+        expr: bordermine_state_outdated == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordinators have lost changes, and refuse every query; run `bordermine status`."
       - alert: SiteUnreachable
         expr: bordermine_sites{health="unreachable"} > 0
         for: 1m

@@ -19,3 +19,8 @@ before that moment still fails. The seeds, the workload and the timing are uncha
 
 `ClusterScenario` had the same gap, which seed 910 of `everyPromiseHoldsThroughRetirementsReplacementsAndARestore` showed: the old disk started at 152.66 s, queries were
 refused, the operator accepted at 152.75 s, and the first answer without the site left at 152.96 s. That scenario now records the acceptance in the same way.
+
+## Strict again in 0.6.0
+
+That reading was too kind to the product: its refusal named no lost change, so no operator could know what to repeat ([W592](../coordinators/w590-confirm-cut-made-two-statements.md)). Both tests again allow no absence after an acceptance.
+Their operator never accepts the loss of an addition, and repeats `add-site` only when the coordinator's refusal names the sites.

@@ -3,6 +3,7 @@ package io.bordermine.node;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteFeed;
+import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.runtime.EventLoop;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -36,8 +37,9 @@ final class ClusterMetrics {
     lastInserts = MultiGauge.builder("bordermine.last.insert.timestamp.seconds").register(registry);
   }
 
-  void start() {
+  void start(CoordinatorStore store) {
     addGauge("bordermine.leader", _ -> 1);
+    addGauge("bordermine.state.outdated", _ -> store.isOutdated() ? 1 : 0);
     addGauge("bordermine.active.queries", EngineStatus::activeQueryCount);
     addGauge("bordermine.cut.timestamp.seconds", status -> status.cutTimeMillis() / 1e3);
     addGauge("bordermine.plan.tiers", status -> status.tiers().size());

@@ -27,11 +27,15 @@ public record CoordinatorServices(
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     store.setFoundingSites(context.cluster().foundingSites());
+    NodeRuntime runtime = context.platform().createRuntime("engine");
     String host = context.cluster().createEndpoint(context.processId()).getHost();
     if (listPeers(context).stream().allMatch(peer -> peer.getHost().equals(host))) {
-      store.setMachineId(context.platform().getMachineId());
+      long machineId = context.platform().getMachineId();
+      // An unknown machine of a deployment may be another at each start, which needs the full
+      // fence.
+      boolean mayHaveMoved = machineId == 0 && context.cluster().caFile() != null;
+      store.setMachineId(mayHaveMoved ? runtime.random().nextLong() | 1 : machineId);
     }
-    NodeRuntime runtime = context.platform().createRuntime("engine");
     var sharedSettings =
         new SettingsService(store, context.cluster().settings().toSharedSettings());
     sharedSettings.start();
@@ -48,7 +52,7 @@ public record CoordinatorServices(
             runtime, log, context.processId(), listPeers(context), store::getLeaderId);
     var engine = new MiningEngine(runtime, settings, store, replicator, context.metrics());
     engine.start();
-    new ClusterMetrics(engine, runtime.loop(), context.metrics()).start();
+    new ClusterMetrics(engine, runtime.loop(), context.metrics()).start(store);
     var membership = new MembershipService(store, engine, engine);
     membership.start();
     return new CoordinatorServices(store, engine, membership, sharedSettings);

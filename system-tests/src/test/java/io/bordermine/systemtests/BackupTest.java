@@ -201,11 +201,16 @@ class BackupTest {
       }
       cluster.startProcesses();
       client.getSiteGroups().putEntry("north", Map.of("sites", List.of(SITE)));
+      cluster
+          .runCommand("backup", "--id=coordinator-0", directory.resolve("empty").toString())
+          .assertFailure(1, "could be incomplete");
+      cluster.runCommand("cluster", "confirm-state").assertFailure(1, "the catalog; ");
       Object[] restore = {"restore", clusterOption, "--id=coordinator-1", backup};
       assertEquals(
           "coordinators: restored the catalog, 1 site groups and 2 saved results",
           Commands.runBordermine(restore).assertSuccess().strip());
       assertEquals(expected, readDocuments.get());
+      cluster.runCommand("cluster", "confirm-state").assertSuccess();
 
       client.saveResult("week 1", savedId, true, Map.of("kind", "closed"));
       Commands.runBordermine(restore).assertSuccess();

@@ -45,27 +45,32 @@ record DocumentBackup(BordermineClient client, Path directory) {
   /** Returns the names of the documents. The directory appears only when all are verified. */
   List<String> writeBackup() throws IOException {
     Validation.checkArgument(!Files.exists(directory), directory + " already exists");
-    var settings = new Settings(client.callCoordinator(ApiRequest.createGet(SETTINGS_PATH)));
-    List<String> listed =
-        client
-            .callCoordinator(ApiRequest.createGet("/v1/backup"))
-            .path("documents")
-            .valueStream()
-            .map(JsonNode::asString)
-            .toList();
+    Manifest listed = readManifest();
     try (var partial = new PartialDirectory(directory)) {
       Path temporary = partial.getPath();
       List<String> names = new ArrayList<>();
-      for (String name : listed) {
+      for (String name : listed.documents()) {
         if (downloadDocument(name, resolveFile(temporary, names.size()))) {
           names.add(name);
         }
       }
+      if (names.size() < listed.documents().size()) {
+        // Fails if the missing documents were lost with a disk, and not deleted.
+        var _ = readManifest();
+      }
       StrictJson.writeFile(
-          temporary.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, names, settings));
+          temporary.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, names, listed.settings()));
       partial.moveToTarget();
       return names;
     }
+  }
+
+  /** The settings wait until a loss would be known, and the listing then refuses one. */
+  private Manifest readManifest() {
+    var settings = new Settings(client.callCoordinator(ApiRequest.createGet(SETTINGS_PATH)));
+    JsonNode names = client.callCoordinator(ApiRequest.createGet("/v1/backup")).path("documents");
+    return new Manifest(
+        FORMAT_VERSION, names.valueStream().map(JsonNode::asString).toList(), settings);
   }
 
   /** Returns false if the document has been deleted since it was listed. */

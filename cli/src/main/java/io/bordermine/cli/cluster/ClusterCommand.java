@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       MembershipCommands.ReplaceNode.class,
       MembershipCommands.RestoreSite.class,
       MembershipCommands.ConfirmCut.class,
+      MembershipCommands.ConfirmState.class,
       CredentialCommands.IssueToken.class,
       CredentialCommands.RenewCertificate.class,
       CredentialCommands.Revoke.class,

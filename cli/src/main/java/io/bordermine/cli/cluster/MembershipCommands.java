@@ -240,7 +240,7 @@ final class MembershipCommands {
   @Command(
       name = "confirm-cut",
       description =
-          "States that no coordinator's disk was lost, restored or outdated, so that restarted coordinators answer before every site has reported. If that is false, a cut can go backwards. Once no site is uncertain, it accepts the loss of changes.")
+          "States that no coordinator's disk was lost, restored or outdated, so that restarted coordinators answer before every site has reported. If that is false, a cut can go backwards.")
   static final class ConfirmCut implements Runnable {
     @Mixin private ConnectionOptions connection;
 
@@ -250,14 +250,50 @@ final class MembershipCommands {
             "Also state that no former host keeps a coordinator's data directory. Needed if too few sites run to reveal such a directory as outdated.")
     private boolean formerDisksDeleted;
 
+    @Option(
+        names = "--accept-lower-cut",
+        paramLabel = "SITE",
+        split = ",",
+        description =
+            "If the disks are known to be old or empty: accept that answers lack baskets of these absent sites, which earlier answers had.")
+    private List<String> lowerSites = List.of();
+
+    @Override
+    public void run() {
+      Map<String, Object> body = new HashMap<>(Map.of("formerDisksDeleted", formerDisksDeleted));
+      // A coordinator of release 0.5.0 refuses the field.
+      if (!lowerSites.isEmpty()) {
+        body.put("acceptLowerCut", lowerSites);
+      }
+      connection.callCoordinator(
+          new ApiRequest("POST", "/v1/membership/confirm-cut", RequestBody.ofJson(body)));
+      System.out.println("The stored cut is confirmed.");
+    }
+  }
+
+  @Command(
+      name = "confirm-state",
+      description =
+          "Ends the refusal or the warning after the coordinators have lost changes. It fails, and names them, while parts of their state differ from the lost one.")
+  static final class ConfirmState implements Runnable {
+    @Mixin private ConnectionOptions connection;
+
+    @Option(
+        names = "--accept-loss-of",
+        paramLabel = "PART",
+        split = ",",
+        description =
+            "Accept the lost changes of: sites, replaced-machines, settings, catalog, site-groups, saved-results.")
+    private List<String> lostParts = List.of();
+
     @Override
     public void run() {
       connection.callCoordinator(
           new ApiRequest(
               "POST",
-              "/v1/membership/confirm-cut",
-              RequestBody.ofJson(Map.of("formerDisksDeleted", formerDisksDeleted))));
-      System.out.println("The stored cut is confirmed.");
+              "/v1/membership/confirm-state",
+              RequestBody.ofJson(Map.of("acceptLossOf", lostParts))));
+      System.out.println("The coordinators' state is confirmed.");
     }
   }
 }

@@ -14,6 +14,8 @@ import io.bordermine.coordinator.state.io.Attachments;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.leadership.CopyReports;
 import io.bordermine.coordinator.state.leadership.LeaderTerm;
+import io.bordermine.coordinator.state.leadership.LossAcceptance;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.coordinator.state.log.DiskWitness;
 import io.bordermine.coordinator.state.log.LocalStateLog;
 import io.bordermine.coordinator.state.log.StateLog;
@@ -398,14 +400,17 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         () -> requireTerm().recordStatement(formerDisksDeleted), loop);
   }
 
-  CompletableFuture<Void> confirmCut() {
-    return listUncertainMembers()
-        .thenCompose(uncertainSites ->
-            runAsLeader(LeaderTerm::confirmCut)
-                .thenCompose(_ ->
-                    uncertainSites.isEmpty() && LossNotice.findWarning(documents).isPresent()
-                        ? documents.deleteDocument(LossNotice.DOCUMENT_NAME)
-                        : CompletableFuture.completedFuture(null)));
+  CompletableFuture<Void> confirmCut(Set<String> lowerSites) {
+    return runAsLeader((current, result) -> current.confirmCut(lowerSites, result));
+  }
+
+  /**
+   * Deletes the loss notice, unless a part outside {@code lostParts} differs from the lost state.
+   */
+  public CompletableFuture<Void> deleteLossNotice(Set<StatePart> lostParts) {
+    return documents.deleteDocument(
+        LossNotice.DOCUMENT_NAME,
+        () -> new LossAcceptance(log.getState(), copyReports).requireAcceptedParts(lostParts));
   }
 
   CompletableFuture<Set<String>> listUncertainMembers() {
@@ -456,9 +461,14 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
     });
   }
 
+  /** Returns whether this coordinator's state lacks a change that answers depend on. */
+  public boolean isOutdated() {
+    return log.getState().getChanges().outdated();
+  }
+
   /** Returns the warning about lost changes, for the cluster's status. */
   public Optional<String> findLossWarning() {
-    return log.getState().getChanges().outdated()
+    return isOutdated()
         ? Optional.of("queries are refused: " + LossNotice.REFUSAL)
         : LossNotice.findWarning(documents);
   }

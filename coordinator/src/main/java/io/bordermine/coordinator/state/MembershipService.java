@@ -5,6 +5,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SitePreparer;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.leadership.LeaderTerm;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.coordinator.state.membership.MembershipEditor;
 import io.bordermine.coordinator.state.membership.NodeReplacement;
 import io.bordermine.coordinator.state.membership.SiteChange;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -155,27 +157,61 @@ public final class MembershipService {
    *
    * @param formerDisksDeleted the operator's statement that no former host has a coordinator's
    *     disk. Without it, the command fails unless enough sites run to fence such a disk.
+   * @param lowerSites the sites that may go backwards, if the disks are known to be old or empty
    */
-  public CompletableFuture<Snapshot> confirmCut(boolean formerDisksDeleted) {
+  public CompletableFuture<Snapshot> confirmCut(
+      boolean formerDisksDeleted, Set<String> lowerSites) {
     return store
         .recordStatement(formerDisksDeleted)
-        .thenCompose(_ -> waitForRunningSites(loop.nanoTime() + CONFIRMATION_TIMEOUT.toNanos()))
-        .thenCompose(_ -> store.confirmCut())
+        .thenCompose(_ -> waitForRunningSites(this::abandonEchoesIfMostSitesRun))
+        .thenCompose(_ -> store.confirmCut(lowerSites))
         .thenCompose(_ -> readMembership());
   }
 
-  private CompletableFuture<Void> waitForRunningSites(long deadlineNanos) {
+  public CompletableFuture<Snapshot> confirmCut(boolean formerDisksDeleted) {
+    return confirmCut(formerDisksDeleted, Set.of());
+  }
+
+  /**
+   * Ends the refusal or the warning after lost changes. It fails while a site is uncertain, or if
+   * the state differs from the lost one outside {@code lostParts}.
+   */
+  public CompletableFuture<Snapshot> confirmState(Set<StatePart> lostParts) {
+    return waitForRunningSites(_ -> {})
+        .thenCompose(_ -> store.listUncertainMembers())
+        .thenCompose(uncertainSites -> {
+          if (!uncertainSites.isEmpty()) {
+            throw new BordermineException(
+                ErrorCode.SITE_UNREACHABLE,
+                "the sites %s are uncertain, and may know of further lost changes; start or retire them"
+                    .formatted(uncertainSites),
+                List.copyOf(uncertainSites));
+          }
+          return store.findLossWarning().isPresent()
+              ? store.deleteLossNotice(lostParts)
+              : CompletableFuture.completedFuture(null);
+        })
+        .thenCompose(_ -> readMembership());
+  }
+
+  private CompletableFuture<Void> waitForRunningSites(Consumer<EngineStatus> onStatus) {
+    return waitForRunningSites(onStatus, loop.nanoTime() + CONFIRMATION_TIMEOUT.toNanos());
+  }
+
+  private CompletableFuture<Void> waitForRunningSites(
+      Consumer<EngineStatus> onStatus, long deadlineNanos) {
     return store
         .listUncertainMembers()
         .thenCombine(
             engine.getStatus(),
             (uncertainSites, status) -> {
-              abandonEchoesIfMostSitesRun(status);
+              onStatus.accept(status);
               return expectsReport(uncertainSites, status);
             })
         .thenCompose(expected ->
             expected && loop.nanoTime() - deadlineNanos < 0
-                ? createDelay(POLL_INTERVAL).thenCompose(_ -> waitForRunningSites(deadlineNanos))
+                ? createDelay(POLL_INTERVAL)
+                    .thenCompose(_ -> waitForRunningSites(onStatus, deadlineNanos))
                 : CompletableFuture.completedFuture(null));
   }
 

@@ -52,9 +52,16 @@ public final class SettingsService {
     return store.composeAsLeader(LeaderTerm::confirmSettings).thenApply(_ -> getSettings());
   }
 
-  /** Like {@link #confirmSettings}, and also fails on a leader that has been replaced. */
+  /**
+   * Like {@link #confirmSettings}, but fails on a replaced leader, and waits for no site after a
+   * known loss.
+   */
   public CompletableFuture<SharedSettings> readSettings() {
-    return store.getDocuments().confirmLeadership().thenCompose(_ -> confirmSettings());
+    return store
+        .getDocuments()
+        .confirmLeadership()
+        .thenCompose(_ -> store.composeAsLeader(LeaderTerm::confirmSettingsOrLoss))
+        .thenApply(_ -> getSettings());
   }
 
   /** Returns the new values once a site has stored them. */

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -130,11 +131,11 @@ class SingleDiskErrorTest {
     fixture.restartStore();
     fixture.restartStore();
     fixture.store.reportEvidence(StoreFixtures.createEchoes(1, fixture.echoedLeadershipId));
-    // The first call confirms the uncertain site.
     for (int call = 0; call < 2; call++) {
+      fixture.waitFor(fixture.store.confirmCut(Set.of("site-0")));
       assertTrue(LossNotice.findWarning(fixture.store.getDocuments()).isPresent());
-      fixture.waitFor(fixture.store.confirmCut());
     }
+    fixture.waitFor(fixture.store.deleteLossNotice(Set.of()));
     assertEquals(Optional.empty(), LossNotice.findWarning(fixture.store.getDocuments()));
   }
 

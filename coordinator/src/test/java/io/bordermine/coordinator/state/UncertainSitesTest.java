@@ -78,7 +78,7 @@ class UncertainSitesTest {
     fixture.restartStore();
     assertEquals(ALL_SITES, fixture.getState().uncertainSites());
     fixture.store.reportEvidence(StoreFixtures.createEchoes(2, fixture.echoedLeadershipId));
-    fixture.waitFor(fixture.store.confirmCut());
+    fixture.waitFor(fixture.store.confirmCut(Set.of()));
     assertEquals(Set.of(), fixture.getState().uncertainSites());
   }
 

@@ -13,7 +13,11 @@ final class MachineIdentity {
   /** Returns a hash of the machine id, the host name and the user, or 0 if one is unknown. */
   static long readMachineId() {
     try {
-      String machineId = Files.readString(Path.of("/etc/machine-id"));
+      Path file = MemberIdentity.MACHINE_ID_FILE;
+      String stored = Files.exists(file) ? Files.readString(file) : "";
+      // The logs have ids from the file, so it precedes the variable.
+      String machineId =
+          stored.isBlank() ? System.getenv().getOrDefault(MemberIdentity.VARIABLE, "") : stored;
       String identity =
           machineId
               + Files.readString(Path.of("/proc/sys/kernel/hostname"))

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * processes from having one id.
  */
 final class MemberIdentity {
-  private static final String VARIABLE = "BORDERMINE_MACHINE_ID";
-  private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
+  static final String VARIABLE = "BORDERMINE_MACHINE_ID";
+  static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
 
   /** The content of that file in a systemd image that has not completed its first boot. */
   private static final String UNINITIALIZED = "uninitialized";

@@ -279,8 +279,11 @@ class MembershipCommandsTest {
                   .path("warnings")
                   .toString()
                   .contains("queries are refused"));
-      runCommand("add-site", "site-001").assertSuccess();
       runCommand("confirm-cut").assertSuccess();
+      runCommand("confirm-state").assertFailure(1, "no members: [site-001]");
+      runCommand("confirm-state", "--accept-loss-of=site").assertFailure(2, "is none of [sites,");
+      runCommand("add-site", "site-001").assertSuccess();
+      runCommand("confirm-state").assertSuccess();
       assertEquals(1, runQuery(cluster).basketCount());
     }
   }

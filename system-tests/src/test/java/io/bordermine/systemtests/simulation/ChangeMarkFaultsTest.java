@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.simulation.SimulatedDisk;
@@ -197,7 +198,13 @@ class ChangeMarkFaultsTest {
           && cluster.getLeader().listWarnings().toString().contains("queries are refused")) {
         assertTrue(succeeds(saveDocument(DocumentStore.CATALOG_NAME, ++lastValue)));
         confirmedCatalog = lastValue;
-        assertTrue(succeeds(cluster.getLeader().getMembership().confirmCut(false)));
+        assertTrue(
+            succeeds(
+                cluster
+                    .getLeader()
+                    .getMembership()
+                    .confirmState(
+                        Set.of(StatePart.CATALOG, StatePart.SETTINGS, StatePart.SAVED_RESULTS))));
         acceptedLossCount++;
       }
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,7 +61,8 @@ class CoordinatorAvailabilityTest extends SimulatedClusterTest {
         assertThrows(BordermineException.class, () -> client.queryCounts("0.1")).toString();
     assertTrue(failure.contains("site-002") && failure.contains("cluster confirm-cut"), failure);
     cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
+        cluster.getLeader().getMembership().confirmCut(false, Set.of("site-002")),
+        SimulatedCluster.TIMEOUT);
     runSeconds(1);
     assertEquals(Optional.empty(), cluster.getLeader().getEngine().findProblem());
   }

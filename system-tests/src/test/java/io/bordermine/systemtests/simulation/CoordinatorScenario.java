@@ -167,8 +167,10 @@ final class CoordinatorScenario {
       if (formerDisksDeleted) {
         formerHosts.clear();
       }
+      Set<String> siteIds = Set.copyOf(cluster.sites.stream().map(Site::id).toList());
       cluster.simulation.waitUntil(
-          leader.getMembership().confirmCut(formerDisksDeleted)::isDone, SimulatedCluster.TIMEOUT);
+          leader.getMembership().confirmCut(formerDisksDeleted, siteIds)::isDone,
+          SimulatedCluster.TIMEOUT);
     }
   }
 

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
@@ -42,7 +43,7 @@ class LostChangesTest {
     test.assertRefused();
     test.retireLastSite();
     test.assertRefused();
-    test.confirmCut();
+    test.acceptLosses();
     assertEquals(Set.of("milk"), test.client.queryCounts("0.1").keySet());
   }
 
@@ -91,7 +92,7 @@ class LostChangesTest {
       test.saveDocument("result", "rows");
     });
     test.assertRefused();
-    test.confirmCut();
+    test.acceptLosses();
     test.assertAnswered();
   }
 
@@ -223,7 +224,7 @@ class LostChangesTest {
       test.rebootAllMachines();
       test.assertRefused();
     }
-    test.confirmCut();
+    test.acceptLosses();
     test.rebootAllMachines();
     test.assertAnswered();
     assertFalse(test.hasWarning());
@@ -249,7 +250,7 @@ class LostChangesTest {
       formerDisk = currentDisk;
       test.rebootAllMachines();
       test.assertRefused();
-      test.confirmCut();
+      test.acceptLosses();
     }
     test.assertAnswered();
   }
@@ -311,7 +312,7 @@ class LostChangesTest {
           test.copies.getLast().crash();
         });
     test.assertRefused();
-    test.confirmCut();
+    test.acceptLosses();
     test.cluster.startIfStopped(test.copies.getLast());
     test.assertAnswered();
     assertFalse(test.hasWarning());
@@ -541,9 +542,10 @@ class LostChangesTest {
           SimulatedCluster.TIMEOUT);
     }
 
-    void confirmCut() {
+    void acceptLosses() {
       cluster.simulation.waitFor(
-          cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
+          cluster.getLeader().getMembership().confirmState(Set.of(StatePart.values())),
+          SimulatedCluster.TIMEOUT);
     }
 
     boolean hasWarning() {
@@ -557,7 +559,7 @@ class LostChangesTest {
 
     void assertAnsweredOnlyAfterConfirmation() {
       assertRefused();
-      confirmCut();
+      acceptLosses();
       assertAnswered();
     }
 
@@ -566,7 +568,7 @@ class LostChangesTest {
       String message =
           assertThrows(BordermineException.class, () -> client.queryCounts("0.1")).toString();
       assertTrue(message.contains("lack a confirmed change"), message);
-      assertTrue(message.contains("Only `bordermine cluster confirm-cut`"), message);
+      assertTrue(message.contains("`bordermine cluster confirm-state`"), message);
       assertTrue(hasWarning());
     }
   }

@@ -23,6 +23,7 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -225,7 +226,7 @@ class MembershipSimulationTest {
     simulation.runFor(Duration.ofSeconds(30));
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
     callService(service -> service.addSite(site.toSiteNodes()));
-    callService(service -> service.confirmCut(false));
+    callService(service -> service.confirmState(Set.of()));
     assertEquals(Map.of("tea", 1L, "jam", 1L), client.queryCounts("0.1"));
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
@@ -246,13 +247,21 @@ class MonotonicCutTest extends SimulatedClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost(boolean copyReboots) {
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost(
+      boolean copyReboots, boolean hasMachineIds) {
     startAndPublish();
+    if (!hasMachineIds) {
+      getCoordinator().setMachineId(0);
+      restartCoordinator();
+      runSeconds(10);
+      client.queryCounts("0.1");
+    }
     SimulatedNode primary = cluster.sites.getFirst().primary().machine;
     cluster.sites.getFirst().replica().machine.crash();
     SimulatedDisk.Snapshot oldDisk = primary.getDisk().takeSnapshot();
-    HostSnapshot formerHost = moveCoordinator();
+    HostSnapshot formerHost = HostSnapshot.leaveHost(getCoordinator(), hasMachineIds ? 2 : 0);
+    restartCoordinator();
     client.insertBatch(SOUTH_INDEX, "jam");
     // One disk cannot fence the former host, so no cut that it lacks may be published.
     assertWaitingForSite();
@@ -479,7 +488,8 @@ class MonotonicCutTest extends SimulatedClusterTest {
     runSeconds(30);
     assertThrows(BordermineException.class, () -> client.queryCounts("0.1"));
     cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
+        cluster.getLeader().getMembership().confirmState(Set.of(StatePart.SITES)),
+        SimulatedCluster.TIMEOUT);
     client.queryCounts("0.1");
     addSite(south);
     assertWaitingForSite();

@@ -113,7 +113,7 @@ class OutdatedSettingsTest {
         changed ? 120 : 90, cluster.getLeader().getSettings().getSettings().getWindowDays());
     assertEquals(changed, getWarnings().contains("queries are refused"));
     cluster.simulation.waitFor(
-        cluster.getLeader().getMembership().confirmCut(false), SimulatedCluster.TIMEOUT);
+        cluster.getLeader().getMembership().confirmState(Set.of()), SimulatedCluster.TIMEOUT);
     assertEquals(Set.of("milk"), listItems());
   }
 

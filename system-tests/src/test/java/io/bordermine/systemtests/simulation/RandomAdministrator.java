@@ -3,15 +3,18 @@ package io.bordermine.systemtests.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
@@ -65,12 +68,20 @@ final class RandomAdministrator {
     }
   }
 
-  /** Accepting a disk from before a retired site was added again retires that site. */
+  /** Never accepts the loss of an addition: it repeats one when the coordinator names the sites. */
   void acceptLostChanges() {
-    cluster.acceptLostChanges(() -> {
-      if (cluster.getLeader().getStore().findAssignment(transientSite.id()).isEmpty()) {
-        client.history.startAbsence(transientSite);
+    cluster.acceptLostChanges(store -> {
+      Set<StatePart> lostParts = EnumSet.allOf(StatePart.class);
+      if (store.findAssignment(transientSite.id()).isEmpty()) {
+        lostParts.remove(StatePart.SITES);
       }
+      var _ =
+          store
+              .deleteLossNotice(lostParts)
+              .exceptionallyCompose(failure ->
+                  failure.toString().contains("add-site or retire-site")
+                      ? addRetiredSite().thenRun(() -> {})
+                      : CompletableFuture.completedFuture(null));
     });
   }
 

@@ -10,6 +10,7 @@ import io.bordermine.coordinator.state.MembershipService;
 import io.bordermine.coordinator.state.RaftModel;
 import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.AggregatorServices;
 import io.bordermine.node.CoordinatorServices;
@@ -44,6 +45,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -309,16 +312,18 @@ final class SimulatedCluster {
   }
 
   /**
-   * Accepts the changes that a single coordinator has lost, as {@code confirm-cut} does, without
-   * confirming any site. Its configuration has already repeated each lost first addition. A refusal
-   * that no old or empty disk explains fails the test.
+   * Accepts the changes that a single coordinator has lost, as {@code confirm-state} does, without
+   * waiting for any site. Its configuration has already repeated each lost first addition. A
+   * refusal that no old or empty disk explains fails the test.
    */
   void acceptLostChanges() {
-    acceptLostChanges(() -> {});
+    acceptLostChanges(store -> {
+      var _ = store.deleteLossNotice(Set.of(StatePart.values()));
+    });
   }
 
-  /** Calls {@code onAcceptance} just before a refusal ends. */
-  void acceptLostChanges(Runnable onAcceptance) {
+  /** Calls {@code operator} during a refusal. */
+  void acceptLostChanges(Consumer<CoordinatorStore> operator) {
     Coordinator leader = getLeader();
     if (raft != null || !leader.machine.isRunning()) {
       return;
@@ -328,8 +333,7 @@ final class SimulatedCluster {
       assertTrue(
           replacementCount > checkedReplacementCount || lossUndetected,
           "the coordinator refuses queries, although its disk has lost no change");
-      onAcceptance.run();
-      var _ = leader.getStore().getDocuments().deleteDocument(LossNotice.DOCUMENT_NAME);
+      operator.accept(leader.getStore());
       simulation.runFor(Duration.ofMillis(100));
     } else {
       checkedReplacementCount = replacementCount;

@@ -266,7 +266,11 @@ final class UpgradeTest {
       Files.move(cluster.getDataDirectory("coordinator-0"), directory.resolve("lost"));
       cluster.startProcesses();
       runCommand("restore", "--id=coordinator-0", directory.resolve("coordinator-backup"));
-      runCommand("cluster", "confirm-cut");
+      // The marks of those releases have no checksums.
+      runCommand(
+          "cluster",
+          "confirm-state",
+          "--accept-loss-of=sites,settings,catalog,site-groups,saved-results");
       assertDocumentsUnchanged(client);
       assertAnswerUnchanged(client);
     }

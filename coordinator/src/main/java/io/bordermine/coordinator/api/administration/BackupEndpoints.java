@@ -45,13 +45,15 @@ public record BackupEndpoints(
 
   public void handleList(Context context) {
     Requests.rejectQueryParameters(context);
+    Optional<String> loss = LossNotice.findWarning(store);
+    if (loss.isPresent()) {
+      throw new BordermineException(
+          ErrorCode.PRECONDITION_FAILED, "a backup could be incomplete, because " + loss.get());
+    }
     context.json(
         Map.of(
             "documents",
-            store.listDocuments("").stream()
-                .map(DocumentStore.Document::name)
-                .filter(name -> !name.equals(LossNotice.DOCUMENT_NAME))
-                .toList()));
+            store.listDocuments("").stream().map(DocumentStore.Document::name).toList()));
   }
 
   public void handleGet(Context context)

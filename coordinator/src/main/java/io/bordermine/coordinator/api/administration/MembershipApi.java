@@ -6,6 +6,7 @@ import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.state.MembershipService;
+import io.bordermine.coordinator.state.leadership.StatePart;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.SitePair;
@@ -24,6 +25,7 @@ import java.net.URISyntaxException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -69,6 +71,8 @@ public record MembershipApi(
         "/v1/membership", Access.ANALYST, createBodilessHandler(_ -> membership.readMembership()));
     routes.post(
         "/v1/membership/confirm-cut", Access.ADMINISTRATOR, createHandler(this::confirmCut));
+    routes.post(
+        "/v1/membership/confirm-state", Access.ADMINISTRATOR, createHandler(this::confirmState));
     routes.put(SITE_PATH, Access.ADMINISTRATOR, createHandler(this::addSite));
     routes.delete(
         SITE_PATH,
@@ -110,8 +114,18 @@ public record MembershipApi(
       throws IOException {
     RequestParameters parameters = RequestParameters.readOptionalBody(context);
     boolean formerDisksDeleted = parameters.getBoolean("formerDisksDeleted");
+    Set<String> lowerSites = Set.copyOf(parameters.getStrings("acceptLowerCut"));
     parameters.rejectUnknownNames();
-    return membership.confirmCut(formerDisksDeleted);
+    return membership.confirmCut(formerDisksDeleted, lowerSites);
+  }
+
+  private CompletableFuture<MembershipService.Snapshot> confirmState(Context context)
+      throws IOException {
+    RequestParameters parameters = RequestParameters.readOptionalBody(context);
+    List<StatePart> lostParts =
+        parameters.getStrings("acceptLossOf").stream().map(StatePart::parseName).toList();
+    parameters.rejectUnknownNames();
+    return membership.confirmState(Set.copyOf(lostParts));
   }
 
   private CompletableFuture<MembershipService.Snapshot> addSite(Context context)

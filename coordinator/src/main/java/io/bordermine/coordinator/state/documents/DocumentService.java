@@ -209,12 +209,19 @@ public final class DocumentService implements DocumentStore {
 
   @Override
   public CompletableFuture<Void> deleteDocument(String name) {
+    return deleteDocument(name, () -> {});
+  }
+
+  /** {@code precondition} may throw. It runs on the event loop, while no other document changes. */
+  public CompletableFuture<Void> deleteDocument(String name, Runnable precondition) {
     countLossNoticeChange(name);
     return runChange(
         name,
         term ->
-            changes.submitOperation(
-                () -> logChange(term, DocumentChange.newBuilder().addDeletedNames(name))));
+            changes.submitOperation(() -> {
+              precondition.run();
+              return logChange(term, DocumentChange.newBuilder().addDeletedNames(name));
+            }));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.state.documents;
 
 import io.bordermine.coordinator.DocumentStore;
+import io.bordermine.coordinator.state.model.ClusterState;
 import java.util.Optional;
 
 /**
@@ -9,13 +10,19 @@ import java.util.Optional;
  */
 public final class LossNotice {
   public static final String DOCUMENT_NAME = "loss-notice";
+  private static final String REMEDY =
+      "Restore or repeat what is missing, and run `bordermine cluster confirm-state`, which names"
+          + " what still differs";
   public static final String REFUSAL =
       "the coordinators have started from empty or old disks, which lack a confirmed change of the"
-          + " membership, the settings, the catalog or a site group. Only `bordermine cluster"
-          + " confirm-cut` ends this refusal: run it once you have restored or repeated what is"
-          + " missing, and no site is uncertain";
+          + " membership, the settings, the catalog or a site group. "
+          + REMEDY;
 
   private LossNotice() {}
+
+  public static boolean isStoredIn(ClusterState state) {
+    return state.getDocuments().findDocument(DOCUMENT_NAME).isPresent();
+  }
 
   /** Returns the warning for the cluster's status. */
   public static Optional<String> findWarning(DocumentStore store) {
@@ -23,7 +30,7 @@ public final class LossNotice {
         .findDocument(DOCUMENT_NAME)
         .map(_ ->
             "the coordinators have started from empty or old disks, so changes of the membership,"
-                + " the catalog, site groups and saved results may be lost. Check and repeat them."
-                + " Once no site is uncertain, `bordermine cluster confirm-cut` ends this warning");
+                + " the catalog, site groups and saved results may be lost. "
+                + REMEDY);
   }
 }

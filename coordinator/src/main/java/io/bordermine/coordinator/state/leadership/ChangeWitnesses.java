@@ -74,7 +74,7 @@ public final class ChangeWitnesses {
 
   /** Adds a new mark to {@code change}, which applies to {@code state}, if it is irreplaceable. */
   void markChange(ClusterState state, StateChange.Builder change) {
-    boolean changesAnswers = changesAnswers(change);
+    boolean changesAnswers = changesAnswers(change) || changesReplacedMachines(state, change);
     if (!changesAnswers
         && !change.hasSettings()
         && streamDocumentNames(change).findAny().isEmpty()) {
@@ -82,12 +82,8 @@ public final class ChangeWitnesses {
     }
     ChangeHistory history = state.getChanges();
     // A site may forget a loss once it is logged, so the notice must not come later.
-    boolean hasNotice =
-        state
-            .applyChange(change.build())
-            .getDocuments()
-            .findDocument(LossNotice.DOCUMENT_NAME)
-            .isPresent();
+    ClusterState next = state.applyChange(change.build());
+    boolean hasNotice = LossNotice.isStoredIn(next);
     List<ChangeMark> losses =
         hasNotice && hasUnloggedLoss(state)
             ? unloggedLosses.stream().sorted(ChangeMarks.BY_NUMBER).toList()
@@ -127,10 +123,40 @@ public final class ChangeWitnesses {
     if (settings.getVersion() > 0) {
       mark.setSettings(settings);
     }
+    mark.setChecksums(StatePart.computeChecksums(next, settings));
+    if (hasNotice) {
+      addLostChecksums(mark, history.getLastChange(), losses);
+    }
     change
         .addAllChangeMarks(losses)
         .addChangeMarks(mark)
         .setOutdated(hasNotice && (history.outdated() || !stoppingLosses.isEmpty()));
+  }
+
+  /** Lets {@link LossAcceptance} compare the state with the latest one that is known to be lost. */
+  private static void addLostChecksums(
+      ChangeMark.Builder mark, ChangeMark last, List<ChangeMark> losses) {
+    if (losses.isEmpty() || losses.getLast().getNumber() <= last.getLostNumber()) {
+      mark.setLostNumber(last.getLostNumber()).addAllLostChecksums(last.getLostChecksumsList());
+    } else {
+      ChangeMark lost = losses.getLast();
+      mark.setLostNumber(lost.getNumber())
+          .addAllLostChecksums(
+              Stream.concat(Stream.of(lost.getChecksums()), lost.getLostChecksumsList().stream())
+                  .distinct()
+                  .toList());
+    }
+  }
+
+  /** Without such a statement, a replaced machine that returns passes for a site's last copy. */
+  private static boolean changesReplacedMachines(ClusterState state, StateChange.Builder change) {
+    return change.getSitesList().stream()
+        .anyMatch(site ->
+            state
+                .findSite(site.getPair().getSite())
+                .filter(stored ->
+                    !stored.getEndedMembershipsList().containsAll(site.getEndedMembershipsList()))
+                .isPresent());
   }
 
   /** Releases before 0.4.0 wrote no marks. */
@@ -154,7 +180,7 @@ public final class ChangeWitnesses {
         change.getDocuments().getDeletedNamesList().stream());
   }
 
-  private static boolean affectsAnswers(String documentName) {
+  static boolean affectsAnswers(String documentName) {
     return documentName.equals(DocumentStore.CATALOG_NAME)
         || documentName.startsWith(DocumentStore.SITE_GROUP_PREFIX);
   }

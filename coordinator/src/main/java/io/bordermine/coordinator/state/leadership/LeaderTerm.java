@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -211,8 +212,20 @@ public final class LeaderTerm {
 
   /** Completes once no site can hold later settings than the log. */
   public CompletableFuture<Void> confirmSettings() {
+    return waitForSettings(this::hasReceivedAllMarks);
+  }
+
+  /** Also completes once a loss is logged, so that a restore need not wait for an absent site. */
+  public CompletableFuture<Void> confirmSettingsOrLoss() {
+    return waitForSettings(() ->
+        hasReceivedAllMarks()
+            || (LossNotice.isStoredIn(log.getState())
+                && !witnesses.hasUnloggedLoss(log.getState())));
+  }
+
+  private CompletableFuture<Void> waitForSettings(BooleanSupplier condition) {
     return conditions.waitUntil(
-        () -> log.getState().getChanges().hasSettings() && hasReceivedAllMarks(),
+        () -> log.getState().getChanges().hasSettings() && condition.getAsBoolean(),
         SETTINGS_TIMEOUT,
         () ->
             "the current settings are unknown until the uncertain sites in `bordermine status` have reported. "
@@ -295,12 +308,13 @@ public final class LeaderTerm {
     }
   }
 
-  /** Confirms every site at its stored position. */
-  public void confirmCut(CompletableFuture<Void> result) {
+  /**
+   * Confirms every site at its stored position. If the disks are known to be old, the uncertain
+   * members must be among {@code lowerSites}.
+   */
+  public void confirmCut(Set<String> lowerSites, CompletableFuture<Void> result) {
     if (certainty.isFenced(log.getState())) {
-      submitCommand(
-          state -> StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList()),
-          result);
+      submitCommand(state -> createConfirmation(state, lowerSites), result);
     } else {
       result.completeExceptionally(
           new BordermineException(
@@ -310,6 +324,15 @@ public final class LeaderTerm {
                   + " delete those directories, if there are any, and repeat the command with"
                   + " --former-disks-deleted (formerDisksDeleted)"));
     }
+  }
+
+  private StateChange.Builder createConfirmation(ClusterState state, Set<String> lowerSites) {
+    if (!LossNotice.isStoredIn(state) && !witnesses.hasUnloggedLoss(state)) {
+      return StateChange.newBuilder().addAllConfirmedSites(state.streamKnownSites().toList());
+    }
+    new LossAcceptance(state, copyReports)
+        .requireAcceptedSites(certainty.listUncertainMembers(state), lowerSites);
+    return StateChange.newBuilder().addAllConfirmedSites(state.getMembership().getSites());
   }
 
   public long getTerm() {

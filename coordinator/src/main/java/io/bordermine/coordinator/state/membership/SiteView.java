@@ -65,7 +65,20 @@ public record SiteView(SiteRecord record, EngineStatus.SiteStatus status, long l
                 record,
                 record.toBuilder().setKnownEpoch(epoch).build(),
                 "adopted a restore that the site reports"))
-        .or(() -> findFailover(logged));
+        .or(() -> findFailover(logged))
+        .or(() -> findForgottenReplacement(logged));
+  }
+
+  /** The logged epoch then supersedes the machine that a lost disk had declared lost. */
+  private Optional<SiteChange> findForgottenReplacement(SiteEpoch logged) {
+    SiteEpoch epoch = getEpoch();
+    return record.getEndedMembershipsCount() == 0
+            && SiteEpochs.isEstablished(epoch)
+            && epoch.getAcceptedLossEpoch()
+                > Math.max(epoch.getHistoryEpoch(), logged.getAcceptedLossEpoch())
+        ? Optional.of(
+            createChange(record.toBuilder(), "adopted a replacement that the site reports"))
+        : Optional.empty();
   }
 
   private Optional<SiteChange> findFailover(SiteEpoch logged) {

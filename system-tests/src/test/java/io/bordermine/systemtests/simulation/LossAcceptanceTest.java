@@ -1,0 +1,163 @@
+package io.bordermine.systemtests.simulation;
+
+import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.bordermine.coordinator.QueryEngine.AllowLag;
+import io.bordermine.coordinator.state.leadership.StatePart;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
+import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After the loss of a coordinator's disk, no statement accepts a loss that it does not name. */
+class LossAcceptanceTest extends MembershipScenario {
+  @BeforeEach
+  void startThreeSites() {
+    startCluster(Shape.createFlat(3), false);
+    client.insertBatch(2, "tea");
+    assertTeaCount(2);
+  }
+
+  private Site getLastSite() {
+    return cluster.sites.getLast();
+  }
+
+  private void wipeCoordinator() {
+    cutPower(COORDINATOR);
+    getMachine(COORDINATOR).getDisk().wipe();
+    startHosts(COORDINATOR);
+    runSeconds(30);
+  }
+
+  private void saveDocument(String name, String content) {
+    simulation.waitFor(
+        cluster.getLeader().getStore().getDocuments().saveDocument(name, content.getBytes(UTF_8)),
+        TIMEOUT);
+  }
+
+  private void confirmState(StatePart... lostParts) {
+    waitFor(getService().confirmState(Set.of(lostParts)));
+  }
+
+  private void assertNoAnswer() {
+    assertEquals(List.of(), client.runQuery("0.1", AllowLag.UNREACHABLE).answers);
+  }
+
+  @Test
+  void restoreBesideAnAbsentSiteLowersNoCut() {
+    saveDocument("catalog", "first");
+    getLastSite().nodes().forEach(node -> node.machine.crash());
+    wipeCoordinator();
+    assertEquals(
+        1,
+        simulation.waitFor(cluster.getLeader().getSettings().readSettings(), TIMEOUT).getVersion());
+    saveDocument("catalog", "first");
+    assertRefused("site-002 would be at sequence 0", () -> waitFor(getService().confirmCut(false)));
+    assertRefused(
+        "--accept-lower-cut site-002", () -> waitFor(getService().confirmCut(true, Set.of(SITE))));
+    assertRefused("[site-002] are uncertain", () -> confirmState(StatePart.values()));
+    assertNoAnswer();
+
+    getLastSite().nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(20);
+    confirmState();
+    assertTeaCount(2);
+    assertFalse(cluster.getLeader().listWarnings().toString().contains("old disks"));
+    client.checkHistory();
+  }
+
+  @Test
+  void confirmCutAcceptsNoLostChangeWhenTheAbsentSiteReportsMeanwhile() {
+    saveDocument("catalog", "first");
+    cutPower(COORDINATOR);
+    getMachine(COORDINATOR).getDisk().wipe();
+    getLastSite().nodes().forEach(node -> node.machine.pause());
+    startHosts(COORDINATOR);
+    runSeconds(3);
+    var confirmation = getService().confirmCut(false);
+    simulation.runFor(Duration.ofSeconds(1));
+    getLastSite().nodes().forEach(node -> node.machine.resume());
+    waitFor(confirmation);
+    assertNoAnswer();
+  }
+
+  @Test
+  void eachPartThatStillDiffersMustBeNamed() {
+    List.of("catalog", "site-groups/a", "saved-results/b")
+        .forEach(name -> saveDocument(name, "first"));
+    waitFor(getService().retireSite(getLastSite().id()));
+    wipeCoordinator();
+    assertRefused("--accept-loss-of sites,catalog,site-groups,saved-results ", this::confirmState);
+    saveDocument("site-groups/a", "first");
+    saveDocument("catalog", "second");
+    waitFor(getService().retireSite(getLastSite().id()));
+    assertRefused("--accept-loss-of catalog,saved-results ", () -> confirmState(StatePart.CATALOG));
+    assertNoAnswer();
+    confirmState(StatePart.CATALOG, StatePart.SAVED_RESULTS);
+    assertTeaCount(1);
+  }
+
+  @Test
+  void secondLossDoesNotHideWhatTheFirstHasLost() {
+    saveDocument("catalog", "first");
+    wipeCoordinator();
+    wipeCoordinator();
+    assertRefused("--accept-loss-of catalog ", this::confirmState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostAdditionIsNamedWhetherItsSiteRunsOrNot(boolean siteRuns) {
+    waitFor(getService().retireSite(getLastSite().id()));
+    Runnable restoreOldDisk = saveDisks(COORDINATOR);
+    waitFor(getService().addSite(getLastSite().toSiteNodes()));
+    if (!siteRuns) {
+      getLastSite().nodes().forEach(node -> node.machine.crash());
+    }
+    restoreOldDisk.run();
+    startHosts(COORDINATOR);
+    runSeconds(30);
+    waitFor(getService().confirmCut(false));
+    assertRefused(siteRuns ? "no members: [site-002]" : "no members: []", this::confirmState);
+    assertNoAnswer();
+  }
+
+  @Test
+  void replacedMachineGivesNoOutdatedAnswerAfterTheLossOfItsStatement() {
+    Copy former = getCopy(PRIMARY);
+    former.machine.pause();
+    List<Copy> copies = List.of(startNode(cluster.replaceMachine(site, former)), getCopy(REPLICA));
+    replaceNode(PRIMARY, PRIMARY);
+    client.expireBatch(0, firstBatchId);
+    assertTeaCount(1);
+    cutPower(COORDINATOR);
+    copies.forEach(copy -> copy.machine.pause());
+    former.machine.resume();
+    wipeCoordinator();
+    assertNoAnswer();
+    assertRefused("take no writes: [site-000]", this::confirmState);
+
+    former.machine.pause();
+    copies.forEach(copy -> copy.machine.resume());
+    runSeconds(30);
+    confirmState();
+    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+
+    getMachine(COORDINATOR).crash();
+    copies.forEach(copy -> copy.machine.pause());
+    former.machine.resume();
+    startHosts(COORDINATOR);
+    runSeconds(30);
+    assertNoExactAnswer();
+  }
+}
