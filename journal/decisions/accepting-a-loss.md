@@ -27,3 +27,4 @@ second loss, without a new field in the coordinators' log. Release 0.5.0 stores 
 | Changing the settings waits for no site either | An absent site's later values would undo a confirmed change. `restore` needs that only if the running sites have lost the settings too. |
 
 A lost `replace-node` cannot be repeated, so that part is named only while it matters: a pair that takes writes shows its own epoch, which the leader logs.
+At first its loss always stopped answers. `RemovedSpareTest` then failed, because a removed spare that returned with such a mark stopped a healthy cluster.

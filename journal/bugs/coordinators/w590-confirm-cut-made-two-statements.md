@@ -14,10 +14,10 @@
 
 Requiring a machine id for W594 was rejected: a coordinator in a container would not start after the upgrade, and the full fence is as safe.
 
-**Costs.** A mark has about 30 more bytes, and 60 during a loss. Each change of a document or the sites computes the CRC32C of all documents, at most 16 MiB. A lost `replace-node` now stops answers until `confirm-state`.
+**Costs.** A mark has about 30 more bytes, and 60 during a loss. Each change of a document or the sites computes the CRC32C of all documents, at most 16 MiB. A lost `replace-node` now stops answers until `confirm-state`, unless all sites take writes when it is found.
 A coordinator without a machine id needs both copies of most sites after a reboot, or `--former-disks-deleted`.
 
 **What remains.** A cluster of one site has no other site to store the mark of W593. A leader that hears only the replaced machine then holds the bytes of a cluster whose other copy is down, which must answer.
 
 **Tests.** `LossAcceptanceTest` for W590 to W593, the third case of `MonotonicCutTest.oldDiskOfTheOnlyCopyThatHeardALeaderDoesNotProveAFormerHost` for W594, `BackupTest.documentsReturnAfterEveryCoordinatorLosesItsDisk` for O595, and
-`PrometheusTest` for the metric's name. MUTATIONS
+`PrometheusTest` for the metric's name. The tests of W593 and W594 fail without their fixes; the others use the new command, so they were not run on the old code.

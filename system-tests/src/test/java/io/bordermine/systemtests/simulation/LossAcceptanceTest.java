@@ -12,7 +12,6 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,9 +150,19 @@ class LossAcceptanceTest extends MembershipScenario {
     copies.forEach(copy -> copy.machine.resume());
     runSeconds(30);
     confirmState();
-    assertEquals(Map.of("tea", 1L), client.queryCounts("0.1"));
+    assertTeaCount(1);
+  }
 
+  @Test
+  void pairOfTheNewMachineSupersedesTheReplacedOneAfterALoss() {
+    Copy former = getCopy(PRIMARY);
+    former.machine.pause();
+    List<Copy> copies = List.of(startNode(cluster.replaceMachine(site, former)), getCopy(REPLICA));
+    replaceNode(PRIMARY, PRIMARY);
+    wipeCoordinator();
+    confirmState();
     getMachine(COORDINATOR).crash();
+    client.expireBatch(0, firstBatchId);
     copies.forEach(copy -> copy.machine.pause());
     former.machine.resume();
     startHosts(COORDINATOR);

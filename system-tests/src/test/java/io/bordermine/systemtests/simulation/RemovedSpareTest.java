@@ -9,7 +9,6 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -230,7 +229,7 @@ class RemovedSpareTest extends MembershipScenario {
     startHosts(COORDINATOR, PRIMARY, REPLICA);
     runSeconds(30);
     replaceNode(SPARE, null);
-    waitFor(getService().confirmState(Set.of()));
+
     assertReturnOfSpareChangesNothing();
   }
 }

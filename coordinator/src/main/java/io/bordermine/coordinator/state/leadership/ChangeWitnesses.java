@@ -28,10 +28,12 @@ public final class ChangeWitnesses {
   private static final Set<String> RECOVERABLE_EVENT_TYPES = Set.of("create", "replace");
 
   private final long leadershipId;
+  private final CopyReports copyReports;
   private final Set<ChangeMark> unloggedLosses = new LinkedHashSet<>();
 
-  ChangeWitnesses(long leadershipId) {
+  ChangeWitnesses(long leadershipId, CopyReports copyReports) {
     this.leadershipId = leadershipId;
+    this.copyReports = copyReports;
   }
 
   public static boolean isIrreplaceable(MembershipEvent event) {
@@ -53,17 +55,18 @@ public final class ChangeWitnesses {
 
   /** Returns whether a site has shown that answers from {@code state} may be wrong. */
   boolean isOutdated(ClusterState state) {
-    ChangeHistory history = state.getChanges();
-    return history.outdated()
+    return state.getChanges().outdated()
         || (hasUnloggedLoss(state)
-            && unloggedLosses.stream().anyMatch(lost -> stopsAnswers(history, lost)));
+            && unloggedLosses.stream().anyMatch(lost -> stopsAnswers(state, lost)));
   }
 
-  private static boolean stopsAnswers(ChangeHistory history, ChangeMark lost) {
+  private boolean stopsAnswers(ClusterState state, ChangeMark lost) {
+    ChangeHistory history = state.getChanges();
     return !listRequiredChanges(lost).stream().allMatch(history::containsChange)
         || (lost.hasSettings()
             && lost.getSettings().getVersion() == history.settings().getVersion()
-            && !lost.getSettings().equals(history.settings()));
+            && !lost.getSettings().equals(history.settings()))
+        || new LossAcceptance(state, copyReports).mayTrustReplacedMachine(lost);
   }
 
   private static List<ChangeMark> listRequiredChanges(ChangeMark mark) {
@@ -74,9 +77,10 @@ public final class ChangeWitnesses {
 
   /** Adds a new mark to {@code change}, which applies to {@code state}, if it is irreplaceable. */
   void markChange(ClusterState state, StateChange.Builder change) {
-    boolean changesAnswers = changesAnswers(change) || changesReplacedMachines(state, change);
+    boolean changesAnswers = changesAnswers(change);
     if (!changesAnswers
         && !change.hasSettings()
+        && !changesReplacedMachines(state, change)
         && streamDocumentNames(change).findAny().isEmpty()) {
       return;
     }
@@ -89,7 +93,7 @@ public final class ChangeWitnesses {
             ? unloggedLosses.stream().sorted(ChangeMarks.BY_NUMBER).toList()
             : List.of();
     List<ChangeMark> stoppingLosses =
-        losses.stream().filter(lost -> stopsAnswers(history, lost)).toList();
+        losses.stream().filter(lost -> stopsAnswers(state, lost)).toList();
     List<ChangeMark> earlierMarks =
         Stream.concat(Stream.of(history.getLastChange()), losses.stream()).toList();
     var mark =

@@ -90,7 +90,7 @@ public final class LeaderTerm {
     this.machineId = machineId;
     this.onStateChange = onStateChange;
     certainty = new CutCertainty(proof, log.getState(), leadershipId, machineId);
-    witnesses = new ChangeWitnesses(leadershipId);
+    witnesses = new ChangeWitnesses(leadershipId, copyReports);
     conditions = new ConditionQueue(loop);
     confirmations = new ChangeConfirmations(log, leadershipId, copyReports, conditions);
     leadershipAnnounced = proof == LogProof.POSSIBLY_STALE;

@@ -4,12 +4,14 @@ import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.StateChecksums;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Refuses an operator's statement about {@code state} that would accept a loss without naming it.
@@ -49,9 +51,18 @@ public record LossAcceptance(ClusterState state, CopyReports reports) {
     }
   }
 
+  /** Returns whether {@code lost} shows a lost {@code replace-node} that no pair makes up for. */
+  boolean mayTrustReplacedMachine(ChangeMark lost) {
+    return Stream.concat(Stream.of(lost.getChecksums()), lost.getLostChecksumsList().stream())
+            .anyMatch(checksums ->
+                checksums.getValuesCount() > 0
+                    && StatePart.REPLACED_MACHINES.mayDiffer(state, checksums))
+        && !listSitesWithoutPair().isEmpty();
+  }
+
   private List<StatePart> listLostParts() {
     ChangeHistory history = state.getChanges();
-    StateChecksums current = StatePart.computeChecksums(state, history.settings());
+
     List<StateChecksums> recorded = history.getLastChange().getLostChecksumsList();
     List<StateChecksums> lost =
         recorded.isEmpty() && history.outdated()
@@ -59,7 +70,7 @@ public record LossAcceptance(ClusterState state, CopyReports reports) {
             : recorded;
     return Arrays.stream(StatePart.values())
         .filter(part -> history.outdated() || part == StatePart.SAVED_RESULTS)
-        .filter(part -> lost.stream().anyMatch(checksums -> part.mayDiffer(current, checksums)))
+        .filter(part -> lost.stream().anyMatch(checksums -> part.mayDiffer(state, checksums)))
         .filter(part -> part != StatePart.REPLACED_MACHINES || !listSitesWithoutPair().isEmpty())
         .toList();
   }

@@ -47,9 +47,10 @@ public enum StatePart {
   }
 
   /** A release before 0.6.0 has stored no checksum, so every part of its state may differ. */
-  boolean mayDiffer(StateChecksums current, StateChecksums lost) {
+  boolean mayDiffer(ClusterState state, StateChecksums lost) {
     int index = List.of(values()).indexOf(this);
-    return index >= lost.getValuesCount() || lost.getValues(index) != current.getValues(index);
+    return index >= lost.getValuesCount()
+        || lost.getValues(index) != computeChecksum(state, state.getChanges().settings());
   }
 
   private int computeChecksum(ClusterState state, SharedSettings settings) {

@@ -18,7 +18,7 @@ class ChangeWitnessesTest {
   private static final SharedSettings FIRST_SETTINGS =
       SharedSettings.newBuilder().setVersion(1).build();
 
-  private final ChangeWitnesses witnesses = new ChangeWitnesses(7);
+  private final ChangeWitnesses witnesses = new ChangeWitnesses(7, new CopyReports(List.of()));
 
   @ParameterizedTest
   @CsvSource({"add, 1", "create, 0"})
