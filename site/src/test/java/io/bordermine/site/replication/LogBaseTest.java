@@ -3,6 +3,7 @@ package io.bordermine.site.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -50,6 +51,17 @@ class LogBaseTest {
     slideWindow(25);
     assertTrue(site.getPrimary().getLog().getBaseSequence() > 0);
     site.assertRefused(ErrorCode.NOT_FOUND, site.getPrimary().getService().expireBatch("batch-0"));
+  }
+
+  /** Expected to fail; see journal/bugs/sites/w506-repeat-after-the-retention.md. */
+  @Test
+  void repeatIsRecognizedAfterTheRetention() {
+    slideWindow(WINDOW_BATCHES + 50);
+    assertTrue(site.getPrimary().getLog().getBaseSequence() > 0);
+    assertFalse(
+        site.insertBatch("batch-0").duplicate(),
+        "W506 no longer shows: expect a duplicate, and remove its known issue");
+    abort("known bug W506: the repeat is inserted again");
   }
 
   @Test

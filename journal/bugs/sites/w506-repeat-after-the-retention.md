@@ -1,0 +1,28 @@
+# W506: a repeat counts again once the log has dropped its batch
+
+**Found by** the independent inventory of the documents, which listed it as a limit. **It is open.**
+
+**How it shows.** Without an automatic window, or without a `date`, a client repeats a batch after its expiry is 90 days of run time and 4,096 operations old. The site inserts it again.
+
+## No fix fits in bounded storage
+
+Let a site insert and expire batches with distinct ids, one at a time, in a state of at most B bits. There are more than 2^B sets of such ids, so two histories end in the same state, and one of them has a batch that the other lacks.
+A request with that batch must count in one history and not in the other. The site gives both the same reply. So it either counts a repeat twice, or refuses a new batch, or its state grows with every batch that it has ever had.
+
+| Way out | Verdict |
+|---|---|
+| Refuse an unknown id whose date is not after that of a dropped batch | Bounded, but it refuses every backfill of such a date, and a batch without `date` has nothing to compare |
+| Never drop a record | About 355 bytes an operation for ever, and a restart reads them all: the growth that [log-age.md](../../decisions/log-age.md) removed |
+| Keep a hash of each dropped id and its baskets | The only complete one, at 8 bytes a batch for ever. Not built. |
+
+## What the hashes would take
+
+A file beside the log is not enough: a copy with an empty disk adopts the other's base without it, and a backup lacks it. The hashes belong in records that never expire, like those of erasures. The primary would log one before any node may drop the inserts that it covers,
+once the cluster has version 6. Each such record stops the base until it is relocated, so every log would swing between one and two retentions.
+
+The first reply would be gone, so a match could only get 409. That refuses a till which reuses its ids after 90 days and sends equal baskets, as release 0.5.0 allows. It also gives up the level disk usage that `SiteAgeTest` requires.
+I did not attempt it in code: it trades one documented property for another, and a mistake in a new kind of record is a wrong answer in every log, where this bug needs a client that repeats a request months late.
+
+[W504](../clocks/w504-w505-wall-clocks.md) makes the 90 days hold under any wall clocks.
+
+**Test.** `LogBaseTest.repeatIsRecognizedAfterTheRetention` is expected to fail.
