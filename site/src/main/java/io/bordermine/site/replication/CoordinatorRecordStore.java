@@ -93,9 +93,13 @@ final class CoordinatorRecordStore {
   }
 
   void recordAnnouncement(ActivePlans announcement) {
+    boolean wasConfirmed = areSettingsConfirmed();
     // A leader of version 5 states no settings, and confirms the stored ones.
     announcedSettings = announcement.hasSettings() ? announcement.getSettings() : getSettings();
     announcementUptimeMillis = loop.getUptimeMillis();
+    if (!wasConfirmed && areSettingsConfirmed()) {
+      state.notifyListeners();
+    }
   }
 
   boolean areSettingsConfirmed() {

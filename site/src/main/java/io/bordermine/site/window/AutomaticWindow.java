@@ -37,6 +37,7 @@ public final class AutomaticWindow {
   private boolean clockRequested;
   private boolean clockLoaded;
   private boolean problemReported;
+  private boolean awaitsConfirmation;
   private volatile boolean suspended;
   private volatile long reinsertableBasketCount;
 
@@ -50,6 +51,7 @@ public final class AutomaticWindow {
 
   public void start() {
     log.addListener(this::loadClock);
+    log.addListener(this::repeatUnconfirmedCheck);
     runPeriodicCheck();
   }
 
@@ -204,7 +206,15 @@ public final class AutomaticWindow {
     checkWindow();
   }
 
+  private void repeatUnconfirmedCheck() {
+    if (awaitsConfirmation && log.isWindowConfirmed()) {
+      awaitsConfirmation = false;
+      loop.execute(this::checkWindow);
+    }
+  }
+
   private void checkWindow() {
+    awaitsConfirmation = !log.isWindowConfirmed();
     if (log.getWindow().windowDays() == 0) {
       if (log.isWindowConfirmed()) {
         clock.followCoordinator();

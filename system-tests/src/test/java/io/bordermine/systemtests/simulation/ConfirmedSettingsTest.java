@@ -10,6 +10,7 @@ import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
@@ -76,6 +77,17 @@ class ConfirmedSettingsTest {
     waitFor(sendInsert(site, -5));
     assertRefused(ErrorCode.OUTSIDE_WINDOW, sendInsert(site, -80));
     assertBasketCount(WINDOW_DAYS + 1 + 12 + 1);
+  }
+
+  @Test
+  void expiryResumesWithTheNextAnnouncement() {
+    fillWindow();
+    cluster.getLeader().machine.pause();
+    advanceDays(1);
+    ReplicatedLog log = site.primary().getLog();
+    cluster.getLeader().machine.resume();
+    cluster.simulation.waitUntil(log::isWindowConfirmed, SimulatedCluster.TIMEOUT);
+    cluster.simulation.waitUntil(log.getIndex()::hasRetainedBatches, Duration.ofMillis(200));
   }
 
   @Test
