@@ -15,6 +15,9 @@
 - A node without a stored mark takes the settings from its last assignment, which precedes its first epoch.
 - A retired site gets the coordinators' marks, with a flag. The mark was already stored, ordered, merged between the copies and repaired by the leader, so a restart, a failover, an old disk and `add-site` needed no code.
 - A node whose baskets predate its first settings stores no mark whose first settings would expire or disclose more than its configuration. It reports that, and the leader logs the merged values. After an administrator's change, nothing is merged.
+- The first settings also include the followers' bundles, which no leader had read.
+
+My first version waited for the next periodic check after a confirmation had lapsed. An independent script that advances all monotonic clocks once a second then never saw a purge, because each check ran just before the leader's announcement. A renewed confirmation now repeats the check.
 
 **Rejected.**
 - A file for the retirement. A node that was off during `add-site` would refuse writes until it next heard a leader.
@@ -25,7 +28,7 @@
 
 **Cost.** A site without a leader expires nothing after a minute, and a date outside its window gets 503 instead of 422. The announcement has about 40 more bytes.
 
-**Not fixed.** The first settings still omit the bundles of the coordinators that do not lead at that moment. `status` warns of the difference once such a coordinator leads.
+**Limit.** The first settings omit the bundle of a coordinator that is off when they are stored. `status` warns of the difference once it leads.
 
 **Tests.** `ConfirmedSettingsTest`. Its cases for the four bugs, a changed zone, a removed window and a restart before `add-site` failed on 0.5.0's code. The independent script of L501 writes to the retired site, which is now refused;
 `retiredSiteExpiresNothingByAFormerWindow` has its retirement, and `siteWithoutALeaderTakesWritesButNeitherExpiresNorRefusesADate` its twelve days of writes.

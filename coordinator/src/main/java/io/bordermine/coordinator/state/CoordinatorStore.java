@@ -453,6 +453,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   }
 
   void initializeSettings(SharedSettings configured) {
+    var _ = log.exchangeConfiguredSettings(configured);
     loop.execute(() -> {
       configuredSettings = configured;
       if (leaderTerm != null) {

@@ -23,6 +23,7 @@ import io.bordermine.coordinator.state.wire.RaftPosition;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
@@ -402,6 +403,11 @@ final class RaftModelNode implements StateLog {
   @Override
   public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
     return commitReports.exchangeReports(reports);
+  }
+
+  @Override
+  public List<SharedSettings> exchangeConfiguredSettings(SharedSettings configured) {
+    return commitReports.exchangeSettings(configured);
   }
 
   @Override

@@ -117,6 +117,21 @@ class OutdatedSettingsTest {
     assertEquals(Set.of("milk"), listItems());
   }
 
+  @Test
+  void firstSettingsIncludeThoseOfEachCoordinator() {
+    for (int index = 0; index < 3; index++) {
+      var group = new SimulatedCluster(1, Shape.createFlat(1).withThreeCoordinators());
+      var strict = new ClusterSettings(null, null, false, 1, null, 20, null);
+      group.configurationsByHost.put(
+          "coordinator-" + index, group.getConfiguration().withSettings(strict));
+      group.simulation.getNodes().forEach(SimulatedNode::losePower);
+      group.simulation.getNodes().forEach(machine -> machine.getDisk().wipe());
+      group.simulation.getNodes().forEach(group::startIfStopped);
+      group.waitUntilHealthy();
+      assertEquals(20, group.getLeader().getSettings().getSettings().getMinDisclosedCount());
+    }
+  }
+
   private void assertNextBatchIsDated(LocalDate expected) {
     client.insertBatch(0, "milk");
     ReplicatedLog log = site.primary().getIngestion().getLog();

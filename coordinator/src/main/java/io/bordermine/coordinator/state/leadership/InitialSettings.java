@@ -19,10 +19,11 @@ final class InitialSettings {
    * Returns the values that expire and disclose the least, the most common zone and the lowest
    * version.
    */
-  static SharedSettings mergeConfigurations(SharedSettings local, List<CopyStatus> reports) {
+  static SharedSettings mergeConfigurations(
+      SharedSettings local, List<SharedSettings> peers, List<CopyStatus> reports) {
     List<SharedSettings> all =
         Stream.concat(
-                Stream.of(local),
+                Stream.concat(Stream.of(local), peers.stream()),
                 reports.stream()
                     .filter(CopyStatus::hasInitialSettings)
                     .map(CopyStatus::getInitialSettings))

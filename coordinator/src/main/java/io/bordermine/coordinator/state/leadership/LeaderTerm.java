@@ -284,7 +284,9 @@ public final class LeaderTerm {
             .filter(report -> state.findSite(report.getSite()).isPresent())
             .toList();
     return StateChange.newBuilder()
-        .setSettings(InitialSettings.mergeConfigurations(configured, memberReports));
+        .setSettings(
+            InitialSettings.mergeConfigurations(
+                configured, log.exchangeConfiguredSettings(configured), memberReports));
   }
 
   /** Treats a witnessed log as possibly stale, so that the sites may store this leadership's id. */

@@ -5,6 +5,7 @@ import io.bordermine.coordinator.state.model.DocumentSet;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
+import io.bordermine.protocol.wire.SharedSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ public interface StateLog {
 
   /** Offers {@code reports} to the other coordinators, and returns theirs. */
   default List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
+    return List.of();
+  }
+
+  /** Offers the {@code configured} settings to the other coordinators, and returns theirs. */
+  default List<SharedSettings> exchangeConfiguredSettings(SharedSettings configured) {
     return List.of();
   }
 

@@ -15,6 +15,7 @@ import io.bordermine.coordinator.state.wire.PeerStatusRequest;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
@@ -295,6 +296,11 @@ public final class RaftStateLog implements StateLog {
   @Override
   public List<CopyStatus> exchangeCommitReports(List<CopyStatus> reports) {
     return commitReports.exchangeReports(reports);
+  }
+
+  @Override
+  public List<SharedSettings> exchangeConfiguredSettings(SharedSettings configured) {
+    return commitReports.exchangeSettings(configured);
   }
 
   @Override

@@ -25,7 +25,7 @@ class InitialSettingsTest {
             .setClusterVersion(Release.CURRENT.version() - 1)
             .build(),
         InitialSettings.mergeConfigurations(
-            createSettings(leaderDays, "UTC", 2).build(), List.of(report, report)));
+            createSettings(leaderDays, "UTC", 2).build(), List.of(), List.of(report, report)));
   }
 
   private static SharedSettings.Builder createSettings(
