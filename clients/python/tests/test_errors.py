@@ -61,6 +61,7 @@ def test_rows_of_another_site_are_refused(client: Client) -> None:
         lambda client: client.run_query(min_count=1, exclude=[float("nan")]),
         lambda client: client.count_itemsets([["tea", None]]),
         lambda client: client.find_substitutes(None),
+        lambda client: client.expire_baskets(date="2020-01-01", source=[]),
         lambda client: client.save_result("a", None),
         lambda client: client.get_saved_result(1),
         lambda client: client.replace_catalog({"code": ["tea"]}, levels=[]),

@@ -203,6 +203,8 @@ class LoadingClient:
         bounds = _parse_bounds(date, from_date, to_date)
         if (bounds and all_dates) or not (bounds or all_dates or source):
             raise create_input_error("pass date, from_date and to_date, all_dates or source")
+        if source is not None and not source:
+            raise create_input_error("source is empty; omit it to expire all batches of the dates")
         parameters = {**bounds, "allDates": all_dates, "source": source, "force": force}
         return self._change_sites(site, "DELETE", "partitions", parameters)
 

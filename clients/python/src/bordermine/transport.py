@@ -37,6 +37,8 @@ _EXPECTED_REPLY_SECONDS = 0.2
 _INITIAL_HEALTH_TIMEOUT_SECONDS = 2.0
 _MAX_BACKOFF_SECONDS = 0.5
 _MAX_REDIRECTS = 3
+# OpenSSL's codes for a certificate that is not yet or no longer valid. Other nodes may be.
+_VALIDITY_PERIOD_CODES = (9, 10)
 # These detect a machine that has lost power during a long read. Not every system has all of them.
 KEEPALIVE_OPTIONS = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
     (socket.IPPROTO_TCP, getattr(socket, name), 3)
@@ -247,6 +249,8 @@ def _parse_error_response(response: httpx.Response) -> BordermineError:
 def _raise_if_untrusted(url: httpx.URL, error: BaseException | None) -> None:
     while error is not None:
         if isinstance(error, ssl.SSLCertVerificationError):
+            if error.verify_code in _VALIDITY_PERIOD_CODES:
+                return
             message = f"the certificate of {url.host} is not trusted; pass ca_file"
             raise BordermineError("UNAUTHENTICATED", message) from error
         error = error.__cause__ or error.__context__

@@ -47,9 +47,31 @@ public final class ItemsetWatch {
 
   /** Ends only with an exception, such as one from {@code onLine}. */
   public void followChanges() {
-    while (true) {
-      client.callCoordinator(
-          new ApiRequest("POST", "/v1/watch", RequestBody.ofJson(fields)), this::readStream);
+    try {
+      while (true) {
+        client.callCoordinator(
+            new ApiRequest("POST", "/v1/watch", RequestBody.ofJson(fields)), this::readStream);
+      }
+    } catch (ListenerException e) {
+      throw e.failure;
+    }
+  }
+
+  /** Keeps the listener's own API errors from being retried as those of the stream. */
+  private static final class ListenerException extends RuntimeException {
+    final RuntimeException failure;
+
+    ListenerException(RuntimeException failure) {
+      super(failure);
+      this.failure = failure;
+    }
+  }
+
+  private void notifyListener(JsonNode line) {
+    try {
+      onLine.accept(line);
+    } catch (RuntimeException e) {
+      throw new ListenerException(e);
     }
   }
 
@@ -65,7 +87,7 @@ public final class ItemsetWatch {
         if (line.has("resumeToken")) {
           applyLine((ObjectNode) line);
         } else if (updateAwaitedSites(listUnreachableSites(line))) {
-          onLine.accept(line);
+          notifyListener(line);
         }
       }
       throw new EOFException("the watch stream ended");
@@ -100,7 +122,7 @@ public final class ItemsetWatch {
         || firstSnapshot
         || !line.path("added").isEmpty()
         || !line.path("removed").isEmpty()) {
-      onLine.accept(line);
+      notifyListener(line);
     }
   }
 

@@ -7,10 +7,12 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
 import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertPathValidatorException.BasicReason;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,10 @@ final class NodeGroup {
   private static final int BACKOFF_DIVISOR = 10;
 
   private static final long LOGGED_OUTAGE_MILLIS = 3000;
+
+  /** Unlike an unknown authority, these concern only one node's certificate. */
+  private static final Set<CertPathValidatorException.Reason> NODE_CERTIFICATE_REASONS =
+      Set.of(BasicReason.REVOKED, BasicReason.EXPIRED, BasicReason.NOT_YET_VALID);
 
   private final HttpTransport transport;
   private final List<URI> urls;
@@ -158,10 +164,10 @@ final class NodeGroup {
     }
   }
 
-  private static BordermineException describeFailure(URI url, IOException failure) {
+  static BordermineException describeFailure(URI url, IOException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause.getCause() instanceof CertPathValidatorException invalid
-          && invalid.getReason() == CertPathValidatorException.BasicReason.REVOKED) {
+          && NODE_CERTIFICATE_REASONS.contains(invalid.getReason())) {
         // The other nodes may be valid.
         return new BordermineException(
             ErrorCode.UNAVAILABLE, "cannot use %s: %s".formatted(url, invalid.getMessage()));

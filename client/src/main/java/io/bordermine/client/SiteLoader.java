@@ -1,6 +1,8 @@
 package io.bordermine.client;
 
+import io.bordermine.core.Validation;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -96,6 +98,10 @@ public final class SiteLoader {
    * source} select. The other parameters are {@code force} and {@code dryRun}.
    */
   public ExpiryReply expirePartitions(Map<String, ?> parameters) {
+    // A URL cannot tell an empty list from none, which selects every batch.
+    Validation.checkArgument(
+        !(parameters.get("source") instanceof Collection<?> sources && sources.isEmpty()),
+        "source is an empty list; omit it to expire all batches of the dates");
     return writes.sendWrite("DELETE", "/partitions", parameters, null, null, ExpiryReply.class);
   }
 

@@ -18,6 +18,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertPathValidatorException.BasicReason;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -427,6 +430,50 @@ final class BordermineClientTest {
     try (BordermineClient client = createClient(url)) {
       assertTrue(
           client.withRetryTimeout(Duration.ofSeconds(1)).runQuery(Map.of(), _ -> {}).isExact());
+    }
+  }
+
+  @Test
+  void watchEndsWithATransientErrorOfItsListener() throws IOException {
+    String snapshot =
+        "{\"status\":\"snapshot\",\"resumeToken\":\"t\",\"added\":[],\"removed\":[]}\n";
+    URI url =
+        startServer(
+            createReply(200, snapshot),
+            createReply(503, formatError("REPLICA_UNAVAILABLE")),
+            createReply(400, formatError("INVALID_ARGUMENT")));
+    try (BordermineClient client = createClient(url);
+        BordermineClient nonRetrying = createClient(url).withRetryTimeout(Duration.ZERO)) {
+      var watch =
+          new ItemsetWatch(
+              client,
+              Map.of(),
+              _ -> nonRetrying.callCoordinator(ApiRequest.createGet("/v1/status")));
+      assertEquals(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          assertThrows(BordermineException.class, watch::followChanges).getCode());
+    }
+  }
+
+  @Test
+  void emptyListOfSourcesSendsNoExpiry() throws IOException {
+    try (BordermineClient client = createClient(startServer(createReply(200, "{}")))) {
+      Map<String, ?> parameters = Map.of("allDates", true, "source", List.of());
+      assertThrows(
+          BordermineException.class, () -> client.getLoader("s").expirePartitions(parameters));
+    }
+    assertEquals(List.of(), requests);
+  }
+
+  @Test
+  void onlyAnUnknownAuthorityEndsTheFailover() {
+    for (BasicReason reason : List.of(BasicReason.EXPIRED, BasicReason.UNSPECIFIED)) {
+      var invalid = new CertPathValidatorException("invalid", null, null, -1, reason);
+      assertEquals(
+          reason == BasicReason.EXPIRED ? ErrorCode.UNAVAILABLE : ErrorCode.UNAUTHENTICATED,
+          NodeGroup.describeFailure(
+                  URI.create("https://north"), new IOException(new CertificateException(invalid)))
+              .getCode());
     }
   }
 

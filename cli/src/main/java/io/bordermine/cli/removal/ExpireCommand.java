@@ -86,7 +86,10 @@ public final class ExpireCommand implements Runnable {
   }
 
   private Map<String, ?> createPartitionParameters(boolean dryRun) {
-    Map<String, Object> parameters = new HashMap<>(Map.of("source", sources, "dryRun", dryRun));
+    Map<String, Object> parameters = new HashMap<>(Map.of("dryRun", dryRun));
+    if (!sources.isEmpty()) {
+      parameters.put("source", sources);
+    }
     LocalDate fromDate = dates.getFromDate();
     LocalDate toDate = dates.getToDate();
     if (fromDate != null && toDate != null) {

@@ -15,13 +15,13 @@ import io.bordermine.site.partitions.DayRule;
 import io.bordermine.site.partitions.Fence;
 import io.bordermine.site.partitions.Load;
 import io.bordermine.site.partitions.PartitionExpiry;
-import io.bordermine.site.partitions.WritePlanner;
 import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -112,14 +112,14 @@ final class PartitionHandlers {
 
   static CompletableFuture<?> getDayRule(IngestionService site, JsonExchange exchange) {
     var _ = new QueryParameters(exchange.getQueryParameters());
-    return site.runCommand(WritePlanner::findDayRule)
-        .thenApply(stored -> {
-          DayRule rule = stored.orElse(DayRule.createDefault(site.getTimeZone()));
-          // The id of a fixed offset of zero is Z, which few libraries know as a zone.
-          String zone =
-              rule.timeZone() == null ? null : rule.timeZone().getId().replaceFirst("^Z$", "UTC");
-          return new DayRuleReply(zone, rule.dayStart().toString(), stored.isPresent());
-        });
+    return site.runCommand(planner -> {
+      Optional<DayRule> stored = planner.findDayRule();
+      DayRule rule = stored.orElseGet(() -> planner.selectDefaultRule(site.getTimeZone()));
+      // The id of a fixed offset of zero is Z, which few libraries know as a zone.
+      String zone =
+          rule.timeZone() == null ? null : rule.timeZone().getId().replaceFirst("^Z$", "UTC");
+      return new DayRuleReply(zone, rule.dayStart().toString(), stored.isPresent());
+    });
   }
 
   static CompletableFuture<?> expirePartitions(IngestionService site, JsonExchange exchange) {

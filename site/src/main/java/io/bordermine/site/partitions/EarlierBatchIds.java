@@ -17,7 +17,16 @@ final class EarlierBatchIds {
       Pattern.compile(
           "v1\\.(?<source>.+)\\.\\d+\\.(?<routing>site|spread|column)(\\.(x|[-\\d]{10})){2}\\.[.0-9a-f]+");
 
+  /** Without {@code --source}, they named a load by its file and the hash of the path. */
+  private static final Pattern PATH_SOURCE = Pattern.compile(".*-[0-9a-f]{8}");
+
   private EarlierBatchIds() {}
+
+  /** Returns whether the source of {@code insert} is that of every load from one path. */
+  static boolean hasPathSource(RecordHeader insert) {
+    Matcher id = matchId(insert);
+    return id != null && PATH_SOURCE.matcher(id.group("source")).matches();
+  }
 
   /** Returns the source of a batch of any release, or an empty string. */
   static String getSource(RecordHeader insert) {

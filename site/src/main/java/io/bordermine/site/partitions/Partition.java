@@ -56,6 +56,9 @@ final class Partition {
   /** The latest batch without ids that new receipts may repeat. */
   @Nullable String batchWithoutIds;
 
+  /** Whether {@code ingest} or a till has stored a batch before release 0.5.0. */
+  boolean hasEarlierBatch;
+
   /** The latest batch without ids that an earlier release has stored, or that had no date. */
   @Nullable String earlierBatchWithoutIds;
 
@@ -271,6 +274,7 @@ final class Partition {
     hasStoredBaskets |= insert.summary().getStoredCount() > 0;
     hasLoad |=
         fields.getOrigin() == Origin.ORIGIN_LOAD || fields.getOrigin() == Origin.ORIGIN_CLAIM;
+    hasEarlierBatch |= fields.getOrigin() == Origin.ORIGIN_EARLIER_RELEASE;
     hasReceipts |= hasIds(insert);
     String source = EarlierBatchIds.getSource(insert);
     boolean holdsOnlyDating =

@@ -92,6 +92,8 @@ public record PartitionExpiry(
 
   private boolean selectsBatch(RecordHeader insert) {
     return (fence == null || insert.getFirstSequence() <= fence.sequence())
-        && (sources.isEmpty() || sources.contains(EarlierBatchIds.getSource(insert)));
+        && (sources.isEmpty()
+            || (sources.contains(EarlierBatchIds.getSource(insert))
+                && !EarlierBatchIds.hasPathSource(insert)));
   }
 }

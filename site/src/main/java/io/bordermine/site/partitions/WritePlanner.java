@@ -10,6 +10,8 @@ import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.index.Erasures;
 import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -170,6 +172,13 @@ public final class WritePlanner {
   public Optional<DayRule> findDayRule() {
     return Optional.ofNullable(LoadRules.findDayRule(log.listPartitions(DayRange.ALL)))
         .map(DayRule::decode);
+  }
+
+  /** Returns the rule of a site without one. Before release 0.5.0, it had no zone. */
+  public DayRule selectDefaultRule(ZoneId clusterZone) {
+    boolean hasEarlierBatch =
+        log.listPartitions(DayRange.ALL).stream().anyMatch(partition -> partition.hasEarlierBatch);
+    return DayRule.createDefault(hasEarlierBatch ? ZoneOffset.UTC : clusterZone);
   }
 
   public PartitionExpiry.Result expirePartitions(PartitionExpiry expiry) throws IOException {

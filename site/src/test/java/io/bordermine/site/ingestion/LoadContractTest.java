@@ -10,13 +10,18 @@ import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.partitions.Content;
 import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.DayRule;
 import io.bordermine.site.partitions.LoadAction;
 import io.bordermine.site.partitions.PartitionEntry;
 import io.bordermine.site.partitions.PartitionExpiry;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -416,6 +421,32 @@ class LoadContractTest {
     assertEquals("skipped 1", site.writeBatch("operation=append&source=week" + TUESDAY, "jam"));
     site.assertRefused("has batch monday", "operation=append&source=monday" + TUESDAY, "jam");
     site.assertRefused("has batch sunday", "operation=create&date=2026-03-01", "tea");
+  }
+
+  @Test
+  void earlierBatchesKeepTimesAsWritten() {
+    var zone = ZoneId.of("America/Chicago");
+    Supplier<DayRule> selectRule =
+        () ->
+            site.site.waitFor(
+                site.site
+                    .primary
+                    .getService()
+                    .runCommand(planner -> planner.selectDefaultRule(zone)));
+    assertEquals(zone, selectRule.get().timeZone());
+    site.addEarlierBatch("monday", "2026-03-02", "1=tea");
+    assertEquals(new DayRule(null, LocalTime.MIDNIGHT), selectRule.get());
+  }
+
+  @Test
+  void sourceOfAnEarlierPathSelectsNoBatch() {
+    for (String source : List.of("export.csv-8f31e88c", "week")) {
+      site.addEarlierBatch("ingest." + source + ".00000000-0123456789abcdef", "2026-03-02", "tea");
+      var expiry = new PartitionExpiry(DayRange.ALL, Set.of(source), false, false);
+      assertEquals(
+          source.equals("week") ? 1 : 0,
+          site.site.waitFor(site.site.primary.getService().expirePartitions(expiry)).batchCount());
+    }
   }
 
   /** W147. */
