@@ -55,8 +55,13 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
       if (stored.equals(expected) && (storedChecksum.isPresent() || !Files.exists(checksumFile))) {
         return;
       }
+      // The file names only the sites of the last start, but a retired one keeps its directory.
+      boolean hasOwner =
+          !Collections.disjoint(stored.owners, owners)
+              || owners.stream()
+                  .anyMatch(owner -> Files.isDirectory(directory.resolve("sites", owner)));
       Validation.checkArgument(
-          stored.clusterId.equals(clusterId) && !Collections.disjoint(stored.owners, owners),
+          stored.clusterId.equals(clusterId) && hasOwner,
           "data directory %s belongs to %s of cluster %s, expected %s of cluster %s"
               .formatted(directory, stored.owners, stored.clusterId, owners, clusterId));
     }

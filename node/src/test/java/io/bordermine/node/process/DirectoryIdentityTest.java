@@ -32,4 +32,16 @@ class DirectoryIdentityTest {
     DirectoryIdentity.claimDirectory(directory, "cluster", OWNERS);
     assertEquals(expected, Files.readString(directory.resolve("identity.json")));
   }
+
+  @Test
+  void retiredSiteReturnsToItsDirectory(@TempDir Path packed) throws Exception {
+    DirectoryIdentity.claimDirectory(packed, "cluster", List.of("north", "south"));
+    Files.createDirectories(packed.resolve("sites", "north"));
+    DirectoryIdentity.claimDirectory(packed, "cluster", List.of("south"));
+    assertThrows(
+        Exception.class,
+        () -> DirectoryIdentity.claimDirectory(packed, "cluster", List.of("west")));
+    DirectoryIdentity.claimDirectory(packed, "cluster", List.of("north"));
+    assertTrue(Files.readString(packed.resolve(DirectoryIdentity.FILE_NAME)).contains("north"));
+  }
 }
