@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.bordermine.core.Validation;
+import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.node.configuration.StrictJson;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
@@ -59,7 +60,8 @@ record DirectoryIdentity(int formatVersion, String clusterId, List<String> owner
       boolean hasOwner =
           !Collections.disjoint(stored.owners, owners)
               || owners.stream()
-                  .anyMatch(owner -> Files.isDirectory(directory.resolve("sites", owner)));
+                  .anyMatch(owner ->
+                      Files.isDirectory(SiteConfiguration.resolveLogDirectory(directory, owner)));
       Validation.checkArgument(
           stored.clusterId.equals(clusterId) && hasOwner,
           "data directory %s belongs to %s of cluster %s, expected %s of cluster %s"
