@@ -23,6 +23,7 @@ remove a reload that had been acknowledged meanwhile ([L550](../bugs/loading/l55
 - **A refusal changes nothing.** A client that still waits for it gets a new fence and repeats. An abandoned request has nobody to do that, and this is the whole distinction.
 - **An expiry of dates leaves later batches** instead of being refused, so tills cannot starve it. Its repeat finds nothing, and reports the counts of the first request.
 - **Inserts of loads are fenced too**: a late one would undo an expiry or an overwrite. A till's plain write is not, because it is always stored, so its batch id is known.
+- **An erasure ignores confirmations.** The first version did not, and its search of a large window would have restarted after each overlapping export. It is permanent, so on time it would have had the same effect.
 - **The history is in memory**, and bounded. A fence from another process, an earlier epoch or before its oldest event is stale. No format changes, so nothing depends on the cluster version.
 - **Nodes of 0.5.0** answer 404, or refuse the parameter after a failover. The clients then send the request without it, as that release did.
 

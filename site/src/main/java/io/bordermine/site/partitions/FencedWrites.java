@@ -102,12 +102,15 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
     }
   }
 
-  /** {@code inserts} have the receipt. */
-  void checkErasure(@Nullable Fence fence, int epochDay, List<RecordHeader> inserts) {
+  /**
+   * {@code inserts} have the receipt on one date. If one is older than the fence, a timely erasure
+   * would have kept the later versions out too.
+   */
+  void checkErasure(@Nullable Fence fence, List<RecordHeader> inserts) {
     if (fence != null) {
-      history.checkNoEvent(fence, Kind.CONFIRMATION, DayRange.of(epochDay));
+      history.checkIssued(fence);
       checkCondition(
-          inserts.stream().allMatch(insert -> insert.getFirstSequence() <= fence.sequence()));
+          inserts.stream().anyMatch(insert -> insert.getFirstSequence() <= fence.sequence()));
     }
   }
 

@@ -187,8 +187,7 @@ public final class WritePlanner {
 
   public ErasurePlan.Result eraseReceipt(ErasurePlan plan, boolean dryRun, @Nullable Fence fence)
       throws IOException {
-    return plan.applyTo(
-        log, dryRun, inserts -> fences.checkErasure(fence, plan.getEpochDay(), inserts));
+    return plan.applyTo(log, dryRun, inserts -> fences.checkErasure(fence, inserts));
   }
 
   /** Throws if a batch of {@code range} has been retained since {@code fence}. */
