@@ -12,7 +12,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,8 +31,19 @@ public final class CrashProxy implements AutoCloseable {
   private final HttpSiteApi sites;
   private final AtomicInteger remainingCount;
   private final Path clusterFile;
+  private final @Nullable List<Callable<?>> lateRequests;
 
   public CrashProxy(Path originalFile, int writeCount) throws IOException {
+    this(originalFile, writeCount, null);
+  }
+
+  /**
+   * With {@code lateRequests}, the last write is added to them instead of being forwarded, and
+   * staged parts do not count as writes.
+   */
+  CrashProxy(Path originalFile, int writeCount, @Nullable List<Callable<?>> lateRequests)
+      throws IOException {
+    this.lateRequests = lateRequests;
     sites = new HttpSiteApi(originalFile);
     remainingCount = new AtomicInteger(writeCount);
     JsonNode cluster = JsonMapper.shared().readTree(originalFile);
@@ -73,14 +86,18 @@ public final class CrashProxy implements AutoCloseable {
       int status = 400;
       byte[] body = ERROR;
       if (remainingCount.get() > 0) {
-        HttpResponse<byte[]> response =
-            sites.sendRequest(target.split("/", -1)[3], target, request);
+        String site = target.split("/", -1)[3];
         boolean isWrite =
             !exchange.getRequestMethod().equals("GET")
-                && !target.matches(".*(dryRun|loads/check).*");
-        if (!isWrite || remainingCount.decrementAndGet() > 0) {
-          status = response.statusCode();
-          body = response.body();
+                && !target.matches(".*(dryRun=true|loads/check).*")
+                && (lateRequests == null || !target.contains("stage=true"));
+        boolean isLast = isWrite && remainingCount.decrementAndGet() == 0;
+        if (isLast && lateRequests != null) {
+          lateRequests.add(() -> sites.sendRequest(site, target, request));
+        } else {
+          HttpResponse<byte[]> response = sites.sendRequest(site, target, request);
+          status = isLast ? status : response.statusCode();
+          body = isLast ? body : response.body();
         }
       }
       exchange.getResponseHeaders().set("Content-Type", "application/json");
