@@ -9,7 +9,8 @@
 | Lookup | The same counts are moved by `/v1/counts` | 295 for 300 |
 
 **Cause.** A batch's key holds its number of revisions, and the index forgets those with the insert. The expiry, which stays in the log for longer, then named revision 0. The window of a spare
-removed that key and kept revision 1. An update expected the read of a dropped batch to fail, but a merged segment still had revision 0. A fourth path had no script: a scan at an old cut added revision 0 back.
+removed that key and kept revision 1. An update expected the read of a dropped batch to fail, but a merged segment still had revision 0. A scan at an old cut would have added revision 0 back.
+A later test of the core found one more path: after a restart, the first compaction dropped the batch between its revision and its expiry in the window's replay, and every scan then failed for good.
 
 **Fix.** The base already stores `lastExpiry`, the record by which all dropped batches had expired. The operations up to it are incomplete, so `Window.computeDifference` refuses any range that starts
 before it, and its callers recount. The test comes after the replay, because the compactor runs concurrently. A cache that is older is rebuilt from the base.

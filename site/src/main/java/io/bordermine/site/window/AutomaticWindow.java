@@ -71,15 +71,18 @@ public final class AutomaticWindow {
 
   /** Reinserts those retained batches of {@code range} that are inside the window. */
   public CompletableFuture<RetentionPlan.Result> reinsertRetained(DayRange range) {
-    int firstDay = Math.max(range.firstDay(), getFirstReinsertableDay());
     return retention
-        .applyTransition(Transition.TRANSITION_REINSERT, new DayRange(firstDay, range.lastDay()))
+        .applyTransition(
+            Transition.TRANSITION_REINSERT,
+            () ->
+                new DayRange(
+                    Math.max(range.firstDay(), getFirstReinsertableDay()), range.lastDay()))
         .whenComplete((_, _) -> checkWindow());
   }
 
   public CompletableFuture<RetentionPlan.Result> purgeRetained(DayRange range) {
     return retention
-        .applyTransition(Transition.TRANSITION_PURGE, range)
+        .applyTransition(Transition.TRANSITION_PURGE, () -> range)
         .whenComplete((_, _) -> checkWindow());
   }
 
@@ -247,13 +250,14 @@ public final class AutomaticWindow {
   private void expireDueBatches() {
     // The replica follows its clock too, because it may become the primary.
     reportProblem(clock.findProblem(log.isPrimary()));
-    if (!log.isPrimary()
-        || suspended
-        || !log.isWindowConfirmed()
-        || log.getWindow().windowDays() == 0
-        || !pendingExpiries.isDone()) {
-      return;
+    if (log.isPrimary() && pendingExpiries.isDone()) {
+      pendingExpiries = retention.expireBatchesBefore(this::getFirstUnexpiredDay);
     }
-    pendingExpiries = retention.expireBatchesBefore(Math.toIntExact(getFirstDay()));
+  }
+
+  private int getFirstUnexpiredDay() {
+    return suspended || !log.isWindowConfirmed()
+        ? Integer.MIN_VALUE
+        : Math.toIntExact(getFirstDay());
   }
 }

@@ -11,6 +11,8 @@ import io.bordermine.site.partitions.RetentionPlan.Result;
 import io.bordermine.site.replication.ReplicatedLog;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Retains the batches that leave the automatic window, until evidence that needs no wall clock
@@ -43,18 +45,32 @@ final class Retention {
         index.listRetainedDates().stream().filter(date -> date.epochDay() < firstKeptDay).toList());
   }
 
-  /** Retains the live batches before {@code firstDay}, or else purges one such date that is due. */
-  CompletableFuture<Result> expireBatchesBefore(int firstDay) {
-    var expired = new DayRange(Integer.MIN_VALUE, firstDay - 1);
-    if (index.findLiveInserts(expired.firstDay(), expired.lastDay(), 1).length > 0) {
+  /**
+   * Retains the live batches before the window, or else purges one such date that is due.
+   *
+   * @param firstDay supplies the window's current first epoch day
+   */
+  CompletableFuture<Result> expireBatchesBefore(IntSupplier firstDay) {
+    Supplier<DayRange> expired = () -> getDaysBefore(firstDay.getAsInt());
+    int lastDay = expired.get().lastDay();
+    if (index.findLiveInserts(Integer.MIN_VALUE, lastDay, 1).length > 0) {
       return applyTransition(Transition.TRANSITION_RETAIN, expired);
     }
     return index.listRetainedDates().stream()
-        .filter(date -> date.epochDay() < firstDay)
+        .filter(date -> date.epochDay() <= lastDay)
         .filter(date -> timer.getElapsedTime(date).compareTo(MIN_RUN_TIME) >= 0)
         .findFirst()
-        .map(date -> applyTransition(Transition.TRANSITION_PURGE, DayRange.of(date.epochDay())))
+        .map(date ->
+            applyTransition(
+                Transition.TRANSITION_PURGE,
+                () ->
+                    new DayRange(
+                        date.epochDay(), Math.min(date.epochDay(), expired.get().lastDay()))))
         .orElseGet(() -> CompletableFuture.completedFuture(Result.NONE));
+  }
+
+  private static DayRange getDaysBefore(int firstDay) {
+    return new DayRange(Integer.MIN_VALUE, Math.max(Integer.MIN_VALUE + 1, firstDay) - 1);
   }
 
   long countBasketsFrom(int firstDay) {
@@ -64,21 +80,27 @@ final class Retention {
         .sum();
   }
 
-  /** Logs {@code transition} for each batch of {@code range} that it applies to. */
-  CompletableFuture<Result> applyTransition(Transition transition, DayRange range) {
+  /**
+   * Logs {@code transition} for each batch of {@code range} that it applies to. Each group reads
+   * the range again, so that an expiry and a reinsertion never undo each other after a change of
+   * the window.
+   */
+  CompletableFuture<Result> applyTransition(Transition transition, Supplier<DayRange> range) {
     var total = new CompletableFuture<Result>();
-    submitGroup(new RetentionPlan(transition, range), Result.NONE, total);
+    submitGroup(() -> new RetentionPlan(transition, range.get()), Result.NONE, total);
     return total;
   }
 
-  private void submitGroup(RetentionPlan plan, Result earlier, CompletableFuture<Result> total) {
+  private void submitGroup(
+      Supplier<RetentionPlan> plans, Result earlier, CompletableFuture<Result> total) {
+    RetentionPlan plan = plans.get();
     loop.whenComplete(
         log.submitCommand(() -> {}, planner -> planner.changeRetention(plan)),
         result -> {
           if (result.batchCount() == 0) {
             total.complete(earlier);
           } else {
-            submitGroup(plan, earlier.add(result), total);
+            submitGroup(plans, earlier.add(result), total);
           }
         },
         total::completeExceptionally);
