@@ -36,11 +36,13 @@ final class CoordinatorRecordStore {
   private final LeadershipRecord leadership;
   private volatile SharedSettings initialSettings;
 
-  /** The settings of the leader's last mark, for a node that has stored none, such as a spare. */
+  /** The settings of the leader's last mark, for a node that has stored none yet. */
   private volatile SharedSettings assignedSettings = SharedSettings.getDefaultInstance();
 
   private SharedSettings announcedSettings = SharedSettings.getDefaultInstance();
   private long announcementUptimeMillis;
+
+  private volatile boolean hasBackupSettings;
 
   /** Whether the log had records before this node had any settings but the configured ones. */
   private volatile boolean predatesSettings;
@@ -63,16 +65,21 @@ final class CoordinatorRecordStore {
   void recoverRecord() {
     // Empty coordinators take their first settings from the sites, and a bundle may be years old.
     ChangeMark backupMark = ChangeMarkFile.readMark(backupMarkFile);
-    if (backupMark.hasSettings()) {
+    hasBackupSettings = backupMark.hasSettings();
+    if (hasBackupSettings) {
       initialSettings = backupMark.getSettings().toBuilder().clearVersion().build();
     }
     mark.recoverMark();
     leadership.recoverLeadership();
   }
 
-  /** Runs in the disk queue, after the recovery of a log that this node has served. */
-  void recordServedLog() {
-    predatesSettings = !mark.getMark().hasSettings();
+  /**
+   * Runs in the disk queue, after the recovery of a log with records.
+   *
+   * @param served whether this node has served them, and not only copied or restored them
+   */
+  void recordRecoveredLog(boolean served) {
+    predatesSettings = (served || hasBackupSettings) && !mark.getMark().hasSettings();
   }
 
   /** Returns the coordinators' last known settings, or the configured ones. Thread-safe. */
@@ -133,13 +140,23 @@ final class CoordinatorRecordStore {
 
   /** Must precede the disk task of the message that carried {@code record}. */
   void mergePeerRecord(CoordinatorRecord record) {
-    if (!omitsConfiguration(record.getLastChange().getSettings())) {
-      mark.mergePeerMark(record.getLastChange());
-    }
+    mergePeerMark(record.getLastChange());
     leadership.mergePeerEcho(record.getLeadership());
     if (!record.equals(peerRecord)) {
       peerRecord = record;
       state.notifyListeners();
+    }
+  }
+
+  /** Returns the durable mark. Thread-safe. */
+  ChangeMark getMark() {
+    return mark.getMark();
+  }
+
+  /** Stores the mark of a copy, unless this node has a later one. */
+  void mergePeerMark(ChangeMark peerMark) {
+    if (!omitsConfiguration(peerMark.getSettings())) {
+      mark.mergePeerMark(peerMark);
     }
   }
 

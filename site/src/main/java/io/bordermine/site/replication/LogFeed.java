@@ -71,6 +71,7 @@ final class LogFeed implements Cancellable {
       boolean linked =
           copy.getIndex().containsRecord(start) && copy.getIndex().containsRecord(committed);
       reply.setCommittedSequence(state.committed().sequence()).setConflict(!linked);
+      reply.setLastChange(copy.coordinatorRecord().getMark());
       firstSequence = linked && request.getNumber() > 1 ? start.sequence() + 1 : 0;
     }
     return reply

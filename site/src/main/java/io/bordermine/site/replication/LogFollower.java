@@ -191,6 +191,7 @@ final class LogFollower implements Cancellable {
     }
 
     private void submitReply(FollowReply reply) {
+      copy.coordinatorRecord().mergePeerMark(reply.getLastChange());
       copy.queue()
           .submitTask(
               () -> applyReply(reply), request -> continueExchange(reply, request), this::onClose);

@@ -104,8 +104,8 @@ public final class ReplicatedLog implements CommittedLog {
       // This disk has never accepted a write, so its records were copied or restored.
       index.advanceCommitted(RecordId.of(index.getTail()));
     }
-    if (copy.store().getGeneration() > 0 && index.getTail().sequence() > 0) {
-      copy.coordinatorRecord().recordServedLog();
+    if (index.getTail().sequence() > 0) {
+      copy.coordinatorRecord().recordRecoveredLog(copy.store().getGeneration() > 0);
     }
     startedEmpty = copy.store().getGeneration() == 0 && index.getTail().sequence() == 0;
     if (witness.isPresent()) {

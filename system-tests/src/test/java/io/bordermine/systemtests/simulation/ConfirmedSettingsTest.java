@@ -1,15 +1,20 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.node.configuration.ClusterSettings;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.log.LogBackup;
+import io.bordermine.site.log.files.StateFile;
+import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
@@ -20,6 +25,7 @@ import java.time.LocalDate;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +94,40 @@ class ConfirmedSettingsTest {
     cluster.getLeader().machine.resume();
     cluster.simulation.waitUntil(log::isWindowConfirmed, SimulatedCluster.TIMEOUT);
     cluster.simulation.waitUntil(log.getIndex()::hasRetainedBatches, Duration.ofMillis(200));
+  }
+
+  @Test
+  void longerWindowEndsAnExpiryInProgress() {
+    int batchCount = 4000;
+    for (int count = 0; count < batchCount; count += 500) {
+      waitFor(
+          CompletableFuture.allOf(
+              Stream.generate(() -> sendInsert(site, -5))
+                  .limit(500)
+                  .toArray(CompletableFuture[]::new)));
+    }
+    changeSettings(1, "UTC");
+    ReplicatedLog log = site.primary().getLog();
+    cluster.simulation.waitUntil(log.getIndex()::hasRetainedBatches, SimulatedCluster.TIMEOUT);
+    changeSettings(WINDOW_DAYS, "UTC");
+    cluster.simulation.waitUntil(
+        () -> log.getWindow().windowDays() == WINDOW_DAYS, SimulatedCluster.TIMEOUT);
+    assertTrue(log.getIndex().getTail().getBasketCount() > 0, "the expiry has already ended");
+    cluster.simulation.waitFor(
+        site.primary().getIngestion().reinsertRetained(DayRange.ALL), Duration.ofSeconds(30));
+    assertBasketCount(batchCount);
+  }
+
+  @Test
+  void spareStoresTheSettingsForItsBackup() throws IOException {
+    changeSettings(90, "UTC");
+    waitFor(sendInsert(site, -30));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    Copy spare = site.nodes().getLast();
+    assertFalse(site.getCopies().contains(spare));
+    byte[] mark = new StateFile(spare.machine.getDisk().mount(), LogBackup.MARK_FILE).readContent();
+    assertNotNull(mark);
+    assertEquals(90, ChangeMark.parseFrom(mark).getSettings().getWindowDays());
   }
 
   @Test
