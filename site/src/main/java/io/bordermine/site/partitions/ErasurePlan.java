@@ -18,9 +18,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -29,6 +31,9 @@ import java.util.stream.Stream;
 
 /** The erasure of a receipt on one date, in every version that a payload holds. */
 public final class ErasurePlan {
+  /** Keeps a record within the size of its fields, at up to 16 bytes for each match. */
+  private static final int MAX_RECORD_MATCHES = 2000;
+
   private final ReceiptId receiptId;
   private final int epochDay;
 
@@ -104,7 +109,12 @@ public final class ErasurePlan {
     if (isNew) {
       precondition.accept(matches.exact.stream().map(Match::insert).toList());
     }
-    int removedCount = isNew ? eraseBaskets(log, matches.exact, dryRun) : 0;
+    int removedCount = 0;
+    for (int start = 0; isNew && start < matches.exact.size(); start += MAX_RECORD_MATCHES) {
+      int end = Math.min(matches.exact.size(), start + MAX_RECORD_MATCHES);
+      log.flushRecords();
+      removedCount += eraseBaskets(log, matches.exact.subList(start, end), dryRun);
+    }
     boolean found = !matches.exact.isEmpty() || nameErasedId(log, dryRun);
     return new Result(found, removedCount, similarIds);
   }
@@ -130,10 +140,15 @@ public final class ErasurePlan {
   private int eraseBaskets(PartitionLog log, List<Match> matches, boolean dryRun)
       throws IOException {
     Erasure.Builder erasure = Erasure.newBuilder();
+    record Spelling(String id, IdFields fields) {}
+    Set<Spelling> spellings = new HashSet<>();
     SortedMap<RecordHeader, IntList> indexesByInsert =
         new TreeMap<>(Comparator.comparingLong(RecordHeader::getSequence));
     for (Match match : matches) {
       indexesByInsert.computeIfAbsent(match.insert, _ -> new IntArrayList()).add(match.index);
+      if (!spellings.add(new Spelling(match.id, match.fields))) {
+        continue;
+      }
       erasure.addIdHashes(match.idHash);
       if (match.fields.size() <= 1 && match.id.indexOf(ReceiptKeys.SEPARATOR) >= 0) {
         erasure.addUnnamedIds(match.id);

@@ -3,8 +3,10 @@ package io.bordermine.site.ingestion;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.CommittedLog;
@@ -14,6 +16,10 @@ import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.LogBackup;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.StoredItems;
+import io.bordermine.site.log.format.BatchSummary;
+import io.bordermine.site.log.format.ReceiptSummary;
+import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.RetentionPlan;
@@ -66,6 +72,30 @@ class ErasureTest {
     assertEquals(0, eraseReceipt("7", false).basketCount());
     assertEquals(sequence, loader.getSequence());
     loader.assertFails("has no receipt '8'", submitErasure("8", false));
+  }
+
+  @Test
+  void removesMoreVersionsThanOneRecordCanName() throws IOException {
+    for (int version = 0; version < 3000; version++) {
+      loader.writeBatch("date=2026-03-02&replace=true", "7=secret-" + version);
+    }
+    assertEquals(1, eraseReceipt("7", false).basketCount());
+    for (Node node : List.of(site.primary, site.replica, site.spare)) {
+      assertEquals(Set.of("-"), StoredItems.readItems(node.disk));
+    }
+    assertEquals("inserted 1", loader.writeBatch("date=2026-03-02", "8=tea"));
+    assertEquals(List.of("tea"), StoredItems.readWindow(site.replica));
+  }
+
+  @Test
+  void recordWithOversizedFieldsIsRefused() {
+    var fields = RecordFields.newBuilder().setSource("s".repeat(1 << 16)).build();
+    var summary = new BatchSummary(0, 0, 0, 0, ReceiptSummary.NONE);
+    assertThrows(
+        BordermineException.class,
+        () ->
+            RecordHeader.createInsert(
+                SitePosition.ORIGIN, new RecordHeader.Stamp(0, 0), "a", 0, summary, fields));
   }
 
   @Test

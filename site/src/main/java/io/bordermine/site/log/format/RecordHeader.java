@@ -3,6 +3,8 @@ package io.bordermine.site.log.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.log.wire.Transition;
@@ -35,6 +37,9 @@ public record RecordHeader(
 
   /** Precedes the size and the bytes of the fields. The batch id's UTF-8 cannot contain it. */
   private static final byte FIELDS_MARKER = (byte) 0xFC;
+
+  /** That size has 16 bits. */
+  private static final int MAX_FIELDS_SIZE = 0xFFFF;
 
   /**
    * What the primary adds to an operation.
@@ -156,6 +161,12 @@ public record RecordHeader(
     byte[] id = batchId.getBytes(UTF_8);
     ReceiptSummary receipts = summary.receipts();
     byte[] encodedFields = fields.toByteArray();
+    if (encodedFields.length > MAX_FIELDS_SIZE) {
+      throw new BordermineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the write's record has %d bytes of fields, but the limit is %d"
+              .formatted(encodedFields.length, MAX_FIELDS_SIZE));
+    }
     int fieldsSize = encodedFields.length == 0 ? 0 : 1 + Short.BYTES + encodedFields.length;
     int size = FIXED_SIZE + id.length + fieldsSize + receipts.getEncodedSize();
     ByteBuffer output = ByteBuffer.allocate(size);
