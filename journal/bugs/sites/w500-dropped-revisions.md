@@ -19,6 +19,9 @@ Two checks would now catch any mistake of this kind. Every read of `Window` comp
 and an update becomes a recount, while a scan is refused and repeated. The leader compares the empty itemset's sum with the sites' positions at each snapshot, and discards the tier on a difference. That also repairs a tier that 0.5.0
 has stored wrongly, unless its scope has dates or tags: there the site's own count is the only reference, and the tier is discarded at that site's next refresh. Border checkpoints have format 3, so none of 0.5.0 is trusted.
 
+That test also saw the leader ask the same copy again up to 10,057 times, because each `HISTORY_RECLAIMED` started a new call. It now starts one only if the request would differ. Otherwise the call backs off and tries the other copy.
+A site that commits all the time still gets a new call for each new position.
+
 **Rejected.**
 - Keeping a dropped batch's revision count until its expiry is dropped. It would have to survive restarts and transfers of the base, so it is a new stored format, and it saves one recount in 90 days.
 - Refusing only the keys whose insert is below the base. The index also hides the revisions that later inserts made to such a batch, so a range that ends before the expiry names no key and is still wrong.
@@ -27,6 +30,6 @@ has stored wrongly, unless its scope has dates or tags: there the site's own cou
 
 **Cost.** One recount of each tier on each copy after the upgrade. A scope with dates reads one more header for each batch outside it.
 
-**Tests.** `DroppedBatchTest` has the three paths, and a reply that is corrupted in transit. All five cases failed on 0.5.0's code, each by the baskets of the old batch or of the corruption. My first versions of the refresh and the lookup passed
+**Tests.** `DroppedBatchTest` has the first three paths, a reply that is corrupted in transit, and a copy that refuses every scan. All six cases failed on 0.5.0's code. My first versions of the refresh and the lookup passed
 there: the leader's pending long poll moved the counts past the expiry, which is probably why the independent script of the lookup can pass too. `TierLifecycleTest.scanThatContradictsTheLogIsRefusedAndThenRepeated` and
-`updateThatContradictsTheLogIsRecounted` failed there too. Every seeded simulation now fails if either check fires.
+`updateThatContradictsTheLogIsRecounted` failed there too, and so does `WindowReplayTest`, for the race. Every seeded simulation now fails if either check fires.

@@ -11,6 +11,9 @@ import io.bordermine.counting.BatchLimits;
 import io.bordermine.node.NodeTuning;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.Refusal;
+import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.log.LogSettings;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,31 +123,68 @@ class DroppedBatchTest {
     assertEquals(1, corruptedReplyCount);
   }
 
-  private void corruptFirstRefresh(SimulatedNetwork.Message message) {
-    if (corruptedReplyCount > 0
-        || !message.service().equals(Uplink.SERVICE)
-        || !message.target().startsWith("coordinator")) {
-      return;
+  @Test
+  void copyThatCannotReadItsWindowIsNotAskedWithoutEnd() {
+    insertTea("first", 20);
+    cluster.simulation.getNetwork().addTap(this::refuseCountsOfPrimary);
+    assertEquals(20, lookUpTea());
+    assertEquals(Map.of("tea", 20L), client.queryCounts("50%"));
+    assertTrue(
+        corruptedReplyCount > 0 && corruptedReplyCount < 100, corruptedReplyCount + " refusals");
+  }
+
+  private void refuseCountsOfPrimary(SimulatedNetwork.Message message) {
+    Reply reply = parseUpstreamMessage(message).getReply();
+    if (message.source().equals(site.primary().id)
+        && (!reply.getCounts().isEmpty()
+            || reply.getRangesList().stream()
+                .anyMatch(range -> range.getLookupCountsCount() > 0))) {
+      Refusal.Builder refusal =
+          Refusal.newBuilder()
+              .setRequestId(reply.getRequestId())
+              .setSite(site.id())
+              .setReason(RefusalReason.HISTORY_RECLAIMED);
+      replacePayload(
+          message,
+          IntStream.range(0, message.payload().length)
+              .mapToObj(length ->
+                  UpstreamMessage.newBuilder().setRefusal(refusal.setMessage("x".repeat(length)))));
     }
-    UpstreamMessage.Builder upstream;
+  }
+
+  private static UpstreamMessage parseUpstreamMessage(SimulatedNetwork.Message message) {
     try {
-      upstream = UpstreamMessage.parseFrom(message.payload()).toBuilder();
+      return message.service().equals(Uplink.SERVICE) && message.target().startsWith("coordinator")
+          ? UpstreamMessage.parseFrom(message.payload())
+          : UpstreamMessage.getDefaultInstance();
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
-    if (!upstream.getReply().getCounts().isEmpty()) {
-      SparseVector counts = VectorCodec.decode(upstream.getReply().getCounts());
-      // A tap can change a message only in place, so the error must keep its length.
-      byte[] corrupted =
+  }
+
+  /** A tap can change a message only in place, so it takes the first candidate of equal length. */
+  private void replacePayload(
+      SimulatedNetwork.Message message, Stream<UpstreamMessage.Builder> candidates) {
+    byte[] replacement =
+        candidates
+            .map(candidate -> candidate.build().toByteArray())
+            .filter(bytes -> bytes.length == message.payload().length)
+            .findFirst()
+            .orElseThrow();
+    System.arraycopy(replacement, 0, message.payload(), 0, replacement.length);
+    corruptedReplyCount++;
+  }
+
+  private void corruptFirstRefresh(SimulatedNetwork.Message message) {
+    Reply reply = parseUpstreamMessage(message).getReply();
+    if (corruptedReplyCount == 0 && !reply.getCounts().isEmpty()) {
+      SparseVector counts = VectorCodec.decode(reply.getCounts());
+      replacePayload(
+          message,
           IntStream.range(1, 10)
               .mapToObj(error -> VectorCodec.encode(counts.mapValues((_, count) -> count - error)))
-              .map(wrong -> upstream.setReply(upstream.getReply().toBuilder().setCounts(wrong)))
-              .map(changed -> changed.build().toByteArray())
-              .filter(bytes -> bytes.length == message.payload().length)
-              .findFirst()
-              .orElseThrow();
-      System.arraycopy(corrupted, 0, message.payload(), 0, corrupted.length);
-      corruptedReplyCount++;
+              .map(wrong ->
+                  UpstreamMessage.newBuilder().setReply(reply.toBuilder().setCounts(wrong))));
     }
   }
 

@@ -582,11 +582,20 @@ public final class SiteAdvancer {
     public void onRefusal(Refusal received, Site site) {
       if (received.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
         refusal = site.getName() + " refused its plan: " + received.getMessage();
-      } else if (received.getReason() == RefusalReason.HISTORY_RECLAIMED) {
+      } else if (received.getReason() == RefusalReason.HISTORY_RECLAIMED && needsHistory(site)) {
         LOGGER.info("{} counts a tier again: {}", site.getName(), received.getMessage());
         abandonAdvance(site);
         counts.resetSite(site);
       }
+    }
+
+    /** If not, a new call would be the same, but without the backoff and the other copy. */
+    private boolean needsHistory(Site site) {
+      Advance advance = advances.get(site);
+      VerifiedPosition target = advance == null ? null : advance.position();
+      return target == null
+          || !counts.getContribution(site).getSummedState().version().isEmpty()
+          || !target.getPosition().equals(site.getVerified().getPosition());
     }
   }
 }

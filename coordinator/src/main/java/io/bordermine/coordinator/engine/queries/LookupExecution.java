@@ -248,7 +248,9 @@ public final class LookupExecution extends Execution {
     public void onRefusal(Refusal refusal, Site site) {
       if (answeredCut != null) {
         failAsExpired("site " + site.getName() + " no longer has its batches");
-      } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED) {
+      } else if (refusal.getReason() == RefusalReason.HISTORY_RECLAIMED
+          && !site.getVerified().getPosition().equals(positions.get(site.getName()))) {
+        // For the same position, the call's own retries have a backoff and try the other copy.
         calls.forEach(call -> call.removeSite(site));
         positions.remove(site.getName());
       }
