@@ -17,8 +17,12 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -36,6 +40,9 @@ final class MutualTls implements PeerSecurity {
   private volatile NodeIdentity peer = new NodeIdentity("", Set.of());
   private BigInteger peerSerial = BigInteger.ZERO;
   private int peerRevocationHash;
+
+  /** On the monotonic clock, so that a jump of the wall clock closes no connection. */
+  private OptionalLong peerExpiryNanos = OptionalLong.empty();
 
   /** {@code remote} is the address to connect to, or null on the accepting side. */
   MutualTls(
@@ -98,6 +105,13 @@ final class MutualTls implements PeerSecurity {
     peer = NodeIdentity.fromCertificate(certificate);
     peerSerial = certificate.getSerialNumber();
     peerRevocationHash = revocationHash;
+    Duration validity = Duration.between(Instant.now(), certificate.getNotAfter().toInstant());
+    peerExpiryNanos = OptionalLong.of(System.nanoTime() + TimeUnit.NANOSECONDS.convert(validity));
+  }
+
+  @Override
+  public boolean isPeerExpired() {
+    return peerExpiryNanos.isPresent() && System.nanoTime() - peerExpiryNanos.getAsLong() > 0;
   }
 
   @Override

@@ -19,6 +19,10 @@ interface PeerSecurity extends Connection.Peer {
     return false;
   }
 
+  default boolean isPeerExpired() {
+    return false;
+  }
+
   default int getRevocationHash() {
     return 0;
   }

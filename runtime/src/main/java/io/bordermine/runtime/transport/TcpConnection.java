@@ -464,6 +464,8 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
     if (security.isPeerRevoked()) {
       closeRevokedPeer();
+    } else if (security.isPeerExpired()) {
+      closeWithReason("certificate has expired");
     } else if (channel.config().isAutoRead() && ++ticksSinceRead >= SILENCE_TIMEOUT_TICKS) {
       long millis = network.getTickInterval().toMillis() * SILENCE_TIMEOUT_TICKS;
       closeWithReason("peer was silent for " + millis + " ms");

@@ -20,6 +20,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -121,6 +122,19 @@ final class MutualTlsTest {
     assertEquals(0, fixture.accepted.size());
     assertContains("the clock shows", site.findClockProblem().orElseThrow());
     assertContains("clock", server.getClockHints().findDescription("site").orElseThrow());
+  }
+
+  @Test
+  void closesAnOpenConnectionWhenItsCertificateExpires() throws Exception {
+    Instant end = site.getCertificate().getNotAfter().toInstant();
+    CertificateDates.shiftValidity(
+        directory.resolve("authority"),
+        directory.resolve("site"),
+        "site",
+        Duration.between(end, Instant.now().plusSeconds(15)));
+    site.reloadFiles();
+    fixture.openConnection(siteNetwork, address);
+    assertContains("expired", fixture.takeAccepted().takeCloseReason());
   }
 
   @Test

@@ -259,7 +259,6 @@ public final class BorderCounts {
     return total[0];
   }
 
-  /** Returns the number of explicit joins of the children of {@code prefix}. */
   /** Returns the number of untracked items above the quota. */
   public long countItemExcesses() {
     long[] total = {0};
@@ -267,6 +266,7 @@ public final class BorderCounts {
     return total[0];
   }
 
+  /** Returns the number of explicit joins of the children of {@code prefix}. */
   private long countJoins(Plan plan, int prefix) {
     return IntStream.range(plan.getChildStart(prefix), plan.getChildEnd(prefix))
         .mapToLong(offset -> explicit.getRowSize(plan.getChild(offset)))

@@ -1,0 +1,13 @@
+# S661: a node with an expired certificate kept its connections
+
+**Found by** the independent test of clients.
+
+**How it showed.** A primary whose certificate had expired went on replicating. The spare did not take over, and no client could write.
+
+**Cause.** An open connection was checked only for a revocation.
+
+**Fix.** It also closes when the peer's certificate expires. The remaining time is taken at the handshake and runs on the monotonic clock: with the wall clock, one jump would cut a node off from all its peers.
+
+**Test.** `MutualTlsTest.closesAnOpenConnectionWhenItsCertificateExpires`.
+
+**Cost.** A connection that was opened before a renewal is opened again when the former certificate expires.
