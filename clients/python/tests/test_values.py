@@ -67,7 +67,8 @@ def test_frame_equals_its_file(client: Client, cluster_directory: Path, tmp_path
         run_command(*command, "--cluster", cluster_directory, *options)
     insert_frame(client, lists)
     insert_frame(client, FRAME.astype({"amount": "Float32"}))
-    assert client.read_log("site-000") == log
+    # The lists lack a receipt, so they are another input, whose ids the site stores once.
+    assert [entry.basket_count for entry in client.read_log("site-000")[len(log) :]] == [0]
 
     output = tmp_path / "result.parquet"
     query = ["query", "--min-count=3", "--values", "--output", output]
