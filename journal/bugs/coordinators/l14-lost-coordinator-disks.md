@@ -54,3 +54,16 @@ While the nodes with the mark are off, the leader is in the same position. It fi
 The rest is in `RaftDamageTest`, `SingleDiskErrorTest`, and `UncertainSitesTest`, whose case for two corrupt files asserted the empty start and now asserts the refusal.
 `FaultHistoryTest` corrupts both files of a single coordinator in some runs, and relied on the empty start. In just those runs `ProcessFaults` now removes the state as an operator would; its seed, workload and checks are unchanged.
 `MonotonicCutTest.repeatedAdditionOfAnAbsentSiteDoesNotLowerItsSequence` relied on an answer that omits the lost member. It now asserts the refusal and accepts the loss first; the rest is unchanged.
+
+## Small documents in their marks (0.6.0, not built)
+
+The inventory of limits proposed to store small documents with their marks. By calculation, not by measurement:
+
+| Document | Why a mark cannot hold it |
+|---|---|
+| Site groups | A group of 600 sites has about 5 KB of ids. Every node echoes the mark in each heartbeat, so 1,800 nodes would send 4.5 MB a second for one such group. The log also keeps up to 4,096 marks. |
+| The catalog | Up to 4 MiB |
+| Saved results | They have unmasked counts of the whole chain, which no store's machine may hold |
+
+Groups could go to the sites once, by their checksums, and be fetched after a loss. That is a second store of documents, with its own transfer, for the part that is easiest to enter again. Instead the marks got
+[checksums](../../decisions/accepting-a-loss.md), so the loss is named, and a backup that lacks a change is noticed. `LossAcceptanceTest.siteGroupSurvivesTheLossOfTheOnlyCoordinatorDisk` expects the failure.

@@ -30,3 +30,4 @@ Those releases stored a restore only at the coordinators. By their source, these
 In both, every assignment is (epoch 2, the pair), the pair's logs have write 1 and a generation of epoch 2, and the spare has both writes and no generation. The site must decide without a
 coordinator, because it upgrades first. Abandoning write 2 loses an acknowledged write in the second history. Keeping it restores a once acknowledged write in the first, which `expire` undoes.
 So the site keeps it, and stops if the pair has accepted another write at that sequence. The changelog has the step that avoids both.
+Since 0.6.0 it [asks instead](w600-upgrade-after-an-unrecorded-restore.md).

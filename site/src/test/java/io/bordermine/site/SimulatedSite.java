@@ -264,6 +264,10 @@ public final class SimulatedSite {
   public final class Node {
     public final SimulatedNode machine;
     public final SimulatedDisk disk;
+
+    /** The node whose machine id and path this one has from its next start. */
+    public Node original = this;
+
     private @Nullable NodeRuntime runtime;
     private @Nullable IngestionService service;
 
@@ -376,7 +380,7 @@ public final class SimulatedSite {
 
     public SiteMember getMember() {
       return SiteMember.newBuilder()
-          .setId(Objects.hash(machine.getHost(), machine.getMachineId()))
+          .setId(Objects.hash(original.machine.getHost(), original.machine.getMachineId()))
           .setNode(getEndpoint())
           .build();
     }

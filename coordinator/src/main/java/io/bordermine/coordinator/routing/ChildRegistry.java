@@ -132,6 +132,8 @@ public final class ChildRegistry {
         || status.hasSiteEpoch()
         || status.getEpoch() != directive.getKnownEpoch().getNumber()
         || directive.getHandoverMemberId() != 0
+        || (status.hasCommitted()
+            && status.getCommitted().getSequence() < directive.getKnownPosition().getSequence())
         || !Objects.equals(removePosition(directive), sentDirectives.get(new Key(status)));
   }
 
@@ -166,11 +168,12 @@ public final class ChildRegistry {
     return committedReports.findHighestHistoryId(site);
   }
 
-  /** Returns the last commits of the sites that do not serve. */
+  /** Returns the last commits of the sites that do not serve them. */
   public List<CopyStatus> listLastCommits() {
     return committedReports.listHighestReports(site ->
         getCopies(site).stream()
-            .noneMatch(copy -> copy.isConnected() && copy.status().hasCommitted()));
+            .noneMatch(copy ->
+                copy.isConnected() && committedReports.includesHighestCommit(copy.status())));
   }
 
   /** Sets the function that offers reports to the other coordinators, and returns theirs. */

@@ -59,6 +59,13 @@ final class CommittedReports {
         : Positions.decode(highest.getValue().getCommitted());
   }
 
+  /** Returns whether {@code status} serves the highest reported position of its history. */
+  boolean includesHighestCommit(CopyStatus status) {
+    return status.hasCommitted()
+        && status.getCommitted().getSequence()
+            >= findHighestPosition(status.getSite(), status.getHistoryId()).sequence();
+  }
+
   long findHighestHistoryId(String site) {
     return getReports(site).isEmpty() ? 0 : getReports(site).lastKey();
   }

@@ -165,8 +165,9 @@ public final class EpochState {
   }
 
   /** {@code epoch} is the default instance if the disk has none. */
-  public void onRecovered(SiteEpoch epoch, long generation) {
+  public void onRecovered(SiteEpoch epoch, long generation, boolean predatesLoggedRestores) {
     requirePhase(Phase.RECOVERING);
+    own.setPredatesLoggedRestores(predatesLoggedRestores);
     own.setEpoch(epoch).setGeneration(generation).setPhase(Phase.IDLE);
     advance();
   }

@@ -11,7 +11,9 @@ import io.bordermine.site.epoch.wire.NodeState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -110,9 +112,42 @@ final class SurveyPlan {
     if (epochs.isEmpty() || (!directives.isReceived() && needsDirective())) {
       return createWait(SiteWait.Reason.COORDINATOR, List.of());
     }
+    List<SiteMember> ambiguousMembers = listAmbiguousMembers();
+    if (!ambiguousMembers.isEmpty()) {
+      return createWait(SiteWait.Reason.AMBIGUOUS_LOG, ambiguousMembers);
+    }
     return requiredMembers.size() < Epochs.PAIR_SIZE
         ? createWait(SiteWait.Reason.NO_REPLACEMENT, omittedMembers)
         : Optional.empty();
+  }
+
+  /**
+   * Releases before 0.3.0 stored a restore only at the coordinators. A longer log outside the pair
+   * is then either abandoned, or the last one with acknowledged writes.
+   */
+  private List<SiteMember> listAmbiguousMembers() {
+    SiteEpoch last = epochs.getFirst();
+    // A process reports its length only once it has joined a survey.
+    if (!last.getMigrated()
+        || last.getId() != 0
+        || last.getNumber() == 0
+        || lossEpoch > 0
+        || listParticipants().stream().anyMatch(state -> state.getChangeId() == 0)) {
+      return List.of();
+    }
+    Map<Boolean, List<NodeState>> statesByIsSpare =
+        listParticipants().stream()
+            .collect(
+                Collectors.partitioningBy(state ->
+                    Epochs.containsMember(Epochs.listOtherMembers(last), state.getMember())));
+    long pairLength =
+        statesByIsSpare.getOrDefault(false, List.of()).stream()
+            .mapToLong(NodeState::getLength)
+            .reduce(0, Math::max);
+    return statesByIsSpare.getOrDefault(true, List.of()).stream()
+        .filter(state -> state.getPredatesLoggedRestores() && state.getCommitted() > pairLength)
+        .map(NodeState::getMember)
+        .toList();
   }
 
   /** Only a coordinator can tell restarted processes that one of their machines was replaced. */

@@ -11,13 +11,16 @@ import io.bordermine.site.log.files.StateFile;
 import io.bordermine.site.log.files.UnreadableException;
 import io.bordermine.site.replication.wire.StoredAssignment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Derives an epoch from the file {@code assignment} of releases 0.1.0 to 0.4.0. */
 final class EarlierReleases {
   private static final String FILE_NAME = "assignment";
+  private static final int SEGMENT_VERSION_OFFSET = 4;
 
   private EarlierReleases() {}
 
@@ -65,6 +68,25 @@ final class EarlierReleases {
             .anyMatch(copy -> copy.getId().equals(settings.node().getId()))) {
       store.startGeneration((assignment.getEpoch() << Integer.SIZE) + generation);
     }
+  }
+
+  /** Returns whether a release before 0.3.0 wrote the last log segment. */
+  static boolean predatesLoggedRestores(Disk disk) throws IOException {
+    Optional<String> last =
+        disk.listFiles().stream()
+            .filter(name -> name.matches("[0-9]+\\.log"))
+            .max(String::compareTo);
+    if (last.isEmpty()) {
+      return false;
+    }
+    ByteBuffer version = ByteBuffer.allocate(Integer.BYTES);
+    try (Disk.File file = disk.open(last.get())) {
+      file.read(SEGMENT_VERSION_OFFSET, version);
+    } catch (IOException _) {
+      // The recovery has already dealt with a torn or unreadable header.
+      return false;
+    }
+    return version.getInt(0) == 1 || version.getInt(0) == 2;
   }
 
   static void deleteAssignment(Disk disk) throws IOException {

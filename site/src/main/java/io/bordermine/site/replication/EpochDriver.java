@@ -57,6 +57,7 @@ final class EpochDriver implements RoleRunner.Listener {
   private SiteDirective directive = SiteDirective.getDefaultInstance();
   private Cancellable timer = () -> {};
   private boolean closed;
+  private volatile boolean predatesLoggedRestores;
 
   /** The last epoch in which the copy has reconciled while it serves, and else the stored one. */
   private volatile SiteEpoch epoch = SiteEpoch.getDefaultInstance();
@@ -90,11 +91,12 @@ final class EpochDriver implements RoleRunner.Listener {
           EarlierReleases.migrateGeneration(disk, settings, copy.store());
           SiteEpoch stored = files.readEpoch(settings, copy.store().getGeneration());
           history.readFile(copy.store().hasNeverReconciled());
+          predatesLoggedRestores = EarlierReleases.predatesLoggedRestores(disk);
           files.allocateSlots();
           return stored;
         },
         stored -> {
-          epochs.onRecovered(stored, copy.store().getGeneration());
+          epochs.onRecovered(stored, copy.store().getGeneration(), predatesLoggedRestores);
           copy.state().setStage(CopyHealth.STARTING, "the site is starting an epoch");
           connectPeers();
         });
@@ -162,6 +164,13 @@ final class EpochDriver implements RoleRunner.Listener {
       epochs.onDirective(received);
       connectPeers();
       applyState();
+      // The leader may learn of a lost record from another coordinator after the reconciliation.
+      Position known = epochs.getKnownPosition(epoch);
+      if (epochs.isServing()
+          && copy.getIndex().isComplete()
+          && !copy.getIndex().containsRecord(RecordId.of(Positions.decode(known)))) {
+        stopServing(known);
+      }
     }
   }
 
@@ -224,7 +233,11 @@ final class EpochDriver implements RoleRunner.Listener {
   private void handleMessage(PeerMessage message, Connection connection) {
     switch (message.getBodyCase()) {
       case STATE -> {
-        if (epochs.onPeerState(message.getState())) {
+        if (isClone(message.getState()) && !epochs.isServing() && epochs.getVotedEpochId() == 0) {
+          close();
+          copy.state()
+              .setProblem(Source.EPOCH, WaitMessages.describeClone(message.getState().getMember()));
+        } else if (epochs.onPeerState(message.getState())) {
           applyState();
           reads.repeatRequest();
         }
@@ -234,6 +247,12 @@ final class EpochDriver implements RoleRunner.Listener {
       case CONFIRMATION -> reads.acceptConfirmation(message.getConfirmation());
       default -> {} // A message of a newer protocol version.
     }
+  }
+
+  /** The site would take the two processes for one member that keeps restarting. */
+  private boolean isClone(NodeState peer) {
+    return peer.getMember().getId() == settings.memberId()
+        && !peer.getMember().getNode().getId().equals(settings.node().getId());
   }
 
   private void handleLoss(long processId) {

@@ -33,6 +33,11 @@ final class WaitMessages {
       case FAILED_DISK ->
           "%s cannot store the next epoch; repair its disk, or stop it and run `cluster replace-node %s %s`"
               .formatted(nodes, site, nodeId);
+      case AMBIGUOUS_LOG ->
+          ("%s has writes of release 0.2.0 or earlier that the copies lack. If `restore-site` gave"
+                  + " them up, stop it and move its sites/%s away. To keep them, `restore` that"
+                  + " directory on a copy, with --accept-unverified-end")
+              .formatted(nodes, site);
       default ->
           ("waiting for a coordinator, because no node of the site has kept running; restore the"
                   + " uplink or, for a new site, run `cluster add-site %s`")
@@ -56,6 +61,12 @@ final class WaitMessages {
         ? "start it or, if its machine is lost, start a node ID on another and run `%s --with ID`"
             .formatted(command)
         : "start it or, if its machine is lost, run `%s`".formatted(command);
+  }
+
+  static String describeClone(SiteMember clone) {
+    return ("%s has this node's machine id and data directory path, as a cloned machine does. Give"
+            + " the clone its own /etc/machine-id or BORDERMINE_MACHINE_ID, and restart both")
+        .formatted(describeMember(clone));
   }
 
   static String describeUnlistedNode(String site, String nodeId) {

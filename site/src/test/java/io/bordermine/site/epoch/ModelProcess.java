@@ -51,7 +51,7 @@ final class ModelProcess {
     sent = epochs.getState();
     schedule(
         site.drawDelay(),
-        () -> epochs.onRecovered(machine.disk.epoch(), machine.disk.generation()));
+        () -> epochs.onRecovered(machine.disk.epoch(), machine.disk.generation(), false));
     schedule(1, this::runTick);
   }
 

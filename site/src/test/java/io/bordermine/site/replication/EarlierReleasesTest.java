@@ -12,8 +12,10 @@ import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.files.StateFile;
+import io.bordermine.site.log.format.Checksums;
 import io.bordermine.site.replication.wire.StoredAssignment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,39 @@ class EarlierReleasesTest {
     nodes.forEach(Node::start);
     site.waitUntilWritable();
     assertEquals(lastPosition, site.getPrimary().getCommitted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longerLogFromBeforeLoggedRestoresAwaitsTheOperator(boolean keepsWrite) throws IOException {
+    SimulatedDisk.Snapshot longerDisk = site.replica.disk.takeSnapshot();
+    site.primary.disk.restoreSnapshot(longerDisk);
+    site.replica.disk.restoreSnapshot(oldDisk);
+    site.spare.disk.restoreSnapshot(oldDisk);
+    writeLaterEpoch(createAssignment(lastEpoch + 1), false);
+    SimulatedDisk.Snapshot earlierDisk = site.primary.disk.takeSnapshot();
+    earlierDisk
+        .files()
+        .forEach((name, bytes) -> {
+          if (name.endsWith(".log")) {
+            ByteBuffer.wrap(bytes).putInt(4, 2).putInt(16, Checksums.computeCrc(bytes, 0, 16));
+          }
+        });
+    site.primary.disk.restoreSnapshot(earlierDisk);
+    nodes.forEach(Node::start);
+    assertNoNodeServes();
+    assertTrue(
+        site.replica.getProblem().contains("node primary at primary:0 has writes"),
+        site.replica.getProblem());
+
+    if (keepsWrite) {
+      longerDisk.files().keySet().removeIf(name -> !name.endsWith(".log"));
+      site.replica.restartWith(disk -> disk.restoreSnapshot(longerDisk));
+    } else {
+      site.primary.restartWith(SimulatedDisk::wipe);
+    }
+    site.waitUntilWritable();
+    assertEquals(keepsWrite, site.insertBatch("after").duplicate());
   }
 
   /** A restore of a release before 0.3.0 leaves the same files, so the operator decides. */

@@ -191,6 +191,22 @@ class SpareTest {
   }
 
   @Test
+  void cloneOfARunningCopyStaysOutAndSaysWhy() {
+    third.original = first;
+    third.restartWith(SimulatedDisk::wipe);
+    site.runSeconds(20);
+    site.waitUntilWritable();
+    long epoch = site.getPrimary().getLog().getEpoch().getNumber();
+    site.runSeconds(30);
+    insertBatches("batch", 1);
+    assertEquals(epoch, site.getPrimary().getLog().getEpoch().getNumber());
+    assertFalse(third.getLog().isSpare());
+    assertTrue(
+        third.getProblem().contains("node primary at primary:0 has this node's machine id"),
+        third.getProblem());
+  }
+
+  @Test
   void corruptGenerationFilesDoNotCommitTheTailOfAFormerPrimary() {
     leaveUncommittedRecordOnFirst();
     insertBatches("later", 1);

@@ -53,9 +53,9 @@ class ClusterSimulationTest {
     runSeeds(60, seed -> new ClusterScenario(seed, true).runAdministration());
   }
 
-  /** The operator accepts a disk from before a retired site was added again. */
+  /** The coordinator starts from a disk from before a retired site was added again. */
   @Test
-  void acceptedLossOfAnAdditionRetiresTheSite() {
+  void lostAdditionIsNamedAndRepeated() {
     HiddenFailureDetector.runScenario(() -> new ClusterScenario(910, true).runAdministration());
   }
 

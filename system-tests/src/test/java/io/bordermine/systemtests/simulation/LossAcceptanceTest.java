@@ -1,9 +1,11 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.state.leadership.StatePart;
@@ -104,6 +106,14 @@ class LossAcceptanceTest extends MembershipScenario {
     assertNoAnswer();
     confirmState(StatePart.CATALOG, StatePart.SAVED_RESULTS);
     assertTeaCount(1);
+  }
+
+  @Test
+  void siteGroupSurvivesTheLossOfTheOnlyCoordinatorDisk() {
+    saveDocument("site-groups/a", "first");
+    wipeCoordinator();
+    var group = cluster.getLeader().getStore().getDocuments().findDocument("site-groups/a");
+    expectFailure("L14", () -> assertTrue(group.isPresent()));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,12 +9,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.simulation.SimulatedDisk;
+import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +105,73 @@ class LostHistoryTest extends SimulatedClusterTest {
     cluster.simulation.getNetwork().setDropFilter(_ -> false);
     runSeconds(15);
     assertStoppedUntilRestore();
+  }
+
+  @Test
+  void writesThatOnlyAFollowerHasHeardOfStopASiteThatReturnsAtOnce() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
+    String leaderHost = cluster.getLeader().machine.getHost();
+    cluster
+        .simulation
+        .getNetwork()
+        .setDropFilter(message ->
+            message.service().equals(Uplink.SERVICE) && message.target().equals(leaderHost));
+    insertTea();
+    runSeconds(2);
+    restoreOldDisks(SimulatedNode::losePower);
+    cluster.simulation.getNetwork().setDropFilter(_ -> false);
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(10);
+    assertStoppedUntilRestore();
+  }
+
+  /** Only the first leader knows of the writes, and it is cut off while the site returns. */
+  @Test
+  void formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced() {
+    startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
+    String formerHost = cluster.getLeader().machine.getHost();
+    List<String> otherHosts =
+        cluster.coordinators.stream()
+            .map(node -> node.machine.getHost())
+            .filter(host -> !host.equals(formerHost))
+            .toList();
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    Predicate<SimulatedNetwork.Message> isReplyLog =
+        message -> message.service().equals("coordinator-replies");
+    network.setDropFilter(
+        isReplyLog.or(message ->
+            message.service().equals(Uplink.SERVICE) && otherHosts.contains(message.target())));
+    insertTea();
+    runSeconds(2);
+    network.isolateHost(formerHost);
+    restoreOldDisks(SimulatedNode::losePower);
+    network.setDropFilter(isReplyLog);
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(30);
+    client.history.recordRestoreAcceptance();
+    client.insertBatch(0, "coffee");
+    client.insertBatch(0, "coffee");
+
+    network.clearFaults();
+    network.setDropFilter(isReplyLog);
+    for (int attempt = 0;
+        attempt < 20 && !cluster.getLeader().machine.getHost().equals(formerHost);
+        attempt++) {
+      runSeconds(1);
+      requireNonNull(cluster.raft).startElection(formerHost);
+      runSeconds(1);
+    }
+    runSeconds(5);
+    assertEquals(formerHost, cluster.getLeader().machine.getHost());
+    assertTrue(site.primary().toString().contains("restore-site"), site::toString);
+    // This answer stays out of the checked history.
+    var query = new RecordingClient(cluster).runQuery("0.1", AllowLag.UNREACHABLE);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
+    cluster.waitUntilHealthy();
+    assertEquals(Map.of("milk", 1L, "coffee", 2L), client.queryCounts("0.1"));
+    expectFailure(
+        "W598", () -> assertTrue(query.answers.isEmpty() || !query.getCounts().containsKey("tea")));
   }
 
   @Test
