@@ -12,6 +12,9 @@ Only a follower had heard the last heartbeats. It offered them to the leader onl
 
 **Cost.** A heartbeat that a commit has overtaken gets a directive. **Test.** `LostHistoryTest.writesThatOnlyAFollowerHasHeardOfStopASiteThatReturnsAtOnce`, which failed before the fix.
 
+With other timing, the script of W598 showed a second gap. A copy remembered only the highest required position, so a missing one at the same or a lower sequence stopped it for one epoch only, and it took writes between
+the probes. It now also requires the last missing one.
+
 ## W598: a former leader returns (open)
 
 Leader A alone counts sequences 2 and 3, and is cut off. B releases the rebooted copies, which acknowledge other batches as 2 and 3. A leads again before it has fetched B's reply log. Its first probe stops the site, as intended.

@@ -64,6 +64,10 @@ final class EpochDriver implements RoleRunner.Listener {
 
   private volatile CopyStatus status = CopyStatus.getDefaultInstance();
   private volatile RecordId knownRecord = RecordId.ORIGIN;
+
+  /** The last record that a leader has missed in this history. It need not be the highest. */
+  private volatile RecordId missingRecord = RecordId.ORIGIN;
+
   private volatile boolean spareReady;
   private volatile boolean primaryLive;
 
@@ -75,7 +79,7 @@ final class EpochDriver implements RoleRunner.Listener {
     files = new EpochFiles(copy.runtime().disk());
     epochs = new EpochState(settings.getMember(), copy.runtime().random());
     history = new HistoryFile(disk);
-    roleRunner = new RoleRunner(copy, history, writes, this, () -> knownRecord);
+    roleRunner = new RoleRunner(copy, history, writes, this, this::findRequiredRecord);
     channel = new PeerChannel(copy, epochs.getState(), this::handleMessage, this::handleLoss);
     reads = new ReadConfirmations(epochs, channel::sendToAll);
   }
@@ -203,9 +207,18 @@ final class EpochDriver implements RoleRunner.Listener {
   /** Leaves the epoch. No later one of this history reconciles without {@code missing}. */
   void stopServing(Position missing) {
     if (!closed && (epochs.isServing() || getActiveRole().role() == SiteRole.PRIMARY)) {
+      if (missing.getSequence() > 0) {
+        missingRecord = RecordId.of(Positions.decode(missing));
+      }
       epochs.onLogInvalid(missing);
       applyState();
     }
+  }
+
+  /** Any thread may call it. */
+  private RecordId findRequiredRecord() {
+    RecordId missing = missingRecord;
+    return copy.getIndex().containsRecord(missing) ? knownRecord : missing;
   }
 
   private void runTick(long elapsedMillis) {
@@ -300,6 +313,10 @@ final class EpochDriver implements RoleRunner.Listener {
     SiteEpoch stored = epochs.getState().getEpoch();
     ActiveRole activeRole = epochs.getActiveRole();
     knownRecord = RecordId.of(Positions.decode(epochs.getKnownPosition(activeRole.epoch())));
+    if (Math.max(stored.getHistoryId(), activeRole.epoch().getHistoryId())
+        != epoch.getHistoryId()) {
+      missingRecord = RecordId.ORIGIN;
+    }
     if (!epochs.isServing() || epochs.getVotedEpochId() != 0) {
       epoch = stored;
     }
