@@ -166,7 +166,6 @@ public final class ReplicatedLog implements CommittedLog {
     return index;
   }
 
-  /** Returns the off-heap size of the indexes of records, batch ids and receipts. */
   /** Reads the item names of the batch {@code batchId} from disk; none if it has no payload. */
   public PackedNames readItemNames(String batchId) {
     RecordHeader insert = getIndex().findInsert(batchId);
@@ -179,6 +178,7 @@ public final class ReplicatedLog implements CommittedLog {
     }
   }
 
+  /** Returns the off-heap size of the indexes of records, batch ids and receipts. */
   public long getIndexBytes() {
     return index.getOffHeapBytes() + writes.getReceiptIndexBytes();
   }
