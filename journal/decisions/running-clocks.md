@@ -19,6 +19,8 @@ is visible in `status` and loses nothing, and early expiry is a wrong window.
 | Put the site's run time into each record | Exact across disk losses, but a new record format, and it waits for the finalization |
 | **Each node samples its committed record against its own monotonic clock** (`RecordAges`) | No replicated format. Every loss of the file only delays a drop. |
 
+The first version took a sample at most every 17 hours, at the next compaction. A script that advances all clocks by 95 days just after an expiry then saw no drop. The last sample now follows each commit.
+
 The stamps no longer take part. A node that runs for half of each day keeps 180 days of records. After the upgrade, and with an empty disk, a node drops nothing for 90 days, so its log can reach about twice its usual number of records.
 
 ## Gaps

@@ -318,6 +318,11 @@ public final class LogStore implements Closeable {
     }
   }
 
+  /** Starts the age of the newly committed records, without blocking. */
+  public void observeCommit(long uptimeMillis) {
+    ages.observeCommit(uptimeMillis);
+  }
+
   /** Lets the records of an idle log age across restarts. */
   public void advanceRecordAges(long uptimeMillis) {
     synchronized (compactor) {

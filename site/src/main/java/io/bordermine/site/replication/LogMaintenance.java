@@ -34,6 +34,11 @@ final class LogMaintenance implements Cancellable {
     this.copy = copy;
     queue = new DiskQueue(copy.runtime());
     lastScrubNanos = copy.runtime().loop().nanoTime();
+    copy.state().addListener(this::observeCommit);
+  }
+
+  private void observeCommit() {
+    copy.store().observeCommit(copy.runtime().loop().getUptimeMillis());
   }
 
   void scheduleCheck() {
@@ -70,6 +75,7 @@ final class LogMaintenance implements Cancellable {
   }
 
   private void scrubOrCompact() {
+    observeCommit();
     RecordId committed = copy.getIndex().getCommitted();
     long now = copy.runtime().loop().nanoTime();
     long uptimeMillis = copy.runtime().loop().getUptimeMillis();

@@ -87,6 +87,18 @@ class LogBaseTest {
   }
 
   @Test
+  void recordAgesFromItsCommit() {
+    site =
+        SimulatedSite.startPair(1, 0, new LogSettings(4096, 1024, 2048, Duration.ofDays(90), 10));
+    site.insertBatch("first");
+    site.runSeconds(5);
+    site.expireBatch("first");
+    site.primary.machine.advanceClocks(Duration.ofDays(90));
+    slideWindow(20);
+    assertEquals(2, site.primary.getLog().getBaseSequence());
+  }
+
+  @Test
   void recordsAgeAcrossRebootsButNotDuringThem() {
     slideWindow(WINDOW_BATCHES + 5);
     for (int round = 1; round <= 6; round++) {
