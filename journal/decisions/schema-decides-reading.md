@@ -29,6 +29,9 @@ quantities passing that way, so the rule applies to all tables.
 counting it is a wrong answer. Refusing every such header instead would refuse `Receipt,Item,Price`. The cells that have a role are still validated too: a missing id, a
 joined item or a majority of returns is a property of the values.
 
+**Since 0.6.0,** naming the basket and item columns lifts only the check of unknown names: the warnings predicted wrong counts. A ledger and the id `0` are refused on evidence, so
+the last two limits below are narrower. [W616 to W622](../bugs/readers/w616-checks-that-only-warned.md) has both.
+
 ## Limits
 
 A reader is a function of the bytes and the options, so it treats both files of a pair alike.
