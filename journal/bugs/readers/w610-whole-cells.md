@@ -30,4 +30,5 @@ An old single-day file such as `25.03.24` needs `--date-order dmy`. The reading 
 **What remains.** The year 2082 of the Nepali calendar is accepted. If every row has one unquoted separator and an empty last column, the file equals one with a separator after each row.
 A value of `!=` that is merely misspelled skips nothing, like a status that does not occur that day.
 
-**Tests.** `cell-cases.txt`, in `InputOptionsTest.readsOrRefusesTable` and `test_cell_cases.py`. The reported inputs fail on 0.5.0 by the tester's own check. The new rows were written with the fix.
+**Tests.** `cell-cases.txt`, in `InputOptionsTest.readsOrRefusesTable` and `test_cell_cases.py`. The rows were written with the fix. Of the 79 that then expected a refusal,
+`mine` of 0.5.0 read 65 with status 0, and refused the other 14, mostly for another reason. Python's rows were not run on 0.5.0.

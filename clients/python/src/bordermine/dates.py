@@ -2,7 +2,7 @@
 
 import datetime
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -17,6 +17,7 @@ Date = datetime.date | str
 """A string is in ISO 8601."""
 
 _DAY = datetime.timedelta(days=1)
+_MAX_OFFSET, _DAYLIGHT_SAVING = datetime.timedelta(hours=14), datetime.timedelta(hours=1)
 _LATE_START, _EARLY_END = datetime.time(23, 30), datetime.time(0, 30)
 # fromisoformat alone would also accept some Unix times, and 24:00 as the next date.
 _ISO_TEXT = re.compile(
@@ -74,10 +75,40 @@ def parse_date(parameter: str, value: Date | None) -> datetime.date | None:
     return None if value is None else _drop_time(_parse_value(value, parameter))
 
 
-def read_dates(frame: pd.DataFrame, name: str) -> tuple[list[datetime.date], list[datetime.date]]:
+def read_dates(
+    frame: pd.DataFrame, name: str, sites: Sequence[str]
+) -> tuple[list[datetime.date], list[datetime.date]]:
     """Return the date that each cell shows, and the cell with any time as it is written."""
-    cells = _convert_cells(frame, name, lambda value: (_drop_time(value), _drop_zone(value)))
-    return [date for date, _ in cells], [time for _, time in cells]
+    cells = _convert_cells(frame, name, lambda value: (_drop_time(value), _drop_zone(value), value))
+    _check_not_shifted(zip(sites, (value for _, _, value in cells), strict=True))
+    return [cell[0] for cell in cells], [cell[1] for cell in cells]
+
+
+def _check_not_shifted(cells: Iterable[tuple[str, datetime.date]]) -> None:
+    """Refuse times that may be each site's midnight in another zone, and thus on the next date."""
+    offsets_by_site: dict[str, set[datetime.timedelta]] = {}
+    first_shifted, has_evidence = None, False
+    for site, time in cells:
+        if not isinstance(time, datetime.datetime) or time.tzinfo is None:
+            continue
+        # A named zone, which has no fixed offset, states where the dates are local.
+        if (written := time.tzinfo.utcoffset(None)) is None:
+            continue
+        if time.minute % 15 or time.second or time.microsecond:
+            return
+        offset = written - datetime.timedelta(hours=time.hour, minutes=time.minute)
+        if offset != written and offset + _DAY <= _MAX_OFFSET:
+            offset += _DAY
+            first_shifted = first_shifted or time
+            # Between two zones other than UTC, only a whole hour on several dates is evidence.
+            is_repeated = time.minute == 0 and time.date() != first_shifted.date()
+            has_evidence |= not offset or not written or is_repeated
+        offsets_by_site.setdefault(site, set()).add(offset)
+    if has_evidence and all(max(o) - min(o) <= _DAYLIGHT_SAVING for o in offsets_by_site.values()):
+        raise create_input_error(
+            f"the date {first_shifted} may be the start of the next date in another zone; convert"
+            " the column with dt.tz_convert to the zone of its dates, and then with dt.date"
+        )
 
 
 def read_business_dates(

@@ -139,7 +139,7 @@ def read_receipts(
     times: Sequence[datetime.datetime] = ()
     written_times: Sequence[datetime.date] = ()
     if "date_column" in roles:
-        dates, written_times = read_dates(frame, roles["date_column"])
+        dates, written_times = read_dates(frame, roles["date_column"], sites)
     elif "time_column" in roles:
         day_rules = fetch_day_rules(set(sites))
         dates, times = read_business_dates(frame, roles["time_column"], sites, ids, day_rules)

@@ -117,6 +117,7 @@ public final class DateParser {
   private final List<Map<DateOrder, LocalDate>> candidatesByCode =
       new ArrayList<>(List.of(Map.of()));
   private final DayFirstCheck dayFirstCheck = new DayFirstCheck();
+  private final ShiftedMidnightCheck midnightCheck = new ShiftedMidnightCheck();
   private @Nullable LocalTime lastTime;
   private int saleTime = NO_SALE_TIME;
   private int minuteOfDate = NO_MINUTE;
@@ -177,10 +178,11 @@ public final class DateParser {
                     : "dd.MM.yyyy, or --date-column none"));
   }
 
-  /** Checks the evidence of all cells for the order of day and year. */
-  public void checkOrder() {
+  /** Checks the evidence of all cells for a second reading. */
+  public void checkCells() {
     if (datesUsed) {
       dayFirstCheck.checkOrder();
+      midnightCheck.checkCells();
     }
   }
 
@@ -401,6 +403,14 @@ public final class DateParser {
     // A date may be padded with 00:00.
     if (time != null && !time.equals(LocalTime.MIDNIGHT)) {
       minuteOfDate = time.toSecondOfDay() / SECONDS_PER_MINUTE;
+    }
+    ZoneId writtenZone =
+        time == null || statedRole == ColumnRole.TIME ? null : fields.query(TemporalQueries.zone());
+    if (time != null
+        && writtenZone != null
+        && writtenZone.normalized() instanceof ZoneOffset offset
+        && (statedRole == ColumnRole.DATE || getDayRule(site).zone() == null)) {
+      midnightCheck.addCell(text, site, time, offset);
     }
     if (statedRole == ColumnRole.DATE) {
       return candidates;

@@ -242,7 +242,7 @@ final class ReceiptGrouper implements Closeable {
   void emitBaskets(ChunkBuilder output, @Nullable DuplicateReceiptCheck duplicateCheck)
       throws IOException {
     if (dateParser != null) {
-      dateParser.checkOrder();
+      dateParser.checkCells();
     }
     Iterator<Basket> buffered = sortBuffer().iterator();
     addRun(buffer.size(), buffered::next);
