@@ -21,6 +21,7 @@ final class IdNormalization {
   private final boolean hasTime;
   private final int[] order;
   private boolean hasInvalidTime;
+  private int timeKinds;
 
   /** The offset of each value of the current id, and then one beyond its end. */
   private final IntArrayList valueStarts = new IntArrayList();
@@ -61,7 +62,11 @@ final class IdNormalization {
       int value = order.length == getValueCount() ? order[rank] : rank;
       boolean isTime = hasTime && fields.size() == getValueCount() && fields.isTime(value);
       appendValue(
-          bytes, valueStarts.getInt(value), valueStarts.getInt(value + 1) - 1, plain, isTime);
+          bytes,
+          valueStarts.getInt(value),
+          valueStarts.getInt(value + 1) - 1,
+          plain,
+          isTime ? rank : -1);
     }
     size--;
     return !Arrays.equals(output, 0, size, bytes, start, end);
@@ -70,6 +75,11 @@ final class IdNormalization {
   /** Returns whether a time field of the last id has no time, and so is compared as text. */
   boolean hasInvalidTime() {
     return hasInvalidTime;
+  }
+
+  /** Returns the {@link ReceiptKeys#timeKinds} of all ids so far. */
+  int getTimeKinds() {
+    return timeKinds;
   }
 
   int getValueCount() {
@@ -91,12 +101,18 @@ final class IdNormalization {
     return BasketHashes.hashRange(outputView, 0, size);
   }
 
-  /** In a {@code plain} value only leading zeros can be padding, which needs no string. */
-  private void appendValue(byte[] bytes, int start, int end, boolean plain, boolean isTime) {
+  /**
+   * In a {@code plain} value only leading zeros can be padding, which needs no string. {@code
+   * timeRank} is that of a time field among the sorted fields, and else -1.
+   */
+  private void appendValue(byte[] bytes, int start, int end, boolean plain, int timeRank) {
     if (!plain || (start < end && bytes[start] == '-')) {
       String text = removeInvisible(new String(bytes, start, end - start, UTF_8));
-      String time = isTime ? IsoTimes.convertToExtended(text) : text;
+      String time = timeRank >= 0 ? IsoTimes.convertToExtended(text) : text;
       hasInvalidTime |= time == null;
+      if (timeRank >= 0 && time != null && time.contains(":")) {
+        timeKinds |= 1 << (timeRank + (IsoTimes.hasOffset(time) ? IdFields.MAX_FIELD_COUNT : 0));
+      }
       byte[] value = normalizeValue(time == null ? text : time).getBytes(UTF_8);
       appendBytes(value, 0, value.length);
       return;

@@ -56,6 +56,11 @@ final class IsoTimes {
     }
   }
 
+  /** {@code time} is a result of {@link #convertToExtended} that is more than a date. */
+  static boolean hasOffset(String time) {
+    return time.endsWith("Z") || time.contains("+") || time.lastIndexOf('-') > time.indexOf(':');
+  }
+
   private static int parseGroup(Matcher parts, String name) {
     return Integer.parseInt(requireNonNullElse(parts.group(name), "0"));
   }

@@ -14,14 +14,17 @@ import io.bordermine.counting.PackedNames;
  * @param valueCount the values of each id; 0 without ids, and {@link #UNEQUAL_COUNTS} if they
  *     differ
  * @param invalidTimeIndex the first id with a time field that has no time, or -1
+ * @param timeKinds a bit for each field that has times without an offset, in the order of their
+ *     names, and above {@link IdFields#MAX_FIELD_COUNT} bits one for each that has times with one
  */
-public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount, int invalidTimeIndex) {
+public record ReceiptKeys(
+    long[] keys, byte[] paddings, int valueCount, int invalidTimeIndex, int timeKinds) {
   public static final int UNEQUAL_COUNTS = -1;
 
   /** Separates the values of an id. */
   public static final char SEPARATOR = '\u001F';
 
-  static final ReceiptKeys NONE = new ReceiptKeys(new long[0], new byte[0], 0, -1);
+  static final ReceiptKeys NONE = new ReceiptKeys(new long[0], new byte[0], 0, -1, 0);
 
   public static ReceiptKeys of(PackedNames ids, IdFields fields) {
     return of(ids, BasketHashes.hashIds(ids), fields);
@@ -55,7 +58,8 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount, int inva
       }
       commonCount = combineCounts(commonCount, normalization.getValueCount());
     }
-    return new ReceiptKeys(keys, paddings, commonCount, invalidTimeIndex);
+    return new ReceiptKeys(
+        keys, paddings, commonCount, invalidTimeIndex, normalization.getTimeKinds());
   }
 
   /** Returns the text whose hash is the key of {@code id}. */
@@ -68,6 +72,15 @@ public record ReceiptKeys(long[] keys, byte[] paddings, int valueCount, int inva
   /** Returns the {@link #valueCount} of the ids of two lists together. */
   public static int combineCounts(int first, int second) {
     return first == 0 || first == second ? second : second == 0 ? first : UNEQUAL_COUNTS;
+  }
+
+  /**
+   * Returns whether a field has a new kind of time where {@code storedKinds} has only the other.
+   */
+  public boolean hasOtherTimeKind(int storedKinds) {
+    int newKinds = timeKinds & ~storedKinds;
+    int shift = IdFields.MAX_FIELD_COUNT;
+    return ((newKinds << shift | newKinds >>> shift) & storedKinds) != 0;
   }
 
   /** Tells apart most ids that have one key. */

@@ -27,7 +27,11 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
     Map<Integer, RecordFields> markers = new TreeMap<>();
     long basketCount = 0;
     for (Partition partition : log.listPartitions(range)) {
-      if (partition.unconfirmedBatch != null || correctsIdFields(partition)) {
+      if (partition.unconfirmedBatch != null
+          || correctsIdFields(partition)
+          || (!partition.adoptedIdFields.isStated()
+              && !partition.hasUnnamedIds
+              && namesOverwrittenIds(log, partition))) {
         List<RecordHeader> batches =
             log.streamBatches(DayRange.of(partition.epochDay)).filter(log.index::isActive).toList();
         markers.put(
@@ -56,6 +60,25 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
       }
     }
     return new Result(log.getSequence(), basketCount, partitionCount);
+  }
+
+  /** The overwritten versions of receipts must keep a reload out, which needs their keys. */
+  private boolean namesOverwrittenIds(PartitionLog log, Partition partition) throws IOException {
+    if (idFields.size() < 2) {
+      return false;
+    }
+    for (RecordHeader insert : log.streamBatches(DayRange.of(partition.epochDay)).toList()) {
+      if (Partition.needsAdoption(insert)
+          && Partition.hasIds(insert)
+          && insert.fields().getIdFieldsCount() == 0
+          && (partition.isUnconfirmed(insert) || partition.adoptedIdFields.isStated())
+          && log.index.isOutdatedAt(insert, Long.MAX_VALUE)
+          && log.store.requireHashes(insert.getSequence(), IdFields.UNSTATED).getValueCount()
+              == idFields.size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean correctsIdFields(Partition partition) {
@@ -91,7 +114,7 @@ public record Adoption(LocalDate fromDate, IdFields idFields, boolean dryRun) {
       }
     }
     if (valueCount == 0) {
-      return IdFields.UNSTATED;
+      return namesOverwrittenIds(log, partition) ? idFields : IdFields.UNSTATED;
     }
     IdFields fields =
         correctsIdFields(partition) ? idFields : partition.adoptedIdFields.orElse(idFields);

@@ -97,7 +97,7 @@ final class InsertPlan {
       }
     } else if (valueCount > 1
         && partition.adoptedIdFields.size() == valueCount
-        && partition.adoptedIdFields.matchesFields(stored)) {
+        && partition.adoptedIdFields.matchesFields(stored.orElse(partition.adoptedIdFields))) {
       // The adoption states the order of the ids without names.
       applyIdFields(partition.adoptedIdFields);
     } else if (stored.size() > 1) {

@@ -39,6 +39,9 @@ final class Partition {
   /** The fields of the stored ids whose batches name none. */
   IdFields adoptedIdFields = IdFields.UNSTATED;
 
+  /** Whether an active batch has ids without field names. */
+  boolean hasUnnamedIds;
+
   /** Whether any batch has ids, even if it is overwritten. */
   boolean hasReceipts;
 
@@ -221,7 +224,7 @@ final class Partition {
     return needsAdoption(insert) && insert.getFirstSequence() > adoptionSequence;
   }
 
-  private static boolean needsAdoption(RecordHeader insert) {
+  static boolean needsAdoption(RecordHeader insert) {
     Origin origin = insert.fields().getOrigin();
     return origin == Origin.ORIGIN_EARLIER_RELEASE || origin == Origin.ORIGIN_ARRIVAL;
   }
@@ -330,6 +333,7 @@ final class Partition {
     }
     boolean hasBaskets = insert.summary().getStoredCount() > 0;
     if (hasIds(insert) || fields.getIdFieldsCount() > 0) {
+      hasUnnamedIds |= fields.getIdFieldsCount() == 0;
       addIdFields(getIdFields(insert).orElse(IdFields.SCALAR));
     } else if ((hasBaskets || !fields.getClaim().isEmpty())
         && !(fields.getAdditional() && kind == PartitionKind.PARTITION_KIND_RECEIPTS)) {

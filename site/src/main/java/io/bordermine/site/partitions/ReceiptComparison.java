@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Decides each receipt and void of one insert or upsert. */
 final class ReceiptComparison {
@@ -79,6 +80,7 @@ final class ReceiptComparison {
     }
     if (hasNewKey) {
       outcome.checkTimeIds();
+      checkTimeOffsets(load == null ? options.additional() : load.statesAdditional());
     }
     checkSpelling();
     if (!changed.isEmpty() && !replaces) {
@@ -160,6 +162,21 @@ final class ReceiptComparison {
     changed.put(table.getLocation(slot), index);
     if (respelledIndex < 0 && !table.hasPadding(slot, padding)) {
       respelledIndex = index;
+    }
+  }
+
+  /**
+   * A time without an offset may be any instant, so its id cannot be compared with one that has.
+   */
+  private void checkTimeOffsets(boolean statesAdditional) {
+    if (!statesAdditional
+        && Stream.of(hashes.keys(), hashes.absentKeys())
+            .anyMatch(
+                keys -> keys.timeKinds() != 0 && keys.hasOtherTimeKind(table.getTimeKinds()))) {
+      throw log.createConflict(
+          partition.epochDay,
+          "has ids whose times differ from the input's in having an offset or not, and may be the same receipts; write the times"
+              + " alike, pass the whole date with --replace-dates, or pass --additional (additional=true) for other receipts");
     }
   }
 

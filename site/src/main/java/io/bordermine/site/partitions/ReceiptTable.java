@@ -1,10 +1,15 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.format.Revision;
 import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.log.index.NativeHashTable;
+import io.bordermine.site.log.wire.Origin;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -49,6 +54,9 @@ final class ReceiptTable {
   /** The versions that an unexpired batch has replaced or removed. */
   private final LongSet supersededVersions = new LongOpenHashSet();
 
+  /** By insert sequence, the {@link ReceiptKeys#timeKinds} of the batches that have any. */
+  private final Long2IntMap timeKinds = new Long2IntOpenHashMap(0);
+
   private long expiredCount;
 
   ReceiptTable(LogIndex index, long expectedCount) {
@@ -68,7 +76,36 @@ final class ReceiptTable {
             .forEach(
                 basket -> addSuperseded(hashes.keys().keys()[basket], hashes.itemHashes()[basket]));
       }
+      if (insert.fields().getOrigin() == Origin.ORIGIN_EARLIER_RELEASE
+          && insert.summary().receipts().corrections().voidedCount() > 0
+          && index.isActive(insert)) {
+        addEarlierVoids(store, partition, insert);
+      }
     }
+  }
+
+  /** Before 0.5.0, a void left no tombstone: it is a removal without a new version. */
+  private void addEarlierVoids(LogStore store, Partition partition, RecordHeader insert)
+      throws IOException {
+    LongSet replacedKeys = new LongOpenHashSet(readKeys(store, partition, insert.getSequence()));
+    for (Revision revision : index.getRevisionsBy(insert)) {
+      if (!index.isExpiredAt(revision.insertSequence(), Long.MAX_VALUE)) {
+        long[] keys = readKeys(store, partition, revision.insertSequence());
+        revision
+            .basketIndexes()
+            .intStream()
+            .mapToLong(basket -> keys[basket])
+            .filter(key -> !replacedKeys.contains(key))
+            .forEach(matchedTombstones::add);
+      }
+    }
+  }
+
+  private long[] readKeys(LogStore store, Partition partition, long sequence) throws IOException {
+    return store
+        .requireHashes(sequence, partition.getIdFields(index.getHeader(sequence)))
+        .keys()
+        .keys();
   }
 
   void addBatch(RecordHeader insert, BasketHashes hashes, BitSet absentBaskets) {
@@ -90,6 +127,9 @@ final class ReceiptTable {
         receipts.setValue(slot, LOCATION, createLocation(insert.getSequence(), basket));
       }
     }
+    if (hashes.keys().timeKinds() != 0) {
+      timeKinds.put(insert.getSequence(), hashes.keys().timeKinds());
+    }
     long[] absentKeys = hashes.absentKeys().keys();
     int matchedEnd = absentKeys.length - insert.fields().getUnmatchedTombstoneCount();
     for (int absent = absentKeys.length - Partition.countTombstones(insert.fields());
@@ -101,12 +141,17 @@ final class ReceiptTable {
 
   /** Records the expiry of a batch with ids, and returns whether the table must be read again. */
   boolean addExpiry(RecordHeader insert) {
+    timeKinds.remove(insert.getSequence());
     expiredCount += insert.summary().getStoredCount();
     return expiredCount > receipts.size() / 2
         || insert.batchId().equals(mixedBatch)
         || Partition.countTombstones(insert.fields()) > 0
         || !insert.summary().receipts().revisions().isEmpty()
         || !index.getRevisions(insert.getSequence()).isEmpty();
+  }
+
+  int getTimeKinds() {
+    return timeKinds.values().intStream().reduce(0, (first, second) -> first | second);
   }
 
   /** See {@link NativeHashTable#findCandidates}. */

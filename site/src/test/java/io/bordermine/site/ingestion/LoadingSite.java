@@ -11,10 +11,12 @@ import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.LogStore;
+import io.bordermine.site.log.format.BatchSummary;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.LogRecord;
 import io.bordermine.site.log.format.ReceiptSummary;
 import io.bordermine.site.log.format.RecordHeader;
+import io.bordermine.site.log.format.Revision;
 import io.bordermine.site.log.wire.RecordFields;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.Adoption;
@@ -24,6 +26,7 @@ import io.bordermine.site.partitions.LoadAction;
 import io.bordermine.site.partitions.PartitionEntry;
 import io.bordermine.site.partitions.PartitionExpiry;
 import io.bordermine.site.partitions.WriteResult;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
@@ -163,7 +166,24 @@ final class LoadingSite {
 
   /** Stores a batch as a release before 0.5.0 did: without tagged fields. */
   void addEarlierBatch(String batchId, String date, String... baskets) {
-    EncodedBatch batch = encodeBatch(IdFields.UNSTATED, baskets);
+    addEarlierRecord(batchId, date, encodeBatch(IdFields.UNSTATED, baskets));
+  }
+
+  /** Removes a basket as such a release did: without a tombstone. */
+  void addEarlierVoid(String batchId, String date, long insertSequence, int basketIndex) {
+    EncodedBatch empty = encodeBatch(IdFields.UNSTATED);
+    var receipts =
+        new ReceiptSummary(
+            0,
+            0,
+            List.of(Revision.createRemoval(insertSequence, IntList.of(basketIndex))),
+            new ReceiptSummary.Corrections(1, 1, 0, ReceiptSummary.Corrections.NOT_STAGED));
+    var summary =
+        new BatchSummary(0, 0, empty.payload().length, empty.summary().payloadCrc(), receipts);
+    addEarlierRecord(batchId, date, new EncodedBatch(summary, empty.payload(), null));
+  }
+
+  private void addEarlierRecord(String batchId, String date, EncodedBatch batch) {
     var header =
         RecordHeader.createInsert(
             site.primary.getCommitted(),
