@@ -342,6 +342,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
     if (security.isPeerRevoked()) {
       closeRevokedPeer();
+    } else if (security.isPeerExpired()) {
+      // A resumed TLS session does not check the certificate again.
+      closeWithReason("certificate has expired");
     } else if (inbox == null) {
       network
           .findListener(hello.service())

@@ -135,6 +135,9 @@ final class MutualTlsTest {
     site.reloadFiles();
     fixture.openConnection(siteNetwork, address);
     assertContains("expired", fixture.takeAccepted().takeCloseReason());
+
+    fixture.openConnection(siteNetwork, address).takeCloseReason();
+    assertEquals(0, fixture.accepted.size());
   }
 
   @Test
