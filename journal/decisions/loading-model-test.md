@@ -58,6 +58,9 @@ The first version of the L65 scenario passed on 0.4.0: its two dates had equal r
 The model of 0.5.0 passed beside a dozen loading bugs. It had copied the site's rules for voids and skipped loads, and drew no second date for a batch id, no array from a till and no input of 20 baskets.
 It now has the manual's rules. The new steps follow the earlier ones, so each seed keeps its first 30.
 
+With the sites and the command line of a05a61e1, and without the options that it lacks, 15 of seeds 0 to 23 failed for these rules: voids, repeats on another date or after a source, equal baskets, padding, arrays and
+a skipped load's dating. The other 9 ended earlier, at a new refusal of the Python client that the drivers did not yet lift. So no seed reached the window or the retirement there. The default seeds pass now, in 152 s on 4 cores.
+
 Not modelled: erasure, a detected date column, a rule that moves a sale by two dates, and a till's refused write to a retained date, which reinserts that date.
 
 ## What it found
