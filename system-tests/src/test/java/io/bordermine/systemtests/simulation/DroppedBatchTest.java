@@ -230,8 +230,10 @@ class DroppedBatchTest {
         .simulation
         .waitFor(cluster.getLeader().getEngine().countItemsets(request), SimulatedCluster.TIMEOUT)
         .countsBySite()
-        .get(site.id())
-        .lower()[0];
+        .values()
+        .stream()
+        .mapToLong(counts -> counts.lower()[0])
+        .sum();
   }
 
   private void expireBatch(String batchId) {
