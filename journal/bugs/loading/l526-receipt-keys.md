@@ -18,6 +18,9 @@
 **Stored data.** Keys are computed from the stored ids, so nothing is migrated. Two paddings that 0.5.0 stored stay two receipts: a write or an erasure selects the one with its spelling.
 A stored id with an invalid time is still recognized, because only a request with a new key is refused. An erasure of 0.5.0 has the old key of a time such as `+0100`, so its id as written is compared too.
 
+**After its independent test.** The first version skipped every id with an erased key, so a correction of a `01` that 0.5.0 had stored beside an erased `1` was dropped. A receipt in the window with its padding now has precedence
+(`ErasureTest.secondPaddingOfAnEarlierReleaseOutlastsTheErasureOfTheFirst`). The grammar of times also lacked `20260302` and the suffix `UTC`, which 0.5.0 had accepted.
+
 **L539.** Before a receipt is replaced or voided, the site decodes its batch and compares the normalized ids. It does not do so for a skip: the tombstones, replaced versions and erasures hold only hashes, so
 that would not close the case, and every rerun would decode its dates again. What remains needs a collision (3 in 10 billion for a date of 100,000 receipts) and also equal items, a void or an erasure. The manual states it.
 

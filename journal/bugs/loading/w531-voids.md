@@ -14,6 +14,8 @@ Now every load stores the tombstone of an unmatched void, and the recommended fe
 | A tombstone for a till's `"items": []` without `replace=true` | That is no void in the API. A till that reports an opened receipt and then its items would lose the sale in silence. |
 
 **Cost.** A file in which a receipt has only rows of quantity 0 now keeps that receipt's other rows out if they come in a later file; they are reported as voided. The first repeat of an overwrite of 0.5.0 with voids writes its dates again.
+A date with only a void has the kind `receipts`, so a file without ids needs `--source` there. After a rollback, the rerun of an overwrite with voids under its `--batch-id` gets 409.
+A file that is cut after the `0` of a quantity `0.75` voids that receipt, now also without `--replace`.
 
 **Tests.** `LoadContractTest.fileThatIsReadAgainRestoresNoVoidedReceipt`, `voidOfALoadWithoutReplaceKeepsTheSaleOut` and `voidOfAnOverwriteKeepsTheSaleOut`, and `ReceiptLoadingTest`; each failed before the fix.
 The first asserted W531 in its last line, and `voidWithoutReplaceIsReportedAndNotStored` asserted W532.

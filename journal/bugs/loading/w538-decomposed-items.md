@@ -1,18 +1,20 @@
-# W538: a till's decomposed accents made another item
+# W538: a till's decomposed accents make another item
 
-**Found by** the review of the project's stated limits. A till sent `café` with a combining accent over HTTP, and a file had the same item: two items that look equal, with a count of 1 each.
+**Found by** the review of the project's stated limits. A till sends `café` with a combining accent over HTTP, and a file has the same item: two items that look equal, with a count of 1 each. **Open.**
 
-**Cause.** The readers composed accents (NFC), and the site took items as they were.
+**Cause.** The readers compose accents (NFC), and the site takes items as they are.
 
-**Fix.** The site composes them when it parses a body. The request keeps its hashes in the form as sent too, so a batch id or a receipt that 0.5.0 stored is still recognized. `replace=true` changes the stored form.
-Until the upgrade is finalized the two forms swap roles, because a primary of 0.5.0 would refuse the retry of a composed batch.
+**Undone attempt** (2903ded2). The site composed the items of each body, and kept the hashes of the form as sent, so that stored batch ids and receipts were still recognized. Its independent test found two regressions
+for a chain that uses the decomposed form throughout, which 0.5.0 serves correctly:
 
-| Rejected | Why |
+- Its catalog and its HTTP queries kept that form, so the item and its category had an exact count of 0 instead of 30.
+- The repeat of a `create` that 0.5.0 had stored got 409, and the advised `--source` doubled it.
+
+Such a chain would also have had both items for a whole window. That is worse than the bug, which needs two kinds of writer.
+
+| Other option | Why not now |
 |---|---|
 | Refuse such items | It stops tills that follow the API |
-| Compose when counting, which would also merge the stored items | Two releases would count one cut differently, and every checkpoint and vector has the old names |
-| All of the readers' normalization | A no-break space or a soft hyphen is another character, not another encoding of the same one. An item could also become empty. |
+| Compose wherever a name is read: in counting, catalogs, groups and queries | The real fix. Two releases would count one cut differently, and every checkpoint and vector has the old names, so it needs a recount at a position of each log. |
 
-**Cost.** Such a body is encoded twice; others pay one pass over their distinct names. Baskets that 0.5.0 stored keep the decomposed item until they expire or are replaced, so a chain that sent only that form has both for one window.
-
-**Tests.** `ComposedItemsTest`. Its first two tests failed before the fix.
+**Test.** `DecomposedItemsTest`, which is expected to fail.

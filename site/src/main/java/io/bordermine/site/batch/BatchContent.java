@@ -3,10 +3,7 @@ package io.bordermine.site.batch;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.counting.BasketBatch;
-import io.bordermine.counting.BasketBatchBuilder;
-import io.bordermine.counting.BatchLimits;
 import io.bordermine.counting.PackedNames;
-import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -45,36 +42,6 @@ public record BatchContent(BasketBatch baskets, @Nullable PackedNames ids, Packe
             ? requireNonNull(ids).selectNames(new int[] {index})
             : absentIds.selectNames(new int[] {index - basketCount});
     return id.getStrings()[0];
-  }
-
-  /** Returns the content with its items in Unicode's form NFC, or null if they all have it. */
-  public @Nullable BatchContent composeItems(BatchLimits limits) {
-    byte[] nameBytes = baskets.packedNames().getBytes();
-    // A byte outside ASCII is negative.
-    if (IntStream.range(0, nameBytes.length).allMatch(index -> nameBytes[index] >= 0)) {
-      return null;
-    }
-    String[] names =
-        Arrays.stream(baskets.itemNames())
-            .map(name -> Normalizer.normalize(name, Normalizer.Form.NFC))
-            .toArray(String[]::new);
-    if (Arrays.equals(names, baskets.itemNames())) {
-      return null;
-    }
-    // Two items of a basket may become one.
-    var builder = new BasketBatchBuilder(limits, baskets.items().length);
-    for (int basket = 0; basket < baskets.getBasketCount(); basket++) {
-      for (int index = baskets.offsets()[basket]; index < baskets.offsets()[basket + 1]; index++) {
-        String name = names[baskets.items()[index]];
-        if (baskets.hasAmounts(basket)) {
-          builder.addItem(name, requireNonNull(baskets.amounts())[index]);
-        } else {
-          builder.addItem(name);
-        }
-      }
-      builder.endBasket();
-    }
-    return new BatchContent(builder.build().withTags(baskets.tags()), ids, absentIds);
   }
 
   private static PackedNames concatenateIds(PackedNames first, PackedNames second) {

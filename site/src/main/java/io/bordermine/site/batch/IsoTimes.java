@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * and a number, so only a time field has these spellings.
  */
 final class IsoTimes {
-  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern DATE = Pattern.compile("(\\d{4})-?(\\d\\d)-?(\\d\\d)");
 
   /** Without a date, the time needs its colons, which tell it from a number. */
   private static final Pattern TIME =
       Pattern.compile(
           "(?:(?<year>\\d{4})-?(?<month>\\d\\d)-?(?<day>\\d\\d)[Tt ]|(?=\\d\\d:))"
               + "(?<hour>\\d\\d):?(?<minute>\\d\\d)(?::?(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?"
-              + "(?: ?(?<offset>[Zz]|[+-]\\d\\d(?::?\\d\\d){0,2}))?");
+              + "(?: ?(?<offset>[Zz]|UTC|[+-]\\d\\d(?::?\\d\\d){0,2}))?");
 
   private IsoTimes() {}
 
@@ -32,7 +32,8 @@ final class IsoTimes {
     try {
       Matcher parts = TIME.matcher(text);
       if (!parts.matches()) {
-        return DATE.matcher(text).matches() ? LocalDate.parse(text).toString() : null;
+        Matcher date = DATE.matcher(text);
+        return date.matches() ? LocalDate.parse(date.replaceFirst("$1-$2-$3")).toString() : null;
       }
       String fraction = requireNonNullElse(parts.group("fraction"), "");
       var time =
@@ -50,7 +51,9 @@ final class IsoTimes {
                       parseGroup(parts, "day"))
                   + "T";
       String offset = parts.group("offset");
-      return date + time + (offset == null ? "" : ZoneOffset.of(offset.toUpperCase(Locale.ROOT)));
+      return date
+          + time
+          + (offset == null ? "" : ZoneId.of(offset.toUpperCase(Locale.ROOT)).normalized());
     } catch (DateTimeException e) {
       return null;
     }

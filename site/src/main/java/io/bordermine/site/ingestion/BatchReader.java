@@ -113,12 +113,7 @@ final class BatchReader {
     int permitCount = content.length <= MAX_SMALL_BODY_BYTES ? 1 : 0;
     smallBodyParsers.acquire(permitCount);
     try {
-      BatchContent sent = parseContent(content, contentType);
-      EncodedBatch batch = EncodedBatch.of(sent, idFields);
-      BatchContent composed = sent.composeItems(limits);
-      return composed == null
-          ? batch
-          : EncodedBatch.of(composed, idFields).withOtherSpelling(batch);
+      return EncodedBatch.of(parseContent(content, contentType), idFields);
     } finally {
       smallBodyParsers.release(permitCount);
     }

@@ -1,7 +1,6 @@
 package io.bordermine.site.ingestion;
 
 import io.bordermine.runtime.EventLoop;
-import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.format.EncodedBatch;
@@ -43,10 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class IngestionService {
   private static final int MAX_EXPIRY_RESULT_COUNT = 16;
 
-  private static final int COMPOSED_ITEMS_VERSION = 6;
-
   private final EventLoop loop;
-  private final Network network;
   private final SiteSettings settings;
   private final ReplicatedLog log;
   private final AutomaticWindow window;
@@ -61,7 +57,6 @@ public final class IngestionService {
   public IngestionService(NodeRuntime runtime, SiteSettings settings, MeterRegistry registry) {
     this.settings = settings;
     loop = runtime.loop();
-    network = runtime.network();
     log = new ReplicatedLog(runtime, settings);
     erasures = new ErasureRequests(settings.getSite(), log);
     window = new AutomaticWindow(runtime, settings, log);
@@ -92,14 +87,6 @@ public final class IngestionService {
 
   public ZoneId getTimeZone() {
     return log.getWindow().timeZone();
-  }
-
-  /** A primary of release 0.5.0 would not recognize the repeat of a batch with composed items. */
-  EncodedBatch selectSpelling(EncodedBatch composed) {
-    EncodedBatch sent = composed.otherSpelling();
-    return sent == null || network.getClusterVersion() >= COMPOSED_ITEMS_VERSION
-        ? composed
-        : sent.withOtherSpelling(composed.withOtherSpelling(null));
   }
 
   public ReplicatedLog getLog() {

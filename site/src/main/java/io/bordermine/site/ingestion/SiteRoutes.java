@@ -201,8 +201,7 @@ public final class SiteRoutes {
     var parameters = WriteParameters.parseInsert(exchange.getQueryParameters());
     InsertOptions options = parameters.options();
     WriteConditions conditions = WriteParameters.parseConditions(exchange.getQueryParameters());
-    EncodedBatch batch =
-        site.selectSpelling(batches.readBatch(BatchReader.Body.of(exchange), options.idFields()));
+    EncodedBatch batch = batches.readBatch(BatchReader.Body.of(exchange), options.idFields());
     ItemLimit.Reservation reservation = reserveItems(site, batchId, batch, options);
     // Such a part depends on nothing in the log.
     CompletableFuture<WriteResult> result =

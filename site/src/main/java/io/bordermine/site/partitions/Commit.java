@@ -31,7 +31,6 @@ final class Commit {
   private final PartitionLog log;
   private final EncodedBatch request;
   private final int epochDay;
-  private final InsertOptions options;
   private final List<RecordHeader> parts = new ArrayList<>();
 
   /** Finds the parts, which may have expired: a retry of a skipped commit has the same outcome. */
@@ -40,7 +39,6 @@ final class Commit {
     this.log = log;
     this.request = request;
     this.epochDay = epochDay;
-    this.options = options;
     Load load = options.load();
     for (int number = 1; number <= options.partCount(); number++) {
       RecordHeader part = log.index.findInsert(batchId + "." + number);

@@ -45,7 +45,7 @@ public record DayRule(@Nullable ZoneId timeZone, LocalTime dayStart) {
     if (timeZone == null) {
       return 1;
     }
-    int zoneSeconds =
+    long zoneSeconds =
         LocalDate.ofEpochDay(epochDay).atStartOfDay(timeZone).getOffset().getTotalSeconds();
     long shiftSeconds =
         Math.abs(zoneSeconds - dayStart.toSecondOfDay()) + ZoneOffset.MAX.getTotalSeconds();

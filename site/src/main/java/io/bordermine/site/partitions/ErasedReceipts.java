@@ -60,8 +60,10 @@ final class ErasedReceipts {
       // Release 0.5.0 gave some spellings of a time other keys.
       if (erasedKeys.contains(requestKeys[basket])
           || (idFields.hasTime() && idHashes.contains(hashes.idHashes()[basket]))) {
-        outcome.skipped.set(basket);
-        outcome.voidedCount++;
+        if (!isSecondReceipt(hashes, basket)) {
+          outcome.skipped.set(basket);
+          outcome.voidedCount++;
+        }
       } else if (ambiguousKeys.contains(requestKeys[basket])) {
         throw log.createConflict(
             epochDay,
@@ -73,6 +75,17 @@ final class ErasedReceipts {
                         idFields)));
       }
     }
+  }
+
+  /** Before 0.6.0, a till could store "01" beside the "1" that is erased. */
+  private boolean isSecondReceipt(BasketHashes hashes, int basket) throws IOException {
+    if (idHashes.contains(hashes.idHashes()[basket])) {
+      return false;
+    }
+    ReceiptTable table = log.receipts.getTable(log.getPartition(epochDay), log.getTimeMillis());
+    int padding = hashes.keys().getPadding(basket);
+    long slot = table.findReceipt(hashes.keys().keys()[basket], padding, 0);
+    return slot != ReceiptTable.ABSENT && table.hasPadding(slot, padding);
   }
 
   boolean hasKey(long key) {

@@ -1,7 +1,6 @@
 package io.bordermine.site.partitions;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.site.batch.BasketHashes;
@@ -9,7 +8,6 @@ import io.bordermine.site.batch.BatchCodec;
 import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.batch.ReceiptKeys;
-import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.format.Revision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -31,10 +29,6 @@ final class ReceiptComparison {
   private final InsertOptions options;
   private final InsertOutcome outcome;
   private final BasketHashes hashes;
-
-  /** Those of the request's {@link EncodedBatch#otherSpelling}, or else its own. */
-  private final long[] otherItemHashes;
-
   private final boolean replaces;
 
   /** For the location of each receipt to remove, the request's basket or, beyond those, void. */
@@ -54,8 +48,6 @@ final class ReceiptComparison {
     this.outcome = outcome;
     table = log.receipts.getTable(partition, log.getTimeMillis());
     hashes = requireNonNull(outcome.request.hashes());
-    EncodedBatch other = requireNonNullElse(outcome.request.otherSpelling(), outcome.request);
-    otherItemHashes = requireNonNull(other.hashes()).itemHashes();
     replaces = options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS;
   }
 
@@ -105,14 +97,11 @@ final class ReceiptComparison {
         mayBeStored
             ? table.findReceipt(key, hashes.keys().getPadding(basket), itemHash)
             : ReceiptTable.ABSENT;
-    // An upsert changes the spelling of the items.
-    long otherHash = replaces ? itemHash : otherItemHashes[basket];
     if (slot != ReceiptTable.ABSENT
-        && (table.hasItems(slot, itemHash) || table.hasItems(slot, otherHash))
+        && table.hasItems(slot, itemHash)
         && !(replaces && table.lacksHour(slot, hashes.getHourCode(basket)))) {
       outcome.skipped.set(basket);
-    } else if (!replaces
-        && (table.isSuperseded(key, itemHash) || table.isSuperseded(key, otherHash))) {
+    } else if (!replaces && table.isSuperseded(key, itemHash)) {
       outcome.skipped.set(basket);
       outcome.outdatedCount++;
     } else if (slot != ReceiptTable.ABSENT) {

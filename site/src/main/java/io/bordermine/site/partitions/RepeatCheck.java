@@ -20,9 +20,6 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
   /** Returns null if a reply of {@code duplicate} drops no basket and no effect of the request. */
   public @Nullable BordermineException findConflict(
       EncodedBatch request, @Nullable LocalDate date, InsertOptions options) {
-    if (request.otherSpelling() != null && !request.summary().hasSameContent(insert.summary())) {
-      return findConflict(request.otherSpelling(), date, options);
-    }
     if (!hasSameContent(request.summary(), options) || !hasEffectOf(request, date, options)) {
       return createConflict("with other content or parameters; use a new batch id");
     }
@@ -58,7 +55,7 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
         && (options.idFields().size() < 2
             || storedFields.size() < 2
             || options.idFields().equals(storedFields))
-        && hasSameEmptyReceipts(request, options.mode())
+        && hasSameEmptyReceipts(request, options)
         && !addsIdsToReplace(request, options.mode());
   }
 
@@ -81,12 +78,17 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
         && !insert.summary().receipts().hasIds();
   }
 
-  private boolean hasSameEmptyReceipts(BatchSummary request, InsertOptions.Mode mode) {
+  private boolean hasSameEmptyReceipts(BatchSummary request, InsertOptions options) {
     long storedHash = insert.summary().receipts().corrections().emptyHash();
     long requestHash = request.receipts().corrections().emptyHash();
     if (storedHash == 0 && requestHash != 0) {
       // They are blank lines in a request without ids, and format version 2 did not record them.
-      return mode != InsertOptions.Mode.REPLACE_RECEIPTS;
+      // The overwrites of release 0.5.0, which have no fingerprint, omitted their voids.
+      boolean storesVoids =
+          options.load() != null
+              && isLoad()
+              && (!insert.fields().getOverwrite() || insert.fields().getRequestFingerprint() != 0);
+      return options.mode() != InsertOptions.Mode.REPLACE_RECEIPTS && !storesVoids;
     }
     boolean omitsIds =
         requestHash == 0 && !request.receipts().hasIds() && request.getRequestCount() > 0;
@@ -97,7 +99,7 @@ public record RepeatCheck(LogIndex index, RecordHeader insert) {
       EncodedBatch request, @Nullable LocalDate date, InsertOptions options) {
     long stored = insert.fields().getRequestFingerprint();
     long requested = options.computeFingerprint(request);
-    return stored != 0 && requested != 0
+    return (stored != 0 && requested != 0)
         ? stored == requested
         : infersEffect(request, date, options);
   }

@@ -58,6 +58,7 @@ class ReceiptKeysTest {
         "2026-03-02 10:41:00 +01:00",
         "2026-03-02T09:41:00,000Z",
         "20260302T094100Z",
+        "2026-03-02 09:41:00 UTC",
         "20260302T0441-0500"
       })
   void onlyATimeFieldHasEverySpellingOfAnIsoTime(String spelling) {
@@ -72,6 +73,11 @@ class ReceiptKeysTest {
       strings = {"2026-03-02", "10:41", "10:41:00.120", "2026-03-02 10:41:07.000001", "2026-02-30"})
   void timeFieldKeepsTheKeyThatItsTextHas(String spelling) {
     assertEquals(computeKey("at", spelling), computeKey("at:time", spelling));
+  }
+
+  @Test
+  void timeFieldHasBothFormatsOfADate() {
+    assertEquals(computeKey("at:time", "2026-03-02"), computeKey("at:time", "20260302"));
   }
 
   @Test

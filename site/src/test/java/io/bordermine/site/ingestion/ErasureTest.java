@@ -192,6 +192,17 @@ class ErasureTest {
   }
 
   @Test
+  void secondPaddingOfAnEarlierReleaseOutlastsTheErasureOfTheFirst() throws IOException {
+    loader.addEarlierBatch("earlier", "2026-03-02", "1=secret", "01=tea");
+    eraseReceipt("1", false);
+    String till = "date=2026-03-02&";
+    assertEquals("inserted 1, replaced 1", loader.writeBatch(till + "replace=true", "01=jam"));
+    assertEquals("skipped 1, voided 1", loader.writeBatch(till + "replace=true", "001=secret"));
+    loader.writeBatch(till + "replaceDates=true", "01=rye");
+    assertEquals(List.of("rye"), StoredItems.readWindow(site.primary));
+  }
+
+  @Test
   void idArrayWithoutFieldsIsRefusedBesideAnErasure() {
     loader.writeBatch(INSERT + "&idFields=till,receipt", "3,17=secret");
     eraseReceipt("till=3,receipt=17", false);

@@ -64,6 +64,13 @@ class RepeatedLoadTest {
     site.assertRefused("new batch id", "void?replace=true" + MONDAY, "2=");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"operation=insert" + MONDAY, OVERWRITE_MONDAY + "&idFields=id"})
+  void loadWithAnAddedVoidIsNoRepeat(String load) {
+    site.writeBatch("a?" + load, "1=tea");
+    site.assertRefused("new batch id", "a?" + load, "1=tea", "2=");
+  }
+
   @Test
   void otherOrderOfIdFieldsIsNoRepeat() {
     site.writeBatch("a?idFields=till,receipt" + MONDAY, "3,17=tea");

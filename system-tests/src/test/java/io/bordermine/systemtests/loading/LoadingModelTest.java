@@ -11,7 +11,7 @@ import io.bordermine.systemtests.loading.drivers.Launcher;
 import io.bordermine.systemtests.loading.drivers.PythonDriver;
 import io.bordermine.systemtests.loading.drivers.PythonWorkers;
 import io.bordermine.systemtests.loading.drivers.RequestDriver;
-import io.bordermine.systemtests.loading.model.Command.SiteChange.Type;
+import io.bordermine.systemtests.loading.model.Command.SiteChange;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -164,13 +164,14 @@ final class LoadingModelTest {
     runPhases(scenarios, SeededScenario::prepareWindow);
     for (LocalDate firstDate : List.of(SeededScenario.WINDOW_EDGE, longStart)) {
       cluster.changeWindow(firstDate, earliestDate, sites);
-      runPhases(scenarios, scenario -> scenario.runAfterChange(Type.WINDOW, firstDate));
+      runPhases(scenarios, scenario -> scenario.runAfterChange(SiteChange.Type.WINDOW, firstDate));
     }
     cluster.reinsertRetained(sites);
-    runPhases(scenarios, scenario -> scenario.runAfterChange(Type.REINSERTION, longStart));
+    runPhases(
+        scenarios, scenario -> scenario.runAfterChange(SiteChange.Type.REINSERTION, longStart));
     for (int seed : scenarios.keySet().stream().limit(1).toList()) {
-      for (Type type : List.of(Type.RETIREMENT, Type.ADDITION)) {
-        cluster.setRetired(SeededScenario.listSites(seed), type == Type.RETIREMENT);
+      for (SiteChange.Type type : List.of(SiteChange.Type.RETIREMENT, SiteChange.Type.ADDITION)) {
+        cluster.setRetired(SeededScenario.listSites(seed), type == SiteChange.Type.RETIREMENT);
         runPhase(
             seed,
             requireNonNull(scenarios.get(seed)),

@@ -21,18 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param hashes null unless the batch has receipt ids
  * @param tagValues the values of each tag of a request
  * @param hourHash the {@link BasketHashes#sumHourHashes} of a request
- * @param otherSpelling the request with its items in the other Unicode form, in which the site may
- *     have stored it; null if it has only one
  */
 public record EncodedBatch(
     BatchSummary summary,
     byte[] payload,
     @Nullable BasketHashes hashes,
     Map<String, List<String>> tagValues,
-    long hourHash,
-    @Nullable EncodedBatch otherSpelling) {
+    long hourHash) {
   public EncodedBatch(BatchSummary summary, byte[] payload, @Nullable BasketHashes hashes) {
-    this(summary, payload, hashes, Map.of(), 0, null);
+    this(summary, payload, hashes, Map.of(), 0);
   }
 
   public static EncodedBatch of(BasketBatch baskets) {
@@ -64,12 +61,7 @@ public record EncodedBatch(
         payload,
         receipts.hasIds() || emptyHash != 0 ? hashes : null,
         content.baskets().tags().listValues(),
-        hashes.sumHourHashes(),
-        null);
-  }
-
-  public EncodedBatch withOtherSpelling(@Nullable EncodedBatch other) {
-    return new EncodedBatch(summary, payload, hashes, tagValues, hourHash, other);
+        hashes.sumHourHashes());
   }
 
   /** Returns this request with the keys that its ids have under {@code idFields}. */
@@ -79,8 +71,7 @@ public record EncodedBatch(
         payload,
         BasketHashes.of(BatchCodec.decodeBatch(payload), idFields),
         tagValues,
-        hourHash,
-        otherSpelling);
+        hourHash);
   }
 
   /** Returns the batch of {@link BatchContent#skipBaskets}. */
@@ -113,12 +104,11 @@ public record EncodedBatch(
   }
 
   public long getHeapBytes() {
-    long byteCount = payload.length + (otherSpelling == null ? 0 : otherSpelling.getHeapBytes());
     if (hashes == null) {
-      return byteCount;
+      return payload.length;
     }
     long arrayCount = hashes.keys().paddings().length == 0 ? 2 : 3;
-    return byteCount
+    return payload.length
         + Long.BYTES * (arrayCount * summary.basketCount() + hashes.absentIdHashes().length);
   }
 }
