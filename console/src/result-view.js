@@ -2,8 +2,8 @@
 import { isSettled } from "./answers.js";
 import { COMPARISON_VIEW } from "./comparison.js";
 import { getElement } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
-import { readBasketInterval } from "./interval.js";
+import { COUNT, formatCount, formatQuantity } from "./format.js";
+import { formatInterval, readBasketInterval } from "./interval.js";
 import { selectItemset } from "./itemset-sites.js";
 import { ITEMSETS_VIEW } from "./itemsets.js";
 import { describeMeasures } from "./measures.js";
@@ -53,8 +53,9 @@ function describeEmptyResult(answer) {
     ([name, value]) => getValue(name) !== value,
   );
   const subject = `No ${answer.item ? "other item" : "itemset"}${filtered ? " that matches the filters" : ""}`;
+  const baskets = readBasketInterval(answer);
   const verb = answer.status === "exact" ? "is" : "is known to be";
-  return `${subject} ${verb} in at least ${formatCount(answer.minCount)} of ${formatQuantity(answer.basketCount, "basket")}.`;
+  return `${subject} ${verb} in at least ${formatCount(answer.minCount)} of ${baskets.lower < baskets.upper ? `${formatInterval(baskets, COUNT)} baskets` : formatQuantity(baskets.lower, "basket")}.`;
 }
 
 /**

@@ -55,6 +55,16 @@ On 400,000 baskets of 400 independent items, with 150,000 rules, the range of `a
 
 With 8 items it equals an enumeration of all baskets to six digits.
 
+### What the independent test of that model found
+
+| Case | First version | Cause | Now |
+|---|---|---|---|
+| 257 items, of which 8 below 5% fill the larger baskets | 5.6 for 1, worse than 0.5.0 | The pool was chosen by overall support, but its error follows an item's share of a class's lines | Such an item is modeled too. The condition is linear, so some site sees it. Its second term keeps out the random items of a class with two baskets. |
+| 16 items in every basket, and 8 others | 0.80 | The class's typical size invented a pool, and one padding item allowed only two sizes | The shares give the mean size. Geometric padding spans the class, which is the conditioning on its range; fitting its ratio keeps the convergence fast, and a mean at the range's end is one size. |
+| A site is off, with a date scope | An estimate of 1.53 for every pair | The midpoints of counts were divided by the upper bound of the baskets | Lower bounds, and the baskets that those cover |
+
+The table above is of the first version. Items below 0.01% of the baskets that fill a class are still modeled as a pool.
+
 ## Counting
 
 Each site counts the baskets of each item in 64 size classes, at the answer's cut. The first round returns the items that are common at some site, which include those that are common in the chain.

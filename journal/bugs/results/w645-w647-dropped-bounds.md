@@ -12,6 +12,8 @@
 | | A saved result's trend had live counts | No note | It says so | `trend.test.js` |
 | | A week of an absent site was missing; the word "undefined" | No note | Notes for unknown groups, an absent antecedent and an empty scope | `trend.test.js` |
 
+The independent test of these fixes found two more: the summary of `query` printed the lower bound of its baskets, and so did the console's text for an empty result. Both print the range.
+
 The coordinator does not know which weeks an absent site has, so they cannot be listed. The uncounted sites come from the download's metadata, because the names of 600 would not fit in a header.
 
 `outages.test.js` expected a support of 0% to 100% where the reply gives 30% to 100%, and now expects that.

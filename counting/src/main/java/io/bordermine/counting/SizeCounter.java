@@ -1,10 +1,15 @@
 package io.bordermine.counting;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.analysis.SizeProfiles;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Counts the baskets with single items by their size. */
@@ -18,7 +23,41 @@ public final class SizeCounter {
   public static Map<String, long[]> countSizes(
       List<Segment> segments, ItemDictionary dictionary, List<String> items, ScanContext context) {
     Scan scan = new Scan(segments, dictionary, context);
-    List<String> names = items.isEmpty() ? listModeledItems(scan, dictionary) : items;
+    if (!items.isEmpty()) {
+      return countProfiles(scan, segments, dictionary, items, context);
+    }
+    int[] counts = scan.countItems();
+    // The most frequent items are much the same at all sites, which keeps their union small.
+    Set<String> frequentItems =
+        IntStream.range(1, counts.length)
+            .filter(code -> counts[code] > 0)
+            .mapToLong(code -> (long) -counts[code] << Integer.SIZE | code)
+            .sorted()
+            .limit(SizeProfiles.MAX_COMPLETE_ITEM_COUNT + 1)
+            .mapToObj(key -> dictionary.getName((int) key))
+            .collect(Collectors.toSet());
+    Set<String> candidates = new HashSet<>(frequentItems);
+    IntStream.range(1, counts.length)
+        .filter(code -> SizeProfiles.mayBeCommon(counts[code], scan.getBasketCount()))
+        .forEach(code -> candidates.add(dictionary.getName(code)));
+    Map<String, long[]> profiles =
+        countProfiles(scan, segments, dictionary, List.copyOf(candidates), context);
+    long[] basketCounts = requireNonNull(profiles.get(SizeProfiles.ALL_BASKETS));
+    profiles
+        .entrySet()
+        .removeIf(profile ->
+            !profile.getKey().equals(SizeProfiles.ALL_BASKETS)
+                && !frequentItems.contains(profile.getKey())
+                && !SizeProfiles.isCommon(profile.getValue(), basketCounts, 1));
+    return profiles;
+  }
+
+  private static Map<String, long[]> countProfiles(
+      Scan scan,
+      List<Segment> segments,
+      ItemDictionary dictionary,
+      List<String> names,
+      ScanContext context) {
     // Row 0 has the baskets, and row 1 all other items.
     int[] rowOffsets = new int[scan.getCodeCount()];
     Arrays.fill(rowOffsets, SizeProfiles.CLASS_COUNT);
@@ -48,25 +87,6 @@ public final class SizeCounter {
       countsByItem.put(row == 0 ? SizeProfiles.ALL_BASKETS : names.get(row - 2), counts);
     }
     return countsByItem;
-  }
-
-  private static List<String> listModeledItems(Scan scan, ItemDictionary dictionary) {
-    int[] counts = scan.countItems();
-    // The most frequent items are much the same at all sites, which keeps their union small.
-    IntStream frequentCodes =
-        IntStream.range(1, counts.length)
-            .filter(code -> counts[code] > 0)
-            .mapToLong(code -> (long) -counts[code] << Integer.SIZE | code)
-            .sorted()
-            .limit(SizeProfiles.MAX_COMPLETE_ITEM_COUNT + 1)
-            .mapToInt(key -> (int) key);
-    IntStream commonCodes =
-        IntStream.range(1, counts.length)
-            .filter(code -> SizeProfiles.isCommon(counts[code], scan.getBasketCount()));
-    return IntStream.concat(frequentCodes, commonCodes)
-        .distinct()
-        .mapToObj(dictionary::getName)
-        .toList();
   }
 
   private static void addPage(

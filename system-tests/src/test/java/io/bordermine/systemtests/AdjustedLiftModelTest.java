@@ -6,13 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -67,6 +70,39 @@ final class AdjustedLiftModelTest {
       assertEquals(expected, rule.path("adjustedLift").asDouble(), 1e-6 * expected, line);
     }
     assertTrue(lengths.containsAll(List.of(2, 3, 4, 5, 6)), lengths::toString);
+  }
+
+  /** Every subset of 8 items occurs once, so they are independent in the baskets of each size. */
+  @ParameterizedTest
+  @CsvSource({"0, 3000", "16, 0"})
+  void isOneAmongManyRareItemsAndInLargeBaskets(int stapleCount, int singleCount) throws Exception {
+    List<String> staples = IntStream.range(0, stapleCount).mapToObj("staple%d"::formatted).toList();
+    List<String> lines = new ArrayList<>();
+    for (int subset = 0; subset < 256; subset++) {
+      List<String> basket = new ArrayList<>(staples);
+      BitSet.valueOf(new long[] {subset}).stream().forEach(item -> basket.add("item" + item));
+      if (basket.size() > 1) {
+        lines.add(JsonMapper.shared().writeValueAsString(basket));
+      }
+    }
+    IntStream.range(0, singleCount).forEach(index -> lines.add("[\"other" + index % 300 + "\"]"));
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "mine",
+                Files.write(directory.resolve("baskets.ndjson"), lines),
+                "--min-count=1",
+                "--max-length=6",
+                "--adjusted-lift",
+                "--format=ndjson"));
+    staples.forEach(item -> arguments.add("--exclude=" + item));
+    List<String> rules =
+        Commands.runBordermine(arguments.toArray()).assertSuccess().lines().toList();
+    assertTrue(rules.size() > 1000);
+    for (String rule : rules) {
+      assertEquals(
+          1, JsonMapper.shared().readTree(rule).path("adjustedLift").asDouble(), 1e-6, rule);
+    }
   }
 
   private static Set<String> readItems(JsonNode items) {

@@ -847,6 +847,9 @@ final class TagsTest {
             result.stderr().matches("(?s).*bounds: .*only lagging sites have.*"), result::stderr);
       }
     }
+    String summary =
+        runCommand("query|--min-count=20|--weekdays=tue,fri|--stop-when-converged").stderr();
+    assertTrue(summary.matches("(?s).*converged: .* \\d+\\.\\.\\d+ baskets.*"), summary);
     JsonNode trend =
         administrator.computeTrend(
             parseFields(

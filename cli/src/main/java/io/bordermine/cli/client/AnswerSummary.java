@@ -16,12 +16,12 @@ final class AnswerSummary {
   private AnswerSummary() {}
 
   static String formatAnswer(QueryAnswer answer) {
-    return "%s: %d itemsets, minimum count %d, %d baskets, %s"
+    return "%s: %d itemsets, minimum count %d, %s baskets, %s"
             .formatted(
                 answer.converged() ? "approximate, converged" : answer.status(),
                 answer.itemsetCount(),
                 answer.minCount(),
-                answer.basketCount(),
+                formatBounds(answer.basketCountBounds()),
                 formatCut(answer.cut().entrySet()))
         + (answer.isExact() ? "" : "; unlisted counts are at most " + answer.unlistedUpperBound())
         + formatUntagged(answer.untaggedBasketCountBounds())
@@ -34,6 +34,10 @@ final class AnswerSummary {
                 && answer.basketCount() > 0
             ? "\nwarning: items that the catalog lacks count at no level; check that its codes are written as in the baskets"
             : "");
+  }
+
+  private static String formatBounds(CountInterval count) {
+    return count.lowerBound() + (count.computeWidth() == 0 ? "" : ".." + count.upperBound());
   }
 
   static String formatBaskets(JsonNode answer) {
@@ -59,10 +63,7 @@ final class AnswerSummary {
   private static String formatUntagged(CountInterval count) {
     return count.upperBound() == 0
         ? ""
-        : "; "
-            + (count.computeWidth() == 0 ? "" : count.lowerBound() + "..")
-            + count.upperBound()
-            + " baskets lack a tag of the scope";
+        : "; " + formatBounds(count) + " baskets lack a tag of the scope";
   }
 
   /** Summarizes a count reply, which is not exact if it may lack the groups of a lagging site. */

@@ -338,7 +338,9 @@ class ScopeDisclosureTest {
       JsonNode status =
           JsonMapper.shared().readTree(api.sendRequest("GET", "/v1/status", "").body());
       List<String> expected = role == Token.Role.ANALYST ? List.of("3") : List.of("3", "17");
-      assertEquals(expected, status.findValuesAsString("trackedItemsetCount"));
+      assertEquals(
+          role == Token.Role.ANALYST ? List.of() : expected,
+          status.findValuesAsString("trackedItemsetCount"));
       assertEquals(expected, status.findValuesAsString("itemsetCount"));
     }
   }

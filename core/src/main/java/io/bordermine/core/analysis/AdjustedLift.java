@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,9 +56,42 @@ final class AdjustedLift {
     Arrays.setAll(
         models,
         stratum ->
-            new FixedSizeModel(
-                modelShares.stream().mapToDouble(shares -> shares[stratum]).toArray(),
-                sizes[stratum]));
+            fitModel(
+                stratum, modelShares.stream().mapToDouble(shares -> shares[stratum]).toArray()));
+  }
+
+  /** The shares of all items sum to the mean size, which is otherwise known only by its class. */
+  private FixedSizeModel fitModel(int stratum, double[] shares) {
+    int minSize = SizeProfiles.getMinSize(stratumStarts[stratum]);
+    double shareSum = Arrays.stream(shares).sum();
+    boolean hasAllItems = profiles.hasFewItems() && shareSum > minSize - 1e-9;
+    return new FixedSizeModel(
+        shares,
+        hasAllItems ? shareSum : Math.max(shareSum, sizes[stratum]),
+        minSize,
+        SizeProfiles.getMinSize(stratumStarts[stratum] + 1) - 1);
+  }
+
+  /**
+   * Returns the adjusted lift of a rule.
+   *
+   * @param counts those of both sides together, the antecedent and the consequent
+   * @param expectedSupports in the same order
+   */
+  double adjustLift(long maxBasketCount, List<CountInterval> counts, double[] expectedSupports) {
+    boolean lacksSites = !profiles.uncountedSites().isEmpty();
+    double[] ratios = new double[counts.size()];
+    long width = 0;
+    for (int index = 0; index < ratios.length; index++) {
+      CountInterval count = counts.get(index);
+      ratios[index] =
+          (count.lowerBound() + (lacksSites ? 0 : count.computeWidth() / 2.0))
+              / expectedSupports[index];
+      width = Math.max(width, count.computeWidth());
+    }
+    // The lower bounds omit the baskets of an absent site that widen the counts.
+    long omittedCount = lacksSites ? Math.clamp(maxBasketCount - totalCount, 0, width) : 0;
+    return (maxBasketCount - omittedCount) * ratios[0] / (ratios[1] * ratios[2]);
   }
 
   /**

@@ -10,11 +10,13 @@ import org.apache.commons.statistics.distribution.PoissonDistribution;
  *
  * <p>The lines that the given items leave come from a <em>pool</em> of items that are each
  * negligibly rare, so their number has a Poisson distribution. A <em>distribution</em> here has the
- * probability of each number of lines, before the conditioning.
+ * probability of each number of lines, before the conditioning. In a range of sizes,
+ * <em>padding</em> lines bring every basket to the largest.
  */
 final class FixedSizeModel {
   private static final double TOLERANCE = 1e-11;
   private static final int MAX_SWEEP_COUNT = 500;
+  private static final double MAX_LOG_RATIO = 40;
 
   /** No size is of any weight beyond this many standard deviations above the mean. */
   private static final int MAX_DEVIATION_COUNT = 12;
@@ -27,28 +29,36 @@ final class FixedSizeModel {
 
   private final double[] distribution;
 
+  private double poolMean;
+
+  /** The distribution of the padding lines, which is geometric within its range. */
+  private final double[] padding;
+
   /**
    * Fits the model by iterative proportional fitting.
    *
-   * @param meanSize is raised to the sum of {@code shares}. If it is no integer, each basket has
-   *     one of the two nearest sizes.
+   * @param meanSize at least the sum of {@code shares}. The sizes are widened to include it.
    */
-  FixedSizeModel(double[] shares, double meanSize) {
-    double shareSum = Arrays.stream(shares).sum();
-    double poolShare = removeRounding(meanSize - shareSum);
-    int size = (int) Math.ceil(shareSum + poolShare - TOLERANCE);
-    // A further item pads the baskets of the smaller size.
-    double[] targets = Arrays.copyOf(shares, shares.length + 1);
-    targets[shares.length] = removeRounding(size - shareSum - poolShare);
-    probabilities = targets.clone();
-    lineCount = size - (int) Arrays.stream(targets).filter(share -> share == 1).count();
+  FixedSizeModel(double[] shares, double meanSize, int minSize, int maxSize) {
+    double poolShare = removeRounding(meanSize - Arrays.stream(shares).sum());
+    int lowest = Math.min(minSize, (int) Math.floor(meanSize + TOLERANCE));
+    int highest = Math.max(maxSize, (int) Math.ceil(meanSize - TOLERANCE));
+    if (meanSize - lowest < TOLERANCE || highest - meanSize < TOLERANCE) {
+      lowest = (int) Math.round(meanSize);
+      highest = lowest;
+    }
+    probabilities = shares.clone();
+    poolMean = poolShare;
+    padding = new double[highest - lowest + 1];
+    lineCount = highest - (int) Arrays.stream(shares).filter(share -> share == 1).count();
     int[] items =
-        IntStream.range(0, targets.length)
-            .filter(item -> targets[item] > 0 && targets[item] < 1)
+        IntStream.range(0, shares.length)
+            .filter(item -> shares[item] > 0 && shares[item] < 1)
             .toArray();
-    double poolMean = fitProbabilities(items, targets, poolShare);
-    int length = lineCount + 1 + MAX_DEVIATION_COUNT * (1 + (int) Math.sqrt(lineCount));
-    distribution = computePoolDistribution(poolMean, length);
+    fitProbabilities(items, shares, poolShare, highest - meanSize);
+    int length =
+        lineCount + padding.length + MAX_DEVIATION_COUNT * (1 + (int) Math.sqrt(lineCount));
+    distribution = addPadding(computePoolDistribution(poolMean, length));
     Arrays.stream(items).forEach(item -> addItem(distribution, probabilities[item]));
   }
 
@@ -56,9 +66,9 @@ final class FixedSizeModel {
     return share < TOLERANCE ? 0 : share;
   }
 
-  /** Returns the mean of the pool. */
-  private double fitProbabilities(int[] items, double[] targets, double poolShare) {
-    double poolMean = poolShare;
+  private void fitProbabilities(
+      int[] items, double[] shares, double poolShare, double meanPadding) {
+    padding[0] = 1;
     double error = lineCount == 0 ? 0 : 1;
     for (int sweep = 0; sweep < MAX_SWEEP_COUNT && error > TOLERANCE; sweep++) {
       error = 0;
@@ -68,11 +78,15 @@ final class FixedSizeModel {
         suffixes[index] = suffixes[index + 1].clone();
         addItem(suffixes[index], probabilities[items[index]]);
       }
-      double[] prefix = computePoolDistribution(poolMean, lineCount + 1);
+      double[] pool = computePoolDistribution(poolMean, lineCount + 1);
+      if (padding.length > 1) {
+        fitPadding(pool, suffixes[0], meanPadding);
+      }
+      double[] prefix = addPadding(pool);
       for (int index = 0; index < items.length; index++) {
         int item = items[index];
-        double present = targets[item] * convolve(prefix, suffixes[index + 1], lineCount);
-        double absent = (1 - targets[item]) * convolve(prefix, suffixes[index + 1], lineCount - 1);
+        double present = shares[item] * convolve(prefix, suffixes[index + 1], lineCount);
+        double absent = (1 - shares[item]) * convolve(prefix, suffixes[index + 1], lineCount - 1);
         double fitted = present / (present + absent);
         error = Math.max(error, Math.abs(fitted / probabilities[item] - 1));
         probabilities[item] = fitted;
@@ -84,7 +98,35 @@ final class FixedSizeModel {
         poolMean = fitted;
       }
     }
-    return poolMean;
+  }
+
+  /** Bisects the logarithm of the padding's ratio, with which the conditional mean rises. */
+  private void fitPadding(double[] pool, double[] items, double meanPadding) {
+    double[] others = new double[padding.length];
+    Arrays.setAll(others, count -> convolve(pool, items, lineCount - count));
+    double low = -MAX_LOG_RATIO;
+    double high = MAX_LOG_RATIO;
+    while (high - low > TOLERANCE / 100) {
+      double logRatio = (low + high) / 2;
+      double maxExponent = Math.max(0, logRatio * (padding.length - 1));
+      double excess = 0;
+      for (int count = 0; count < padding.length; count++) {
+        padding[count] = Math.exp(logRatio * count - maxExponent);
+        excess += (count - meanPadding) * padding[count] * others[count];
+      }
+      low = excess < 0 ? logRatio : low;
+      high = excess < 0 ? high : logRatio;
+    }
+  }
+
+  private double[] addPadding(double[] unpadded) {
+    double[] padded = new double[unpadded.length];
+    for (int count = 0; count < padding.length; count++) {
+      for (int total = count; total < padded.length; total++) {
+        padded[total] += padding[count] * unpadded[total - count];
+      }
+    }
+    return padded;
   }
 
   private static double[] computePoolDistribution(double mean, int length) {

@@ -1,5 +1,6 @@
 package io.bordermine.core.analysis;
 
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,16 +94,15 @@ public record MeasuredRules(
               IntStream.concat(IntStream.of(antecedent), IntStream.of(consequent))
                   .sorted()
                   .toArray();
-          return rules.basketCount().upperBound()
-              * divideCount(rules.counts(), row, model.computeExpectedSupport(items))
-              / (divideCount(
-                      rules.antecedents().getIntervals(),
-                      row,
-                      model.computeExpectedSupport(antecedent))
-                  * divideCount(
-                      rules.consequents().getIntervals(),
-                      row,
-                      model.computeExpectedSupport(consequent)));
+          return model.adjustLift(
+              rules.basketCount().upperBound(),
+              List.of(
+                  getCount(rules.counts(), row),
+                  getCount(rules.antecedents().getIntervals(), row),
+                  getCount(rules.consequents().getIntervals(), row)),
+              Stream.of(items, antecedent, consequent)
+                  .mapToDouble(model::computeExpectedSupport)
+                  .toArray());
         })
         .toArray();
   }
@@ -110,9 +111,8 @@ public record MeasuredRules(
     return Arrays.copyOfRange(table.items(), table.offsets()[row], table.offsets()[row + 1]);
   }
 
-  /** Takes the middle of an interval. */
-  private static double divideCount(ItemsetTable.Bounds counts, int row, double expectedSupport) {
-    return (counts.lower()[row] + counts.upper()[row]) / 2.0 / expectedSupport;
+  private static CountInterval getCount(ItemsetTable.Bounds counts, int row) {
+    return new CountInterval(counts.lower()[row], counts.upper()[row]);
   }
 
   private record ValueKey(ItemsetTable table, ItemsetValues values, ExtraMeasures.Key column)
@@ -132,30 +132,32 @@ public record MeasuredRules(
     private final FrequentItemsets source;
     private final AdjustedLift model;
 
-    /** Each row's count over its expected support; 0 until it is needed. */
-    private final double[] ratios;
+    /** Each row's expected support; 0 until it is needed. */
+    private final double[] supports;
 
     LiftKey(FrequentItemsets source, AdjustedLift model) {
       this.source = source;
       this.model = model;
-      ratios = new double[source.getTable().getRowCount()];
+      supports = new double[source.getTable().getRowCount()];
     }
 
     @Override
     public double computeKey(int row, int antecedentRow, int consequentRow) {
-      return source.getBasketCount()
-          * getRatio(row)
-          / (getRatio(antecedentRow) * getRatio(consequentRow));
+      ItemsetTable.Bounds counts = source.getTable().getIntervals();
+      return model.adjustLift(
+          source.getBasketCountBounds().upperBound(),
+          List.of(
+              getCount(counts, row),
+              getCount(counts, antecedentRow),
+              getCount(counts, consequentRow)),
+          new double[] {getSupport(row), getSupport(antecedentRow), getSupport(consequentRow)});
     }
 
-    private double getRatio(int row) {
-      if (ratios[row] == 0) {
-        ItemsetTable table = source.getTable();
-        ratios[row] =
-            divideCount(
-                table.getIntervals(), row, model.computeExpectedSupport(copyItems(table, row)));
+    private double getSupport(int row) {
+      if (supports[row] == 0) {
+        supports[row] = model.computeExpectedSupport(copyItems(source.getTable(), row));
       }
-      return ratios[row];
+      return supports[row];
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.bordermine.core.analysis;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The baskets with some items, by the <em>class</em> of their number of items. Each size up to 16
@@ -23,6 +25,8 @@ public record SizeProfiles(Map<String, long[]> countsByItem, List<String> uncoun
   private static final int MAX_EXACT_SIZE = 16;
   private static final double CLASSES_PER_DOUBLING = 8;
   private static final int COMMON_SUPPORT_DIVISOR = 20;
+  private static final int DOMINANT_LINE_DIVISOR = 100;
+  private static final int DOMINANT_SUPPORT_DIVISOR = 10_000;
 
   public static int classifySize(int size) {
     // The tolerance keeps a power of two in its class.
@@ -45,26 +49,57 @@ public record SizeProfiles(Map<String, long[]> countsByItem, List<String> uncoun
         : MAX_EXACT_SIZE * Math.pow(2, (sizeClass - MAX_EXACT_SIZE - 0.5) / CLASSES_PER_DOUBLING);
   }
 
+  static int getMinSize(int sizeClass) {
+    return sizeClass <= MAX_EXACT_SIZE
+        ? sizeClass
+        : 1
+            + (int)
+                (MAX_EXACT_SIZE
+                        * Math.pow(2, (sizeClass - MAX_EXACT_SIZE - 1) / CLASSES_PER_DOUBLING)
+                    + 1e-9);
+  }
+
+  /** Returns false for an item that cannot be {@link #isCommon common}. */
+  public static boolean mayBeCommon(long itemCount, long basketCount) {
+    return itemCount > 0 && itemCount * DOMINANT_SUPPORT_DIVISOR >= basketCount;
+  }
+
   /**
-   * Returns whether an item takes a noticeable part of a basket. One that is common in a chain is
-   * so at some site.
+   * Returns whether an item takes a noticeable part of the baskets, or of the lines of one class
+   * with at least {@code minCount} of it. Both conditions are linear, so an item that is common in
+   * a chain is so at some site.
    */
-  public static boolean isCommon(long itemCount, long basketCount) {
-    return itemCount > 0 && itemCount * COMMON_SUPPORT_DIVISOR >= basketCount;
+  public static boolean isCommon(long[] itemCounts, long[] basketCounts, long minCount) {
+    long basketCount = Arrays.stream(basketCounts).sum();
+    long itemCount = Arrays.stream(itemCounts).sum();
+    return (itemCount > 0 && itemCount * COMMON_SUPPORT_DIVISOR >= basketCount)
+        || IntStream.range(2, CLASS_COUNT)
+            .filter(sizeClass -> itemCounts[sizeClass] >= minCount)
+            .anyMatch(sizeClass ->
+                itemCounts[sizeClass] * DOMINANT_SUPPORT_DIVISOR
+                    >= basketCounts[sizeClass]
+                            * getMinSize(sizeClass)
+                            * (DOMINANT_SUPPORT_DIVISOR / DOMINANT_LINE_DIVISOR)
+                        + basketCount);
+  }
+
+  /** Returns whether the profiles are those of all items. */
+  boolean hasFewItems() {
+    return streamItems().limit(MAX_COMPLETE_ITEM_COUNT + 1).count() <= MAX_COMPLETE_ITEM_COUNT;
+  }
+
+  private Stream<String> streamItems() {
+    return countsByItem.keySet().stream()
+        .filter(item -> !item.equals(ALL_BASKETS) && sumCounts(item) > 0);
   }
 
   /** Returns the items that the adjusted lift models singly, whichever others were profiled. */
   List<String> listModeledItems(long minCount) {
-    List<String> items =
-        countsByItem.keySet().stream()
-            .filter(item -> !item.equals(ALL_BASKETS) && sumCounts(item) > 0)
-            .sorted()
-            .toList();
-    long basketCount = sumCounts(ALL_BASKETS);
-    return items.stream()
+    boolean hasFewItems = hasFewItems();
+    return streamItems()
         .filter(item -> sumCounts(item) >= minCount)
-        .filter(item ->
-            items.size() <= MAX_COMPLETE_ITEM_COUNT || isCommon(sumCounts(item), basketCount))
+        .filter(item -> hasFewItems || isCommon(getCounts(item), getCounts(ALL_BASKETS), minCount))
+        .sorted()
         .toList();
   }
 

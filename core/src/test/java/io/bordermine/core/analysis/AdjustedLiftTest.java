@@ -3,6 +3,7 @@ package io.bordermine.core.analysis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.bordermine.core.CountInterval;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,32 @@ final class AdjustedLiftTest {
     assertEquals(
         computeCount(baskets, createProfile(3, 4), second, 5, 0, 1),
         computeCount(baskets, createProfile(size, itemCount), second, 5, 0, 1));
+  }
+
+  @Test
+  void estimateLeavesOutTheBasketsThatItsCountsLack() {
+    long[] half = createProfile(2, 500);
+    var profiles =
+        new SizeProfiles(
+            Map.of(SizeProfiles.ALL_BASKETS, createProfile(2, 1000), "a", half), List.of("south"));
+    List<CountInterval> counts =
+        List.of(
+            new CountInterval(250, 750),
+            new CountInterval(500, 1000),
+            new CountInterval(500, 1000));
+    assertEquals(
+        1,
+        new AdjustedLift(profiles, new String[] {"a"}, 1)
+            .adjustLift(1500, counts, new double[] {0.25, 0.5, 0.5}));
+  }
+
+  @Test
+  void classStartsAtItsMinSize() {
+    for (int sizeClass = 1; sizeClass < SizeProfiles.CLASS_COUNT; sizeClass++) {
+      int size = SizeProfiles.getMinSize(sizeClass);
+      assertEquals(sizeClass - 1, SizeProfiles.classifySize(size - 1));
+      assertEquals(sizeClass, SizeProfiles.classifySize(size));
+    }
   }
 
   @ParameterizedTest

@@ -92,13 +92,8 @@ public record StatusEndpoint(
     // The sizes at two low thresholds would show how many itemsets have a masked count.
     Disclosure disclosure = policy.getDisclosure(context);
     long basketCount = status.countLatestBaskets();
-    reply.put(
-        "tiers",
-        status.tiers().stream()
-            .filter(tier ->
-                disclosure.permitsThreshold(
-                    Math.max(1, (long) Math.ceil(tier.floorSupport() * basketCount)), basketCount))
-            .toList());
+    // A tier may have any scope, in which its floor may be a single basket.
+    reply.put("tiers", disclosure.equals(Disclosure.UNRESTRICTED) ? status.tiers() : List.of());
     reply.put(
         "frequentSets",
         status.frequentSets().stream()
