@@ -556,6 +556,17 @@ paths:
     post:
       tags: [coordinator]
       summary: Accept a site that was restored to before its published sequence (administrator)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                joinedVersion:
+                  type: integer
+                  minimum: 1
+                  description: The site's value before the restore. If it has risen, the request is a repeat, and changes nothing.
       responses:
         "200":
           description: The new membership

@@ -26,5 +26,8 @@ second loss, without a new field in the coordinators' log. Release 0.5.0 stores 
 | `confirm-state` works while a site is uncertain | Answers would still wait, and a later `confirm-cut` would no longer know that it is false |
 | Changing the settings waits for no site either | An absent site's later values would undo a confirmed change. `restore` needs that only if the running sites have lost the settings too. |
 
+A confirmation covers every mark below the latest lost one, because all members were heard before it. Without that, a spare that returned with an older mark stopped all queries again
+([C601](../bugs/coordinators/c601-repeats-and-late-evidence.md)).
+
 A lost `replace-node` cannot be repeated, so that part is named only while it matters: a pair that takes writes shows its own epoch, which the leader logs.
 At first its loss always stopped answers. `RemovedSpareTest` then failed, because a removed spare that returned with such a mark stopped a healthy cluster.

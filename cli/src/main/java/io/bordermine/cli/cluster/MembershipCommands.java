@@ -232,7 +232,17 @@ final class MembershipCommands {
   static final class RestoreSite extends SiteCommand {
     @Override
     public Integer call() {
-      sendChange("POST", "/restore", Map.of());
+      // The client repeats a request whose reply is lost, and that must start no second history.
+      Map<String, Long> body =
+          connection
+              .callCoordinator(ApiRequest.createGet("/v1/membership"))
+              .path("sites")
+              .valueStream()
+              .filter(member -> member.path("site").asString().equals(site))
+              .findAny()
+              .map(member -> Map.of("joinedVersion", member.path("joinedVersion").asLong()))
+              .orElse(Map.of());
+      sendChange("POST", "/restore", body);
       return 0;
     }
   }

@@ -250,16 +250,23 @@ public final class MembershipService {
    * Starts a new history of {@code site}, which joins again as a new member.
    *
    * @param configured the site's nodes in this coordinator's configuration
+   * @param joinedVersion the member to restore, or 0 for the current one. If the site has joined
+   *     again since, the request is a repeat, and changes nothing.
    */
-  public CompletableFuture<Snapshot> restoreSite(String site, List<NodeEndpoint> configured) {
+  public CompletableFuture<Snapshot> restoreSite(
+      String site, List<NodeEndpoint> configured, long joinedVersion) {
     return observeSite(site)
         .thenComposeAsync(
-            view -> logChange(SiteRestore.planRestore(view, configured, store.getRandom())), loop)
+            view ->
+                joinedVersion != 0 && view.record().getJoinedVersion() > joinedVersion
+                    ? store.changeMembership(_ -> StateChange.newBuilder())
+                    : logChange(SiteRestore.planRestore(view, configured, store.getRandom())),
+            loop)
         .thenCompose(_ -> createSnapshot());
   }
 
   public CompletableFuture<Snapshot> restoreSite(String site) {
-    return restoreSite(site, List.of());
+    return restoreSite(site, List.of(), 0);
   }
 
   /** Replaces {@code nodeId} by {@code replacement}, or by a running spare if that is null. */

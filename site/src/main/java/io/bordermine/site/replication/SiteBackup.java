@@ -3,7 +3,6 @@ package io.bordermine.site.replication;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
-import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteEpoch;
 import io.bordermine.runtime.EventLoop;
@@ -75,10 +74,7 @@ public final class SiteBackup {
       waitUntilCommitted(required.getFirst().sequence());
     }
     boolean allAnswered = reports.size() == settings.configuredNodes().size();
-    boolean confirmed =
-        servingCopy
-            .filter(copy -> allAnswered || copy.getHealth() == CopyHealth.REPLICATING)
-            .isPresent();
+    boolean confirmed = isConfirmed(reports, latest, allAnswered);
     var history = new HistoryFile(new FileDisk(source));
     history.readFile(/* hasNeverReconciled= */ false);
     boolean abandoned =
@@ -101,6 +97,12 @@ public final class SiteBackup {
               return confirmed;
             });
     return new Result(tail, confirmed);
+  }
+
+  /** A copy that was paused may report itself as replicating, although the others have gone on. */
+  static boolean isConfirmed(List<NodeReport> reports, SiteEpoch epoch, boolean allAnswered) {
+    return reports.stream().filter(report -> isServingCopy(report, epoch)).count()
+        >= (allAnswered ? 1 : 2);
   }
 
   /** Returns the records that any node knows to be committed, serving or not, the latest first. */

@@ -117,6 +117,27 @@ class LossAcceptanceTest extends MembershipScenario {
   }
 
   @Test
+  void spareThatReturnsWithAnEarlierMarkRevealsNoConfirmedLossAgain() {
+    startCluster(FLAT, true);
+    saveDocument("catalog", "first");
+    runSeconds(5);
+    cutPower(SPARE);
+    getMachine(COORDINATOR).crash();
+    startHosts(COORDINATOR);
+    runSeconds(20);
+    saveDocument("catalog", "second");
+    wipeCoordinator();
+    saveDocument("catalog", "second");
+    confirmState();
+    // It reports its own mark before it gets that of a copy.
+    List.of(PRIMARY, REPLICA).forEach(copy -> simulation.getNetwork().cutLink(SPARE, copy));
+    startHosts(SPARE);
+    runSeconds(30);
+    assertTeaCount(1);
+    assertFalse(cluster.getLeader().listWarnings().toString().contains("old disks"));
+  }
+
+  @Test
   void secondLossDoesNotHideWhatTheFirstHasLost() {
     saveDocument("catalog", "first");
     wipeCoordinator();

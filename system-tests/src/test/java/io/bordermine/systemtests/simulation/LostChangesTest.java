@@ -290,7 +290,7 @@ class LostChangesTest {
     test.copies.forEach(SimulatedNode::losePower);
     test.runSeconds(5);
     for (String name : List.of("a", "b", "c")) {
-      assertUnavailable(() -> test.saveDocument(name, name), "nothing was changed");
+      assertUnavailable(() -> test.saveDocument(name, name), "this attempt has changed nothing");
     }
     test.copies.forEach(test.cluster::startIfStopped);
     test.assertRefused();
@@ -392,7 +392,8 @@ class LostChangesTest {
     List<SimulatedNode> replicas = List.of(test.copies.get(1), test.copies.get(3));
     replicas.forEach(SimulatedNode::crash);
     test.runSeconds(3);
-    assertUnavailable(() -> test.saveDocument("catalog", "first"), "nothing was changed");
+    assertUnavailable(
+        () -> test.saveDocument("catalog", "first"), "this attempt has changed nothing");
     assertUnavailable(test::retireLastSite, "no site other than site-001");
     test.cluster.startIfStopped(replicas.getFirst());
     test.saveDocument("catalog", "first");

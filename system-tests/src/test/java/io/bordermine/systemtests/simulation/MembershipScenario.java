@@ -164,7 +164,7 @@ abstract class MembershipScenario {
   }
 
   void restoreSite() {
-    waitFor(getService().restoreSite(SITE, getConfiguredNodes().listNodes()));
+    waitFor(getService().restoreSite(SITE, getConfiguredNodes().listNodes(), 0));
   }
 
   /** Returns the ids of the primary, the replica and the spares in the membership. */

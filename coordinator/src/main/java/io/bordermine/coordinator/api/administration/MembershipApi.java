@@ -79,8 +79,7 @@ public record MembershipApi(
         Access.ADMINISTRATOR,
         createBodilessHandler(context -> membership.retireSite(getSite(context))));
     routes.post(SITE_PATH + "/replace", Access.ADMINISTRATOR, createHandler(this::replaceNode));
-    routes.post(
-        SITE_PATH + "/restore", Access.ADMINISTRATOR, createBodilessHandler(this::restoreSite));
+    routes.post(SITE_PATH + "/restore", Access.ADMINISTRATOR, createHandler(this::restoreSite));
   }
 
   /** An unread body would pass for a pipelined request, and the client would repeat the change. */
@@ -141,8 +140,13 @@ public record MembershipApi(
     return membership.addSite(SiteNodes.fromList(getSite(context), nodes));
   }
 
-  private CompletableFuture<MembershipService.Snapshot> restoreSite(Context context) {
-    return membership.restoreSite(getSite(context), configuredNodes.apply(getSite(context)));
+  private CompletableFuture<MembershipService.Snapshot> restoreSite(Context context)
+      throws IOException {
+    RequestParameters parameters = RequestParameters.readOptionalBody(context);
+    long joinedVersion = parameters.findLong("joinedVersion", 1, Long.MAX_VALUE).orElse(0L);
+    parameters.rejectUnknownNames();
+    return membership.restoreSite(
+        getSite(context), configuredNodes.apply(getSite(context)), joinedVersion);
   }
 
   private CompletableFuture<MembershipService.Snapshot> replaceNode(Context context)

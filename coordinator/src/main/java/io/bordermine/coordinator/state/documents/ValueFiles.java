@@ -109,6 +109,12 @@ public final class ValueFiles {
     return entry == null || entry.header.getVersion() < header.getVersion();
   }
 
+  /** Returns whether this disk has a later value or deletion than {@code header}. */
+  synchronized boolean supersedes(ValueHeader header) {
+    Entry entry = entries.get(header.getKey());
+    return entry != null && entry.header.getVersion() > header.getVersion();
+  }
+
   public synchronized boolean containsKey(String key) {
     Entry entry = entries.get(key);
     return entry != null && !entry.header.getDeleted();

@@ -113,8 +113,11 @@ public final class ValueReplicator implements PeerValues, AutoCloseable {
 
   @Override
   public boolean isOnMajority(String key) {
+    // A restore reuses a key, whose earlier value a stopped peer is still known to have.
     return sources.isEmpty()
-        || sources.stream().anyMatch(source -> source.findValue(key).isPresent());
+        || sources.stream()
+            .flatMap(source -> source.findValue(key).stream())
+            .anyMatch(header -> !files.supersedes(header));
   }
 
   @Override

@@ -46,7 +46,7 @@ public final class ChangeConfirmations {
             () -> hasWitness(excludedSite, _ -> true),
             WRITABLE_SITE_TIMEOUT,
             () ->
-                "nothing was changed, because no %s takes writes to record the change%s"
+                "this attempt has changed nothing, because no %s takes writes to record the change; an earlier attempt may be in effect%s"
                     .formatted(describeWitness(excludedSite), REMEDY))
         .thenCompose(_ -> logChange.get())
         .thenComposeAsync(

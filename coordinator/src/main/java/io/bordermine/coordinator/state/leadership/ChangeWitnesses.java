@@ -128,8 +128,11 @@ public final class ChangeWitnesses {
       mark.setSettings(settings);
     }
     mark.setChecksums(StatePart.computeChecksums(next, settings));
+    ChangeMark last = history.getLastChange();
+    mark.setConfirmedNumber(
+        Math.max(last.getConfirmedNumber(), hasNotice ? 0 : last.getLostNumber()));
     if (hasNotice) {
-      addLostChecksums(mark, history.getLastChange(), losses);
+      addLostChecksums(mark, last, losses);
     }
     change
         .addAllChangeMarks(losses)

@@ -149,7 +149,8 @@ public record NodeReplacement(
       return listRequestedNode().orElseGet(() -> planMachineChange(requested));
     }
     NodeEndpoint node = site.getNodes().findNode(nodeId).orElseThrow();
-    if (commandMillis == Long.MAX_VALUE
+    if (handoverOnly
+        || commandMillis == Long.MAX_VALUE
         || (site.hasRunWithin(node, commandMillis) && isWorkingSpare(node))) {
       return new Done();
     }

@@ -30,9 +30,11 @@ public record ChangeHistory(
     return settings.getVersion() > 0;
   }
 
+  /** A node that was off may return with a mark that preceded a loss which is already confirmed. */
   public boolean containsChange(ChangeMark mark) {
-    return mark.getNumber()
-        <= marksByLeadership.getOrDefault(mark.getLeadershipId(), NO_CHANGE).getNumber();
+    return mark.getNumber() < getLastChange().getConfirmedNumber()
+        || mark.getNumber()
+            <= marksByLeadership.getOrDefault(mark.getLeadershipId(), NO_CHANGE).getNumber();
   }
 
   ChangeHistory applyChange(StateChange change) {
