@@ -41,6 +41,8 @@ The reports of jumps that [failed earlier](../bugs/clocks/l50-jump-known-to-anot
 A node without a stored reading prefers the other copy's to the stamp of the last record. That stamp is the median of the wall clocks, so it follows a jump: a write and an empty disk would turn any jump into trusted time.
 The stamp remains for a site of which no node has a reading, as after the restore of a backup.
 
+At first a site without a window stored no reading, so a window that was enabled while an idle site restarted waited for a confirmation. The independent test of the fixes found that; every site now stores one.
+
 **Cost.** A site that is off for over 24 hours while the leader's process changes needs `POST clock/confirm`. So does a whole cluster after such a shutdown, a local one too, and the restore of an older backup. Only sites with an automatic window are affected.
 
 **What remains.** Steps of up to 24 hours are accepted one after the other, as before. Retention makes that reversible.

@@ -22,13 +22,14 @@ My first version waited for the next periodic check after a confirmation had lap
 **Rejected.**
 - A file for the retirement. A node that was off during `add-site` would refuse writes until it next heard a leader.
 - Expiring by the settings and the time of one announcement, without a lifetime. That is safe for an expiry, but a site that is cut off would still purge what a longer window should have saved.
-- Accepting a date outside an unconfirmed window. The reply would be 200 for a write that usually deserves 422; a 503 only delays the right reply.
+- A 503 for every date outside an unconfirmed window, which I landed first. The independent test of the fixes showed that one such file then blocked the whole feed of a site without a leader. An old date is now accepted, and 503 remains for a minute after a start or a change.
+  A date after tomorrow, or a load without one, still gets 422 by the last known settings: it would never expire, and only the removal of the window could make it valid.
 - A final status for a retired site. A till would drop its batch, although the site may be added again.
 - Merging the configuration of every site that reports one. A new site from a bundle without a window would switch the cluster's window off.
 
-**Cost.** A site without a leader expires nothing after a minute, and a date outside its window gets 503 instead of 422. The announcement has about 40 more bytes.
+**Cost.** A site without a leader expires nothing after a minute, and accepts a date before its window. The announcement has about 40 more bytes.
 
 **Limit.** The first settings omit the bundle of a coordinator that is off when they are stored. `status` warns of the difference once it leads.
 
 **Tests.** `ConfirmedSettingsTest`. Its cases for the four bugs, a changed zone, a removed window and a restart before `add-site` failed on 0.5.0's code. The independent script of L501 writes to the retired site, which is now refused;
-`retiredSiteExpiresNothingByAFormerWindow` has its retirement, and `siteWithoutALeaderTakesWritesButNeitherExpiresNorRefusesADate` its twelve days of writes.
+`retiredSiteExpiresNothingByAFormerWindow` has its retirement, and `siteWithoutALeaderTakesWritesButNeitherExpiresNorRefusesAnOldDate` its twelve days of writes.

@@ -6,9 +6,11 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.counting.BasketBatch;
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteDirective;
+import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
@@ -87,6 +89,7 @@ final class InProcessSites implements AutoCloseable {
         host.services.put(site, service);
         service.start();
         runtime.loop().execute(() -> service.getLog().assign(assignment));
+        runtime.loop().execute(() -> confirmSettings(runtime.loop(), service));
       }
       urls.put(site, List.of(hosts.getFirst().server.getUrl()));
     }
@@ -134,6 +137,15 @@ final class InProcessSites implements AutoCloseable {
       }
     }
     return baskets.stream().sorted().toList();
+  }
+
+  /** Acts as the leader's announcements. */
+  private static void confirmSettings(EventLoop loop, IngestionService service) {
+    service
+        .getLog()
+        .observeAnnouncement(
+            ActivePlans.newBuilder().setTimeMillis(loop.currentTimeMillis()).build());
+    loop.schedule(Duration.ofSeconds(5), () -> confirmSettings(loop, service));
   }
 
   @Override

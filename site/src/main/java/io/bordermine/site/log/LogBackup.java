@@ -4,11 +4,13 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Validation;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.PartialDirectory;
 import io.bordermine.site.log.files.CommitFile;
 import io.bordermine.site.log.files.GenerationFiles;
+import io.bordermine.site.log.files.StateFile;
 import io.bordermine.site.log.format.RecordId;
 import io.bordermine.site.log.index.LogIndex;
 import java.io.IOException;
@@ -29,6 +31,9 @@ public final class LogBackup {
    * That mark in a backup or a restored directory. It may be of another cluster, so it is no echo.
    */
   public static final String BACKUP_MARK_FILE = "coordinator-change.backup";
+
+  /** That mark as a spare has last received it from a copy. */
+  public static final String FOLLOWED_MARK_FILE = "coordinator-change.followed";
 
   /** The files that know of a committed record which the segments may have lost. */
   private static final List<String> STATE_FILES =
@@ -160,15 +165,7 @@ public final class LogBackup {
       for (String name : STATE_FILES) {
         copyIfPresent(source.resolve(name), partial.getPath().resolve(name));
       }
-      Path mark = partial.getPath().resolve(BACKUP_MARK_FILE);
-      if (!copyIfPresent(source.resolve(MARK_FILE), mark)) {
-        copyIfPresent(source.resolve(BACKUP_MARK_FILE), mark);
-      }
-      if (Files.exists(mark)) {
-        try (Disk.File file = disk.open(BACKUP_MARK_FILE)) {
-          file.sync();
-        }
-      }
+      copyLastMark(source, partial.getPath());
       copySegments(source, partial.getPath());
       T result;
       try (var store = new LogStore(disk, site, LogSettings.DEFAULT)) {
@@ -206,6 +203,24 @@ public final class LogBackup {
       return true;
     } catch (NoSuchFileException e) {
       return false;
+    }
+  }
+
+  /** A node that has been both a copy and a spare has two marks of its own history. */
+  private static void copyLastMark(Path source, Path target) throws IOException {
+    var backupMark = new StateFile(new FileDisk(target), BACKUP_MARK_FILE);
+    ChangeMark last = ChangeMark.getDefaultInstance();
+    for (String name : List.of(MARK_FILE, FOLLOWED_MARK_FILE, BACKUP_MARK_FILE)) {
+      if ((last.getNumber() == 0 || !name.equals(BACKUP_MARK_FILE))
+          && copyIfPresent(source.resolve(name), target.resolve(BACKUP_MARK_FILE))) {
+        byte[] content = backupMark.readContent();
+        ChangeMark mark = ChangeMark.parseFrom(content == null ? new byte[0] : content);
+        last = mark.getNumber() > last.getNumber() ? mark : last;
+        Files.delete(target.resolve(BACKUP_MARK_FILE));
+      }
+    }
+    if (last.getNumber() > 0) {
+      backupMark.writeContent(last.toByteArray());
     }
   }
 

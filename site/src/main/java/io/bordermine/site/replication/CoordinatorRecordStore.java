@@ -30,17 +30,21 @@ final class CoordinatorRecordStore {
 
   private final EventLoop loop;
   private final String site;
+  private final DiskQueue queue;
   private final StateFile backupMarkFile;
+  private final StateFile followedMarkFile;
   private final CopyState state;
   private final ChangeMarkFile mark;
   private final LeadershipRecord leadership;
   private volatile SharedSettings initialSettings;
 
-  /** The settings of the leader's last mark, for a node that has stored none yet. */
+  /** The settings of the leader's last mark, for a node that has stored none, such as a spare. */
   private volatile SharedSettings assignedSettings = SharedSettings.getDefaultInstance();
 
   private SharedSettings announcedSettings = SharedSettings.getDefaultInstance();
   private long announcementUptimeMillis;
+  private long confirmationUptimeMillis;
+  private ChangeMark followedMark = ChangeMark.getDefaultInstance();
 
   private volatile boolean hasBackupSettings;
 
@@ -53,10 +57,13 @@ final class CoordinatorRecordStore {
       NodeRuntime runtime, SiteSettings settings, DiskQueue queue, CopyState state) {
     Disk disk = runtime.disk();
     loop = runtime.loop();
+    confirmationUptimeMillis = loop.getUptimeMillis();
     site = settings.getSite();
     this.state = state;
     initialSettings = settings.initialSettings();
     backupMarkFile = new StateFile(disk, LogBackup.BACKUP_MARK_FILE);
+    followedMarkFile = new StateFile(disk, LogBackup.FOLLOWED_MARK_FILE);
+    this.queue = queue;
     mark = new ChangeMarkFile(disk, settings.sharedMemory(), queue, state::notifyListeners);
     leadership = new LeadershipRecord(disk, settings.sharedMemory(), queue, state::notifyListeners);
   }
@@ -104,9 +111,18 @@ final class CoordinatorRecordStore {
     // A leader of version 5 states no settings, and confirms the stored ones.
     announcedSettings = announcement.hasSettings() ? announcement.getSettings() : getSettings();
     announcementUptimeMillis = loop.getUptimeMillis();
-    if (!wasConfirmed && areSettingsConfirmed()) {
-      state.notifyListeners();
+    if (areSettingsConfirmed()) {
+      confirmationUptimeMillis = announcementUptimeMillis;
+      if (!wasConfirmed) {
+        state.notifyListeners();
+      }
     }
+  }
+
+  /** Returns whether the process has just started, or its settings are changing. */
+  boolean isConfirmationPending() {
+    return !areSettingsConfirmed()
+        && loop.getUptimeMillis() - confirmationUptimeMillis < CONFIRMATION_LIFETIME.toMillis();
   }
 
   boolean areSettingsConfirmed() {
@@ -140,7 +156,9 @@ final class CoordinatorRecordStore {
 
   /** Must precede the disk task of the message that carried {@code record}. */
   void mergePeerRecord(CoordinatorRecord record) {
-    mergePeerMark(record.getLastChange());
+    if (!omitsConfiguration(record.getLastChange().getSettings())) {
+      mark.mergePeerMark(record.getLastChange());
+    }
     leadership.mergePeerEcho(record.getLeadership());
     if (!record.equals(peerRecord)) {
       peerRecord = record;
@@ -153,10 +171,14 @@ final class CoordinatorRecordStore {
     return mark.getMark();
   }
 
-  /** Stores the mark of a copy, unless this node has a later one. */
-  void mergePeerMark(ChangeMark peerMark) {
-    if (!omitsConfiguration(peerMark.getSettings())) {
-      mark.mergePeerMark(peerMark);
+  /** Keeps the mark of the copy that a spare follows, for a backup. It is no echo. */
+  void storeFollowedMark(ChangeMark copyMark) {
+    if (copyMark.hasSettings() && !copyMark.equals(followedMark)) {
+      followedMark = copyMark;
+      queue.submitAction(
+          () -> followedMarkFile.writeContent(copyMark.toByteArray()),
+          () -> {},
+          _ -> followedMark = ChangeMark.getDefaultInstance());
     }
   }
 

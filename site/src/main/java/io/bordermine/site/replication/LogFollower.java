@@ -191,7 +191,7 @@ final class LogFollower implements Cancellable {
     }
 
     private void submitReply(FollowReply reply) {
-      copy.coordinatorRecord().mergePeerMark(reply.getLastChange());
+      copy.coordinatorRecord().storeFollowedMark(reply.getLastChange());
       copy.queue()
           .submitTask(
               () -> applyReply(reply), request -> continueExchange(reply, request), this::onClose);

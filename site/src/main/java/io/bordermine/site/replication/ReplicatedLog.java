@@ -247,6 +247,11 @@ public final class ReplicatedLog implements CommittedLog {
     return copy.coordinatorRecord().areSettingsConfirmed();
   }
 
+  /** Returns whether such a confirmation is expected soon. Call it on the event loop. */
+  public boolean isWindowConfirmationPending() {
+    return copy.coordinatorRecord().isConfirmationPending();
+  }
+
   /** Refuses a client's write at a site that knows of its retirement. Thread-safe. */
   public void requireMembership() {
     copy.coordinatorRecord().requireMembership();

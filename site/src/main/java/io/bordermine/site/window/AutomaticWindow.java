@@ -138,8 +138,10 @@ public final class AutomaticWindow {
     long firstDay = getFirstDay();
     // A client in a time zone further east is up to one day ahead.
     long lastDay = log.getWindow().toDate(now.maxMillis()).toEpochDay() + 1;
+    // Without a leader the window may have grown. If it has not, the batch expires on its return.
+    boolean refusesOldDates = log.isWindowConfirmed() || log.isWindowConfirmationPending();
     if (log.getWindow().windowDays() > 0
-        && (date.toEpochDay() < firstDay || date.toEpochDay() > lastDay)) {
+        && ((refusesOldDates && date.toEpochDay() < firstDay) || date.toEpochDay() > lastDay)) {
       requireLoadedClock();
       throw createRefusal(
           "date %s is outside the %d-day window of site %s, which accepts %s to %s"
@@ -153,15 +155,13 @@ public final class AutomaticWindow {
     return Math.toIntExact(date.toEpochDay());
   }
 
-  /**
-   * Returns the error for a write that the window excludes. Only current settings make it final.
-   */
+  /** Returns the error for a write that the window excludes. */
   public BordermineException createRefusal(String reason) {
-    return log.isWindowConfirmed()
+    return !log.isWindowConfirmationPending()
         ? new BordermineException(ErrorCode.OUTSIDE_WINDOW, reason)
         : new BordermineException(
             ErrorCode.UNAVAILABLE,
-            "no leading coordinator has confirmed the site's settings, so repeat the request; by the last known ones, "
+            "the leading coordinator has yet to confirm the site's settings, so repeat the request; by the last known ones, "
                 + reason);
   }
 

@@ -156,6 +156,9 @@ final class ClockMonitor {
     if (agreesWith(Source.COORDINATOR, nowMillis)) {
       setTrustedMillis(nowMillis);
       followsCoordinator = true;
+      // A window may be enabled while this process restarts.
+      updateAnchor(nowMillis);
+      storeReading(State.TRUSTED);
     }
   }
 
@@ -164,11 +167,15 @@ final class ClockMonitor {
     confirmed = isConfirmed;
     hasReading = true;
     predatesRestart = false;
+    updateAnchor(nowMillis);
+    enterState(State.TRUSTED);
+  }
+
+  private void updateAnchor(long nowMillis) {
     if (clocks.getLeaderUptimeId() != 0) {
       long uptimeMillis = clocks.estimateTime(Source.LEADER_UPTIME).orElseThrow();
       anchor = new LeaderAnchor(clocks.getLeaderUptimeId(), nowMillis - uptimeMillis);
     }
-    enterState(State.TRUSTED);
   }
 
   /** Returns why the clocks cannot be trusted, or "". */
@@ -304,13 +311,18 @@ final class ClockMonitor {
   }
 
   private void enterState(State next) {
-    long trustedMillis = getTrustedMillis();
     state = next;
     publishReading();
-    if (confirmed
-        && (next != persistedState
-            || !anchor.isNear(persistedAnchor)
-            || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis())) {
+    if (confirmed) {
+      storeReading(next);
+    }
+  }
+
+  private void storeReading(State next) {
+    long trustedMillis = getTrustedMillis();
+    if (next != persistedState
+        || !anchor.isNear(persistedAnchor)
+        || Math.abs(trustedMillis - persistedMillis) >= PERSIST_INTERVAL.toMillis()) {
       persistedState = next;
       persistedMillis = trustedMillis;
       persistedAnchor = anchor;

@@ -10,6 +10,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.node.configuration.ClusterSettings;
 import io.bordermine.protocol.wire.ChangeMark;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.server.ErrorResponses;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.site.log.LogBackup;
@@ -67,7 +68,7 @@ class ConfirmedSettingsTest {
   }
 
   @Test
-  void siteWithoutALeaderTakesWritesButNeitherExpiresNorRefusesADate() {
+  void siteWithoutALeaderTakesWritesButNeitherExpiresNorRefusesAnOldDate() {
     fillWindow();
     site.nodes().forEach(node -> cluster.simulation.getNetwork().cutLink("aggregator-0", node.id));
     site.nodes().forEach(node -> cluster.simulation.getNetwork().cutLink("coordinator-0", node.id));
@@ -77,10 +78,11 @@ class ConfirmedSettingsTest {
       advanceDays(1);
       waitFor(sendInsert(site, day));
     }
-    assertRefused(ErrorCode.UNAVAILABLE, sendInsert(site, -5));
+    waitFor(sendInsert(site, -5));
+    waitFor(sendInsert(site, -85));
+    assertRefused(ErrorCode.OUTSIDE_WINDOW, sendInsert(site, 14));
     cluster.simulation.getNetwork().clearFaults();
     cluster.simulation.runFor(Duration.ofSeconds(30));
-    waitFor(sendInsert(site, -5));
     assertRefused(ErrorCode.OUTSIDE_WINDOW, sendInsert(site, -80));
     assertBasketCount(WINDOW_DAYS + 1 + 12 + 1);
   }
@@ -94,6 +96,24 @@ class ConfirmedSettingsTest {
     cluster.getLeader().machine.resume();
     cluster.simulation.waitUntil(log::isWindowConfirmed, SimulatedCluster.TIMEOUT);
     cluster.simulation.waitUntil(log.getIndex()::hasRetainedBatches, Duration.ofMillis(200));
+  }
+
+  @Test
+  void windowThatIsEnabledWhileAnIdleSiteRestartsExpires() throws IOException {
+    changeSettings(0, "UTC");
+    // A site that has never had a window has no reading from one.
+    for (Copy node : site.nodes()) {
+      node.machine.losePower();
+      node.machine.getDisk().mount().delete("clock");
+    }
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    cluster.waitUntilHealthy();
+    waitFor(sendInsert(site, -WINDOW_DAYS));
+    advanceDays(2);
+    site.nodes().forEach(node -> node.machine.crash());
+    changeSettings(WINDOW_DAYS, "UTC");
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    assertBasketCount(0);
   }
 
   @Test
@@ -125,8 +145,13 @@ class ConfirmedSettingsTest {
     cluster.simulation.runFor(Duration.ofSeconds(5));
     Copy spare = site.nodes().getLast();
     assertFalse(site.getCopies().contains(spare));
-    byte[] mark = new StateFile(spare.machine.getDisk().mount(), LogBackup.MARK_FILE).readContent();
+    byte[] mark =
+        new StateFile(spare.machine.getDisk().mount(), LogBackup.FOLLOWED_MARK_FILE).readContent();
     assertNotNull(mark);
+    // Its echo could outlast a restore of the coordinators, and be taken for a lost change.
+    CopyStatus.Builder status = CopyStatus.newBuilder();
+    spare.getLog().describeAssignment(status);
+    assertFalse(status.hasLastChange());
     assertEquals(90, ChangeMark.parseFrom(mark).getSettings().getWindowDays());
   }
 
