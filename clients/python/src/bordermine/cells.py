@@ -14,7 +14,8 @@ ItemFormatting = Literal["keep", "remove"]
 NullValues = str | Collection[str] | None
 """The texts that are no item. An empty one states that all other markers are names."""
 
-NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
+TOTAL_ITEM = re.compile(r"(grand |sub[ -]?)?totals?:?", re.IGNORECASE)
+_NULL_MARKERS = {"NA", "N/A", "NaN", "NULL", "null", "\\N", "#N/A", "<NA>", "-", "--", "?"}
 _INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060"))
 _SPACE = re.compile(r"[^\S\x00-\x9f\u2028\u2029]")
 # str.strip() would also remove U+0085, U+2028 and U+2029, which `ingest` keeps.
@@ -158,7 +159,7 @@ def list_null_values(null_value: NullValues) -> set[str]:
 
 def check_not_null(texts: Collection[str], null_value: NullValues) -> None:
     listed = list_null_values(null_value)
-    if "" not in listed and (markers := NULL_MARKERS.intersection(texts) - listed):
+    if "" not in listed and (markers := _NULL_MARKERS.intersection(texts) - listed):
         raise create_input_error(
             f"{min(markers)!r} may mark a missing value; pass"
             f" null_value={sorted(listed | markers)}, with '' in place of any names"

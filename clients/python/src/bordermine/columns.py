@@ -34,7 +34,10 @@ _PROBLEMS = {
 }
 _WORD_BOUNDARY = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 _ZERO = re.compile(r"0[0.,]*")
-_NEGATIVE = re.compile(r"(?=.*[1-9])((?=\D*[-\u2212\u2013(]).*|.*\d ?\W? ?(?<![.,])[-\u2212]\D*)")
+# Only a currency may precede the sign: CC-100 is a code.
+_NEGATIVE = re.compile(
+    r"(?=.*[1-9])(([A-Z]{3}|[^\W\d]{0,3}\W+|)[-\u2212\u2013(].*|.*\d ?\W? ?(?<![.,])[-\u2212]\D*)"
+)
 
 
 def classify_name(name: Hashable) -> str | None:

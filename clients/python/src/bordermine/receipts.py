@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple, TypedDict
 import pandas as pd
 
 from bordermine.cells import (
+    TOTAL_ITEM,
     ItemFormatting,
     NullValues,
     check_float_codes,
@@ -54,7 +55,6 @@ _MISSING_VALUE = re.compile(
     re.IGNORECASE,
 )
 _TOTAL_LABEL = re.compile(r"((grand |sub)?totals?|sum):?", re.IGNORECASE)
-_TOTAL_ITEM = re.compile(r"(grand |sub[ -]?)?totals?:?", re.IGNORECASE)
 _PRINTED_LIST = re.compile(r"""\[[^\]]*\]|\[[\[{].*\]|\{.*\}|\w*\(['"\[{].*\)""", re.DOTALL)
 _ITEM_SEPARATOR = re.compile(r"[,;|\t\n]")
 _ITEM_QUANTITY = re.compile(r"^\s*\d+ ?[x\u00d7*] |\s([x\u00d7*] ?\d+|\(\d+\))\s*$")
@@ -382,7 +382,7 @@ def _read_items(frame: pd.DataFrame, name: str, options: ReceiptOptions) -> list
     names: set[str] = set().union(*rows)
     if rows and not names:
         raise create_input_error(f"column {name!r} has no values")
-    for item in () if "" in null_values else filter(_TOTAL_ITEM.fullmatch, names):
+    for item in () if "" in null_values else filter(TOTAL_ITEM.fullmatch, names):
         raise create_input_error(
             f"the item {item!r} may be a sum of other rows; pass"
             f" null_value={sorted({*null_values, item})}, with '' in its place if it is a product"

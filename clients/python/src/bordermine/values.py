@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 import pandas as pd
 
-from bordermine.cells import NULL_MARKERS, format_value, get_column, read_text_column
+from bordermine.cells import TOTAL_ITEM, format_value, get_column, read_text_column
 from bordermine.errors import create_input_error
 
 _SCALE = 6
@@ -76,8 +76,8 @@ def sum_values(
 def _check_no_amount(receipt_id: str, item_cell: Any, texts: Sequence[str]) -> None:
     """Refuse an amount that belongs to a receipt, but to none of its items."""
     item = "" if pd.api.types.is_list_like(item_cell) else format_value(item_cell).strip()
-    # Any other null value, such as Total, names rows that are no part of the receipt.
-    if (not item or item in NULL_MARKERS) and re.search("[1-9]", "".join(texts)):
+    # A total is no part of the receipt.
+    if not TOTAL_ITEM.fullmatch(item) and re.search("[1-9]", "".join(texts)):
         raise create_input_error(
             f"a row of receipt {receipt_id!r} has the value {texts[0]!r} but no item, so the"
             " receipt's value would lack it; write an item such as 'discount', or drop such rows"

@@ -27,10 +27,11 @@ public final class CellValues {
 
   /**
    * A sign or a parenthesis before the digits, or a sign or CR after them, but not {@code 12,-}.
+   * Only a currency may precede the sign: {@code CC-100} is a code.
    */
   private static final Pattern NEGATIVE =
       Pattern.compile(
-          "(?=.*[1-9])(?:(?=\\D*[-\u2212\u2013(]).*|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
+          "(?=.*[1-9])(?:(?:[A-Z]{3}|\\p{L}{0,3}[^\\p{L}\\d]+|)[-\u2212\u2013(].*|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
 
   private CellValues() {}
 

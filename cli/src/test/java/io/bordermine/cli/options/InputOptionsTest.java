@@ -563,6 +563,26 @@ final class InputOptionsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Voided | 0     | 1     | --where Type=SALE                   | may mark returns",
+        "Tier   | Loyal | loyal | --where Type=SALE --tag-column Tier | use one spelling"
+      })
+  void comparesCellsAcrossFilesOfOneTable(
+      String column, String first, String second, String options, String expectedText)
+      throws IOException {
+    String header = "Bill,SKU,Type," + column;
+    writeFile("table/part-0.csv", header + "~1,egg,SALE," + first + "~");
+    writeFile("table/part-1.csv", header + "~2,ham,SALE," + second + "~");
+
+    assertRefused(
+        "--basket-column Bill --item-column SKU " + options,
+        expectedText,
+        directory.resolve("table"));
+  }
+
   private Path writeFile(String name, String lines) throws IOException {
     Files.createDirectories(directory.resolve(name).resolveSibling(""));
     return Files.writeString(directory.resolve(name), lines.replace('~', '\n'));

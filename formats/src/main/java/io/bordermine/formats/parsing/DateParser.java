@@ -31,6 +31,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,9 @@ public final class DateParser {
   private static final Pattern DOTTED_DATE = Pattern.compile("\\d\\d?\\..*");
   private static final Pattern SHORT_NAMED_DATE =
       Pattern.compile("\\d\\d?\\W+\\p{Alpha}+\\W+\\d\\d\\W*");
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile(
+          "(?i)(?:^|[ T])([01]?\\d|2[0-3]):([0-5]\\d)(?::([0-5]\\d)[.,\\d]*)?(?: ?([AP])M)?");
   private static final Pattern PREFIXED_OFFSET = Pattern.compile("(GMT|UTC?)[-+].*");
 
   /** What spreadsheets, databases and pandas write before a time of day. */
@@ -100,6 +104,9 @@ public final class DateParser {
           createFormat("[M d ][d MMMM ][d MMM ][uuuu][uu]"),
           DateOrder.YMD,
           createFormat("uu [M][MMMM][MMM] d"));
+
+  /** Consecutive rows mostly repeat it, and parsing a date is slow. */
+  private static volatile List<String> lastPlaceholderPair = List.of();
 
   private final InputSettings.Dates settings;
 
@@ -194,11 +201,29 @@ public final class DateParser {
     return text.substring(0, SPREADSHEET_SERIAL.matcher(text).matches() ? 5 : findTimeIndex(text));
   }
 
-  /** Returns whether {@code cell} may be on the date that {@code date} states without a time. */
-  public static boolean mayHaveDate(String cell, String date) {
-    return !Collections.disjoint(
-        parseCandidates(date).values(),
-        parseCandidates(cell.substring(0, findTimeIndex(cell))).values());
+  /** Returns the date that {@code text} has in each order, in any notation. */
+  public static Map<DateOrder, LocalDate> listDates(String text) {
+    String date = removeTime(text);
+    if (EPOCH_TIME.matcher(text).matches()) {
+      return createCandidates(LocalDate.ofEpochDay(Long.parseLong(date)));
+    }
+    return SPREADSHEET_SERIAL.matcher(date).matches()
+        ? createCandidates(SPREADSHEET_EPOCH.plusDays(Long.parseLong(date, 0, 5, 10)))
+        : parseCandidates(date);
+  }
+
+  /** Returns the time of day that is written in {@code text}, if there is one. */
+  public static @Nullable LocalTime findTimeOfDay(String text) {
+    Matcher time = TIME_OF_DAY.matcher(text);
+    if (!time.find()) {
+      return null;
+    }
+    int hour = Integer.parseInt(time.group(1));
+    String period = time.group(4);
+    return LocalTime.of(
+        period == null ? hour : hour % 12 + (period.equalsIgnoreCase("P") ? 12 : 0),
+        Integer.parseInt(time.group(2)),
+        time.group(3) == null ? 0 : Integer.parseInt(time.group(3)));
   }
 
   private int addCode(Map<DateOrder, LocalDate> candidates, String text) {
@@ -246,9 +271,31 @@ public final class DateParser {
         timeIndex < timeText.length()
             && " T".indexOf(timeText.charAt(timeIndex)) >= 0
             && PLACEHOLDER_DATE.matcher(timeText).region(0, timeIndex).matches();
+    if (hasPlaceholder) {
+      checkPlaceholder(dateText.substring(0, paddingIndex), timeText.substring(0, timeIndex));
+    }
     return dateText.substring(0, paddingIndex)
         + " "
         + (hasPlaceholder ? timeText.substring(timeIndex + 1) : timeText);
+  }
+
+  /** A date next to that of the date column may be the real one of a night sale. */
+  private static void checkPlaceholder(String date, String placeholder) {
+    List<String> pair = List.of(date, placeholder);
+    if (date.equals(placeholder) || pair.equals(lastPlaceholderPair)) {
+      return;
+    }
+    Map<DateOrder, LocalDate> others = parseCandidates(placeholder);
+    listDates(date)
+        .forEach((order, stated) -> {
+          LocalDate other = others.get(order);
+          if (other != null && Math.abs(other.toEpochDay() - stated.toEpochDay()) == 1) {
+            throw new InputException(
+                "the time's own date %s differs from the date %s; pass --time-column with only the time's column if it has the date of the sale, or export it without a date"
+                    .formatted(CellValues.quoteValue(placeholder), CellValues.quoteValue(date)));
+          }
+        });
+    lastPlaceholderPair = pair;
   }
 
   /** Returns the local time of the last parsed cell, if midnight ends its business date. */
@@ -356,8 +403,10 @@ public final class DateParser {
       return applyDayRule(createCandidates(time.toLocalDate()), time, text, site);
     }
     // After a sign, 02:00 may be the offset of a date. Only --time-column would take it for a time.
+    boolean hasSeconds = text.indexOf(':') != text.lastIndexOf(':');
     if (timeIndex < text.length()
-        && (statedRole == ColumnRole.TIME ? " Tt,_" : " Tt,_+-").indexOf(text.charAt(timeIndex))
+        && (statedRole == ColumnRole.TIME ? (hasSeconds ? " Tt,_-" : " Tt,_") : " Tt,_+-")
+                .indexOf(text.charAt(timeIndex))
             < 0) {
       return Map.of();
     }

@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -52,6 +53,7 @@ final class ReceiptGrouper implements Closeable {
   /** The approximate heap size of a basket with its id and its map entry. */
   private static final int BASKET_BYTES = 200;
 
+  private static final int MINUTES_PER_DAY = 24 * 60;
   private static final int TAG_TEXT_BYTES = 40;
   private static final String TAG_SEPARATOR = "\u001F";
 
@@ -74,6 +76,10 @@ final class ReceiptGrouper implements Closeable {
   private @Nullable DateParser dateParser;
   private long bufferBytes;
   private @Nullable Basket current;
+
+  // Consecutive rows mostly have one time.
+  private String unassignedTimeText = "";
+  private @Nullable LocalTime unassignedTime;
 
   private final SplitReceiptCheck splitReceiptCheck = new SplitReceiptCheck();
   private long unnamedBasketCount;
@@ -195,6 +201,28 @@ final class ReceiptGrouper implements Closeable {
     lastFilledBasket = basket;
     int minute = dateParser == null ? DateParser.NO_MINUTE : dateParser.getMinuteOfDate();
     if (minute != DateParser.NO_MINUTE) {
+      basket.mergeMinutes(minute, minute);
+    }
+  }
+
+  /** Adds the time in a column without a role to the span of a basket whose date has no time. */
+  void addUnassignedTime(String text) {
+    if (text.isEmpty() || getDateParser().getMinuteOfDate() != DateParser.NO_MINUTE) {
+      return;
+    }
+    if (!text.equals(unassignedTimeText)) {
+      unassignedTimeText = text;
+      unassignedTime = DateParser.findTimeOfDay(text);
+    }
+    if (unassignedTime != null) {
+      Basket basket = Objects.requireNonNull(current);
+      int minute = MINUTES_PER_DAY + unassignedTime.toSecondOfDay() / 60;
+      // The column's zone is unknown, so its midnight may be inside a basket.
+      if (basket.firstMinute <= basket.lastMinute) {
+        minute -=
+            MINUTES_PER_DAY
+                * Math.floorDiv(minute - basket.firstMinute + MINUTES_PER_DAY / 2, MINUTES_PER_DAY);
+      }
       basket.mergeMinutes(minute, minute);
     }
   }

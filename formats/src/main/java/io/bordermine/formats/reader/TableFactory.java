@@ -15,6 +15,7 @@ import io.bordermine.formats.validation.AttachedQuantityCheck;
 import io.bordermine.formats.validation.ItemCheck;
 import io.bordermine.formats.validation.UnassignedColumnCheck;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,10 @@ final class TableFactory {
   private final boolean datesUsed;
   private final boolean oneTable;
   private final ReceiptGrouper grouper;
+
+  // The evidence of these checks may be in different files.
+  private final Map<String, String> firstStatuses = new HashMap<>();
+  private final Map<List<String>, String> valuesByFoldedTag = new HashMap<>();
 
   private List<IdField> idFields = List.of();
   private @Nullable KeyColumns keyColumns;
@@ -127,7 +132,7 @@ final class TableFactory {
       AttachedQuantityCheck.checkItems(grouper.getItemNames(), hasBasketRows, settings);
     }
     new ItemCheck(settings, null).checkItems(grouper.getItemNames());
-    if (!settings.hasOnlyDataRows()) {
+    if (!settings.hasOnlyDataRows() && !settings.allowsMarkers()) {
       grouper.getZeroIdCheck().checkIds(basketColumnNames);
     }
   }
@@ -160,7 +165,8 @@ final class TableFactory {
     TableLayout layout = TableLayout.resolveColumns(header, tableSettings);
     boolean needsDate = (datesUsed || layout.basketColumns().length > 0) && !rules.hasSingleDate();
     var columnCheck =
-        new UnassignedColumnCheck(layout, settings, needsDate, datesUsed, fileHeader.size());
+        new UnassignedColumnCheck(
+            layout, settings, needsDate, datesUsed, fileHeader.size(), firstStatuses);
     columnCheck.checkHeader();
     basketColumnNames = layout.formatBasketColumns();
     alternativeIdColumn = columnCheck.findAlternativeIdColumn().orElse(null);
@@ -171,7 +177,14 @@ final class TableFactory {
     checkKeyColumns(layout);
     grouper.selectPart(TablePart.createPart(file, layout, oneTable));
     return new TableReader(
-        layout, partition, idColumns, tableSettings, columnCheck, grouper, output);
+        layout,
+        partition,
+        idColumns,
+        tableSettings,
+        columnCheck,
+        new TagReader(layout, tableSettings, valuesByFoldedTag),
+        grouper,
+        output);
   }
 
   private void checkKeyColumns(TableLayout layout) {

@@ -13,7 +13,6 @@ import io.bordermine.formats.schema.ColumnKind;
 import io.bordermine.formats.schema.IdColumn;
 import io.bordermine.formats.schema.TableFiles;
 import io.bordermine.formats.schema.TableLayout;
-import io.bordermine.formats.validation.ItemCheck;
 import io.bordermine.formats.validation.UnassignedColumnCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,6 +88,7 @@ final class TableReader implements RowSink {
       List<IdColumn> idColumns,
       InputSettings settings,
       UnassignedColumnCheck columnCheck,
+      TagReader tags,
       ReceiptGrouper grouper,
       ChunkBuilder output) {
     this.layout = layout;
@@ -105,7 +105,7 @@ final class TableReader implements RowSink {
             layout, idColumns, settings, grouper, columnCheck.findTimeColumn().orElse(null));
     rowFilter = new RowFilter(layout, settings.rowFilter());
     fillDown = new FillDown(layout);
-    tags = new TagReader(layout, settings);
+    this.tags = tags;
     QuantityPosition position = settings.quantities().position();
     quantityPosition = position == QuantityPosition.NONE ? null : position;
     hasQuantities =
@@ -261,6 +261,7 @@ final class TableReader implements RowSink {
           if (grouped) {
             keys.selectBasket(cells, flags);
             grouper.setTags(tags.readTags(cells, objectTags), keys.getSaleTime());
+            grouper.addUnassignedTime(columnCheck.getTimeText(cells));
           } else {
             output.setTags(tags.readTags(cells, objectTags));
           }
@@ -430,8 +431,8 @@ final class TableReader implements RowSink {
     int itemColumn = layout.itemColumns()[0];
     String item = itemColumn < cells.size() ? cells.get(itemColumn).toString() : "";
     String amount = cells.get(layout.valueColumn()).toString();
-    // Any other null value, such as Total, names rows that are no part of the basket.
-    if ((item.isEmpty() || ItemCheck.isNullMarker(item))
+    // A total is no part of the basket.
+    if ((item.isEmpty() || !isTotalLabel(item))
         && amount.chars().anyMatch(digit -> digit >= '1' && digit <= '9')) {
       throw new InputException(
           "the row has the value %s but no item, so its basket's value would lack it; write an item such as 'discount', or pass --where '%s!=%s' to skip such rows"

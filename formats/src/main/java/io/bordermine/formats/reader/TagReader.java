@@ -11,7 +11,6 @@ import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.FloatCodeCheck;
 import io.bordermine.formats.validation.ItemCheck;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,7 @@ import java.util.Set;
 final class TagReader {
   private final Map<String, Integer> columns;
   private final InputSettings settings;
-  private final Map<List<String>, String> valuesByFoldedTag = new HashMap<>();
+  private final Map<List<String>, String> valuesByFoldedTag;
   private final Set<List<String>> checkedTags = new HashSet<>();
   private final FloatCodeCheck floatCodeCheck;
   private final TagDictionary dictionary = new TagDictionary();
@@ -30,7 +29,10 @@ final class TagReader {
   /** Rows with equal tags share this list, which needs no second validation. */
   private List<String> previousTags = List.of();
 
-  TagReader(TableLayout layout, InputSettings settings) {
+  /** The files of one table share {@code valuesByFoldedTag}. */
+  TagReader(
+      TableLayout layout, InputSettings settings, Map<List<String>, String> valuesByFoldedTag) {
+    this.valuesByFoldedTag = valuesByFoldedTag;
     columns = layout.tagColumns();
     this.settings = settings;
     floatCodeCheck = new FloatCodeCheck(settings.exponentsAllowed());
@@ -85,7 +87,7 @@ final class TagReader {
     floatCodeCheck.addCode(value);
     ItemCheck.checkNotNull(value, settings);
     String other = valuesByFoldedTag.put(List.of(name, CellValues.foldSpelling(value)), value);
-    if (other != null) {
+    if (other != null && !other.equals(value)) {
       throw new InputException(
           "the tag '%s' has both %s and %s; use one spelling"
               .formatted(name, CellValues.quoteValue(other), CellValues.quoteValue(value)));

@@ -2,12 +2,18 @@ package io.bordermine.formats.validation;
 
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
+import io.bordermine.formats.InputSettings.DateOrder;
 import io.bordermine.formats.RowCondition;
 import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.parsing.NumberText;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +25,8 @@ public final class ConditionCheck {
   private static final Pattern NO_VALUE =
       Pattern.compile("(?i)|na[nt]|n/?a|null|none|\\\\N|#N/A|<NA>");
 
+  private static final Pattern COMPACT_DATE = Pattern.compile("\\d{8}");
+
   private final RowCondition condition;
 
   /**
@@ -29,7 +37,9 @@ public final class ConditionCheck {
   private record ListedValue(
       String text,
       List<BigDecimal> numbers,
-      boolean isDate,
+      Map<DateOrder, LocalDate> dates,
+      @Nullable LocalTime time,
+      List<String> conjuncts,
       boolean isMissing,
       @Nullable Boolean flag) {}
 
@@ -43,7 +53,11 @@ public final class ConditionCheck {
                 new ListedValue(
                     text,
                     parseNumbers(text),
-                    text.indexOf(':') < 0 && DateParser.isDate(text),
+                    DateParser.isDate(text) || COMPACT_DATE.matcher(text).matches()
+                        ? DateParser.listDates(text)
+                        : Map.of(),
+                    DateParser.findTimeOfDay(text),
+                    List.of(text.toLowerCase(Locale.ROOT).split(" and ", -1)),
                     NO_VALUE.matcher(text).matches(),
                     parseFlag(text)))
             .toList();
@@ -53,17 +67,28 @@ public final class ConditionCheck {
   public void checkCell(String cell) {
     for (ListedValue value : values) {
       if ((!value.numbers.isEmpty() && !Collections.disjoint(value.numbers, parseNumbers(cell)))
-          || (value.isDate && DateParser.mayHaveDate(cell, value.text))
+          || mayHaveDate(cell, value)
+          || (value.conjuncts.size() > 1 && value.conjuncts.contains(cell.toLowerCase(Locale.ROOT)))
           || (value.isMissing && NO_VALUE.matcher(cell).matches())
           || (value.flag != null
               && value.flag.equals(parseFlag(cell))
-              && !(isLetter(cell) && isLetter(value.text)))) {
+              && !(isLetter(cell) && isLetter(value.text))
+              && (value.numbers.isEmpty() || parseNumbers(cell).isEmpty()))) {
         throw new InputException(
             ("the column '%s' has %s, which may mean the value '%s' of --where; list it as the file has it,"
                     + " or write \"%3$s\" in double quotes if the two differ")
                 .formatted(condition.column(), CellValues.quoteValue(cell), value.text));
       }
     }
+  }
+
+  /** A value without a time may stand for its whole date. Both texts have one order of fields. */
+  private static boolean mayHaveDate(String cell, ListedValue value) {
+    return !value.dates.isEmpty()
+        && !Collections.disjoint(value.dates.entrySet(), DateParser.listDates(cell).entrySet())
+        && (value.time == null
+            || value.time.equals(
+                Objects.requireNonNullElse(DateParser.findTimeOfDay(cell), LocalTime.MIDNIGHT)));
   }
 
   /** Returns the numbers that {@code text} may mean. */
@@ -77,6 +102,10 @@ public final class ConditionCheck {
   }
 
   private static @Nullable Boolean parseFlag(String text) {
+    // Access and Visual Basic write true as -1.
+    if (text.equals("-1")) {
+      return true;
+    }
     boolean isFlag = !text.isEmpty() && !text.equals("?") && CellValues.isFlag(text);
     return isFlag ? CellValues.isTrue(text) : null;
   }

@@ -118,7 +118,7 @@ public final class ItemCheck {
     }
   }
 
-  public static boolean isNullMarker(String text) {
+  private static boolean isNullMarker(String text) {
     return text.length() <= MAX_MARKER_LENGTH && NULL_MARKERS.contains(text);
   }
 

@@ -10,7 +10,6 @@ import io.bordermine.formats.schema.TableLayout;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +29,8 @@ public final class UnassignedColumnCheck {
   private static final Pattern TIME_NAME =
       Pattern.compile(
           "(transaction|trans|txn|receipt|order|invoice|bill|ticket|sales?|purchase)?(time|hour)(ofday)?");
+  private static final Pattern TIMESTAMP_NAME =
+      Pattern.compile("createdat|soldat|timestamp|datetime|ts");
   private static final Pattern GROUP_NAME =
       Pattern.compile(
           "(customer|client|member|household|user|loyalty)(id|no|nr|number|name|card)?|paymentid|email|id");
@@ -45,8 +46,10 @@ public final class UnassignedColumnCheck {
   private final int[] checkedColumns;
   private final ColumnKind[] checkedKinds;
 
-  /** For each checked status column, its first cell. */
-  private final Map<Integer, String> firstStatuses = new HashMap<>();
+  private final Map<String, String> firstStatuses;
+
+  /** The index of a column with the time of day of a dated basket, or -1. */
+  private final int timeColumn;
 
   /** By the hash of a basket's key and a checked date column, the hash of its date. */
   private final Long2IntOpenHashMap dateHashes = new Long2IntOpenHashMap();
@@ -58,13 +61,16 @@ public final class UnassignedColumnCheck {
    * @param needsDate whether a date column would change the baskets or their partitions
    * @param datesUsed whether the consumer needs the dates of baskets
    * @param fileColumnCount the later columns of {@code layout} are partition directories
+   * @param firstStatuses the first cell of each checked status column, shared by a table's files
    */
   public UnassignedColumnCheck(
       TableLayout layout,
       InputSettings settings,
       boolean needsDate,
       boolean datesUsed,
-      int fileColumnCount) {
+      int fileColumnCount,
+      Map<String, String> firstStatuses) {
+    this.firstStatuses = firstStatuses;
     this.layout = layout;
     this.settings = settings;
     this.needsDate = needsDate && layout.dateColumn() < 0 && !settings.isStated(ColumnRole.DATE);
@@ -92,6 +98,13 @@ public final class UnassignedColumnCheck {
                 })
             .toArray();
     checkedKinds = IntStream.of(checkedColumns).mapToObj(this::getKind).toArray(ColumnKind[]::new);
+    timeColumn =
+        hasIds() && layout.dateColumn() >= 0 && !settings.isStated(ColumnRole.TIME)
+            ? findTimeColumn()
+                .or(() -> findColumn(TIMESTAMP_NAME))
+                .map(layout.header()::indexOf)
+                .orElse(-1)
+            : -1;
   }
 
   /** A condition on a till or a number leaves open whether it divides baskets or shows returns. */
@@ -127,9 +140,17 @@ public final class UnassignedColumnCheck {
     return lacksQuantities();
   }
 
-  /** Returns the columns that {@link #checkRow} reads. */
+  /** Returns the columns that {@link #checkRow} and {@link #getTimeText} read. */
   public int[] getCheckedColumns() {
-    return checkedColumns;
+    return IntStream.concat(IntStream.of(checkedColumns), IntStream.of(timeColumn))
+        .filter(index -> index >= 0)
+        .distinct()
+        .toArray();
+  }
+
+  /** Returns the row's cell of a column without a role that may have its time, or an empty text. */
+  public String getTimeText(List<?> cells) {
+    return timeColumn >= 0 && timeColumn < cells.size() ? cells.get(timeColumn).toString() : "";
   }
 
   /** Returns the name of a column without a role that may have the time of day. */
@@ -188,7 +209,8 @@ public final class UnassignedColumnCheck {
                 CellValues.mayBeNegative(cell)
                     || (cell.startsWith("0") && ZERO.matcher(cell).matches());
             case DATE -> !cell.isEmpty() && hasOtherDate(basketHash.getAsLong() + column, cell);
-            default -> !cell.equals(firstStatuses.computeIfAbsent(column, _ -> cell));
+            default ->
+                !cell.equals(firstStatuses.computeIfAbsent(layout.header().get(column), _ -> cell));
           };
       if (changesBaskets) {
         throw createRowError(checkedKinds[index], layout.header().get(column), cell);
