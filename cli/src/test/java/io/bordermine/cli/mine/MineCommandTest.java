@@ -239,6 +239,22 @@ class MineCommandTest {
     assertTrue(message.contains(expected) && !message.contains("pass --"), message);
   }
 
+  @Test
+  void idWithTwoTimesInAnUnassignedColumnIsRefused() {
+    String rows = "created_at,Bill,SKU/2026-03-02T08:00,1,egg/2026-03-02T19:00,1,ham";
+
+    var error =
+        assertThrows(
+            BordermineException.class,
+            () ->
+                mineRows(
+                    rows.replace('/', '\n'),
+                    "--min-count=1 --basket-column=Bill --item-column=SKU"));
+
+    assertTrue(
+        String.valueOf(error.getMessage()).contains("660 minutes apart"), error.getMessage());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"true", "True"})
   void booleanTagHasOneValue(String value) throws IOException {

@@ -207,7 +207,8 @@ final class ReceiptGrouper implements Closeable {
 
   /** Adds the time in a column without a role to the span of a basket whose date has no time. */
   void addUnassignedTime(String text) {
-    if (text.isEmpty() || getDateParser().getMinuteOfDate() != DateParser.NO_MINUTE) {
+    if (text.isEmpty()
+        || (dateParser != null && dateParser.getMinuteOfDate() != DateParser.NO_MINUTE)) {
       return;
     }
     if (!text.equals(unassignedTimeText)) {

@@ -48,7 +48,7 @@ public final class UnassignedColumnCheck {
 
   private final Map<String, String> firstStatuses;
 
-  /** The index of a column with the time of day of a dated basket, or -1. */
+  /** The index of a column with the time of day of a basket, or -1. */
   private final int timeColumn;
 
   /** By the hash of a basket's key and a checked date column, the hash of its date. */
@@ -99,7 +99,9 @@ public final class UnassignedColumnCheck {
             .toArray();
     checkedKinds = IntStream.of(checkedColumns).mapToObj(this::getKind).toArray(ColumnKind[]::new);
     timeColumn =
-        hasIds() && layout.dateColumn() >= 0 && !settings.isStated(ColumnRole.TIME)
+        hasIds()
+                && (layout.dateColumn() >= 0 || this.needsDate)
+                && !settings.isStated(ColumnRole.TIME)
             ? findTimeColumn()
                 .or(() -> findColumn(TIMESTAMP_NAME))
                 .map(layout.header()::indexOf)
