@@ -108,6 +108,13 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Answering after a coordinator restart while a site is off](decisions/uncertain-sites.md)
 - [Values](decisions/values.md)
 - [One Zstandard frame from shared parts](decisions/zstd-frames.md)
+- [Accepting a loss is a statement of its own, which names it](decisions/accepting-a-loss.md)
+- [Equal inputs without ids](decisions/equal-inputs.md)
+- [Model tests of late requests and of `--follow`](decisions/late-request-and-follow-models.md)
+- [One key for a receipt](decisions/one-receipt-key.md)
+- [Only a running clock lets time pass](decisions/running-clocks.md)
+- [A cell matches one grammar as a whole](decisions/whole-cell-grammars.md)
+- [Fences for late requests](decisions/write-fences.md)
 
 ## Measurements
 

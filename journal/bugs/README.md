@@ -20,9 +20,9 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L9 | [Another number of coordinators hid the documents](coordinators/l9-coordinator-count.md) | Fixed | `StoreLayoutTest` |
 | L10 | [A changed request was taken for a repeat](loading/l10-changed-repeat.md) | Fixed | `ReceiptIdentityTest.addedOrOmittedRemovalIsNoRepeat` |
 | L11 | [Expiring a replacement of a date emptied that date](loading/l11-date-correction-expiry.md) | Fixed | `ReceiptIdentityTest.replacementOfADateExpiresOnlyWithItsOriginal` |
-| L63 | [Expiring a replacement without ids empties its date](loading/l63-replacement-without-ids.md) | No bug; the changelog was wrong | None |
-| L13, O18 | [Wrong clocks misdated and expired batches](clocks/l13-clocks.md) | L13 fixed by [retention](../decisions/retention.md), and early hiding is a limit; O18 open | `AutomaticWindowTest`, `RetentionTest` |
-| L14 | [Lost coordinator disks undid changes in silence](coordinators/l14-lost-coordinator-disks.md) | Silence fixed by [replicated marks](../decisions/replicated-marks.md); recovery is a limit | `RaftDamageTest`, `LostChangesTest`, `ChangeMarkFaultsTest` |
+| L63 | [Expiring a replacement without ids empties its date](loading/l63-replacement-without-ids.md) | Fixed as L523 | `RepeatedLoadTest.loadIsNotSkippedForAnOverwriteThatHasExpired` |
+| L13, O18 | [Wrong clocks misdated and expired batches](clocks/l13-clocks.md) | L13 fixed by [retention](../decisions/retention.md), and early hiding by [running clocks](../decisions/running-clocks.md); O18 open | `AutomaticWindowTest`, `RetentionTest` |
+| L14 | [Lost coordinator disks undid changes in silence](coordinators/l14-lost-coordinator-disks.md) | Silence fixed by [replicated marks](../decisions/replicated-marks.md); recovery is open | `RaftDamageTest`, `LostChangesTest`, `ChangeMarkFaultsTest`, `LossAcceptanceTest.siteGroupSurvivesTheLossOfTheOnlyCoordinatorDisk` |
 | L15 | [A corrupt last record was dropped as torn](sites/l15-corrupt-last-record.md) | Fixed | `RecoveryTest.lastRecordThatIsCorruptAfterAnImmediatePowerLossKeepsItsSequence` |
 | L16 | [A passing disk fault discarded the Raft logs](coordinators/l16-raft-log-discarded.md) | Fixed | `RaftDamageTest` |
 | L17 | [Ids and directories followed the order of the host list](membership/l17-host-order.md) | Fixed | `ClusterInitTest` |
@@ -70,6 +70,21 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L54 | [One primary's old `cluster.json` expired batches](clocks/l54-outdated-settings.md) | Fixed | `OutdatedSettingsTest` |
 | L58 | [A correction that added ids was taken for a repeat](loading/l58-correction-with-added-ids.md) | Fixed | `ReceiptIdentityTest.correctionThatAddsIdsIsNoRepeat` |
 | L56 | [A reported clock jump still expired batches](clocks/l56-reported-jump-expires-batches.md) | Fixed by [retention](../decisions/retention.md) | `ClockJumpTest` |
+| L501, O502, L503 | [A site acted on outdated settings](membership/l501-outdated-settings.md) | Fixed | `ConfirmedSettingsTest`, `OutdatedSettingsTest.firstSettingsIncludeThoseOfEachCoordinator` |
+| L520 | [An overwrite with other parts was taken for a repeat](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.overwriteWithOtherPartsIsNoRepeat` |
+| L521 | [A batch id on another date was taken for a repeat](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.batchIdOfAnotherDateIsNoRepeat` |
+| L522 | [A skipped load without a source did not protect its receipts](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.skippedLoadWithoutASourceProtectsItsReceipts` |
+| L523 | [A reload was skipped for an overwrite that had expired](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.loadIsNotSkippedForAnOverwriteThatHasExpired` |
+| L526 | [An id array without `idFields` replaced another till's receipt](loading/l526-receipt-keys.md) | Fixed | `LoadContractTest.idArrayWithoutFieldsIsRefusedBesideNamedOnes` |
+| L529 | [The items decided whether `01` and `1` are one receipt](loading/l526-receipt-keys.md) | Fixed | `LoadContractTest.paddingNeverMakesASecondReceipt` |
+| L539 | [A correction replaced a receipt with the same id hash](loading/l526-receipt-keys.md) | Fixed; a skip after a collision is a limit | `LoadContractTest.correctionChangesNoOtherReceiptWithTheSameKeyHash` |
+| L550, L551 | [A retransmitted request undid a later write](loading/l550-late-requests.md) | Fixed by [fences](../decisions/write-fences.md) | `LateRequestTest`, `FenceTest`, `LateRequestModelTest` |
+| L552 | [`erase` removed other customers' receipts](loading/l552-destructive-defaults.md) | Fixed | `EraseOutputTest` |
+| L553 | [An empty export emptied its dates](loading/l552-destructive-defaults.md) | Fixed | `OverwriteTest.emptyFileClearsTheSiteAndDateOfItsOptionsOnlyOnRequest` |
+| L555 to L557, L559 | [A followed file undid a newer one](loading/l555-follow-order.md) | Fixed | `FeedOrderTest`, `FollowModelTest` |
+| L558 | [A followed file grew after its move](loading/l555-follow-order.md) | Fixed for pauses of up to a day | `FeedFilesTest.fileThatGrowsAfterItsMoveIsLoadedAgain` |
+| L580, L581 | [After an accepted loss, a restored backup or a second spare's log was archived](membership/l580-restored-backup-abandoned.md) | Fixed | `RestoreSimulationTest` |
+| L597, W598 | [A coordinator knew of a lost write, and the leader learned it too late](membership/l597-late-knowledge-of-a-lost-write.md) | L597 narrowed to a second or two; W598 open | `LostHistoryTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
@@ -104,6 +119,37 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W132 | [A change of an outdated state could be lost without a refusal](coordinators/w132-change-while-outdated.md) | Fixed by [replicated marks](../decisions/replicated-marks.md) | `LostChangesTest.additionDuringARefusalIsNotOmittedAfterTheLossOfThatDisk` |
 | W32, W48, W96 | [A machine that was replaced under its host name gave a stale exact answer](membership/w32-replaced-machine.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest` |
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed; a limit for a direct upgrade from 0.2.0 or earlier | `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` |
+| W500 | [A dropped batch left the counts with the wrong baskets](sites/w500-dropped-revisions.md) | Fixed | `DroppedBatchTest`, `WindowReplayTest`, `CorrectionFaultsTest.droppedRecordsChangeNoAnswerUnderRandomFaults` |
+| W504, W505 | [Wrong wall clocks forgot batch ids and expired batches](clocks/w504-w505-wall-clocks.md) | Fixed | `LogBaseTest.wrongClocksOfAllNodesDropNothing`, `ClockJumpTest` |
+| W506 | [A repeat counts again once the log has dropped its batch](sites/w506-repeat-after-the-retention.md) | Open; no fix fits in bounded storage | `LogBaseTest.repeatIsRecognizedAfterTheRetention` (expected to fail) |
+| W507 | [An expiry and a reinsertion undid each other without end](clocks/w507-endless-expiry.md) | Fixed | `ConfirmedSettingsTest.longerWindowEndsAnExpiryInProgress` |
+| W508 | [A backup of a spare lacked the settings](membership/w508-backup-of-a-spare.md) | Fixed | `ConfirmedSettingsTest.spareStoresTheSettingsForItsBackup` |
+| W524 | [A repeat with `--replace` stored no tombstone](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.replaceRepeatsAPlainInsertOnlyIfItWouldChangeNoMore` |
+| W525 | [`--batch-id` repeated a source of the same name](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.batchIdThatNamesASourceIsRefused` |
+| W528 | [Spellings of a time in an id counted twice](loading/l526-receipt-keys.md) | Fixed | `LoadContractTest.timeFieldMatchesEverySpellingAndRefusesOtherText` |
+| W531 | [A reload with tags reinstated voided receipts](loading/w531-voids.md) | Fixed | `LoadContractTest.fileThatIsReadAgainRestoresNoVoidedReceipt` |
+| W532 | [A void before its sale was dropped](loading/w531-voids.md) | Fixed | `ReceiptLoadingTest.voidWithoutReplaceKeepsTheSaleOut`, `voidOfAnOverwriteKeepsTheSaleOut` |
+| W533 | [A skipped load stored no day rule](loading/w533-dating.md) | Fixed | `LoadContractTest.skippedLoadStoresHowItWasDatedOnce` |
+| W534 | [A detected date column bypassed the day rule](loading/w533-dating.md) | Fixed | `DayRulesTest.detectedDateColumnConflictsWithATimeColumn` |
+| W535 | [A rule moved a sale by two dates](loading/w533-dating.md) | Fixed | `LoadContractTest.ruleThatCanMoveASaleByTwoDatesConflictsWithADateColumnThere` |
+| W536 | [A file without ids counted again under another date or source](loading/w536-equal-inputs.md) | Fixed for exact copies | `RepeatedLoadTest.equalBasketsUnderAnotherKeyNeedAdditional` |
+| W537 | [A source repeated a till's adopted baskets](loading/w536-equal-inputs.md) | Fixed | `LoadContractTest.newSourceNeedsAdditionalBesideAdoptedBasketsOfATill` |
+| W538 | [A till's decomposed accents made another item](loading/w538-decomposed-items.md) | Open; the fix was undone | `DecomposedItemsTest` (expected to fail) |
+| W541 | [An id's time lost its offset in the upgrade, and counted twice](loading/w541-adopted-receipts.md) | Fixed | `AdoptedReceiptsTest.timeWithAnOffsetIsRefusedBesideOneWithout` |
+| W542 | [`adopt` skipped an emptied date](loading/w541-adopted-receipts.md) | Fixed | `AdoptedReceiptsTest.overwrittenReceiptsOfAnEmptyDateGetTheAdoptedFields` |
+| W543 | [A reload restored the voids of 0.4.0](loading/w541-adopted-receipts.md) | Fixed | `AdoptedReceiptsTest.voidWithoutATombstoneOutlastsAnUpsertUntilItExpires` |
+| W554 | [An overwrite skipped a site with only returns](loading/l552-destructive-defaults.md) | Fixed | `OverwriteTest.siteWithOnlyReturnsIsEmptiedOnlyOnRequest` |
+| W560 | [A killed feed loaded a partial copy](loading/l555-follow-order.md) | Fixed | `FeedFilesTest.partialCopyOfAnEarlierReleaseIsNotLoaded` |
+| W590 to W594, O595, O596 | [`confirm-cut` made two statements, and named no loss](coordinators/w590-confirm-cut-made-two-statements.md) | Fixed; W593 remains in a cluster of one site | `LossAcceptanceTest`, `MonotonicCutTest`, `BackupTest` |
+| W600 | [An upgrade from 0.2.0 or earlier fetched abandoned writes](membership/w600-upgrade-after-an-unrecorded-restore.md) | Fixed | `EarlierReleasesTest.longerLogFromBeforeLoggedRestoresAwaitsTheOperator` |
+| W610 to W615 | [Parsers dropped the text that they did not understand](readers/w610-whole-cells.md) | Fixed by [whole-cell grammars](../decisions/whole-cell-grammars.md) | `cell-cases.txt`, in `InputOptionsTest` and `test_cell_cases.py` |
+| W616 to W619 | [A check only warned, or another option switched it off](readers/w616-checks-that-only-warned.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.namedColumnsLiftOnlyTheCheckOfUnknownNames` |
+| W620 to W622 | [The id 0, ledgers and reused ids](readers/w616-checks-that-only-warned.md) | Refused on evidence; files without any are a limit | `cell-cases.txt`, `ReceiptGrouperTest.idThatIsUsedTwiceIsRefusedAtAnyBufferSize` |
+| W631 | [Midnight in another zone gave the previous date](readers/w631-midnight-in-another-zone.md) | Fixed | `cell-cases.txt` |
+| W640 to O644 | [Single analyses differed from their definitions](results/w640-w644-single-analyses.md) | Fixed | `AdjustedLiftModelTest`, `TagsTest`, `RuleGeneratorTest.maxPValueIncludesAnEqualValue` |
+| W645 to W647 | [Bounds were dropped on the way to the user](results/w645-w647-dropped-bounds.md) | Fixed | `TagsTest.absentSiteWidensEveryCountAndRefutesNoValue`, `trend.test.js` |
+| W654 to O658 | [A dropped change, two wide expiries, a changed zone and a failover](clients/w654-o658-clients-and-upgraded-sites.md) | Fixed | `BordermineClientTest`, `LoadContractTest` |
+| W662 to W669 | [Checks missed a second notation or a second file](readers/w662-w669-second-notations.md) | Fixed; W664 not in Python | `cell-cases.txt`, `InputOptionsTest.comparesCellsAcrossFilesOfOneTable` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |
 | L274 | [`erase` could not spare the other receipts with a reused number](loading/l274-erasure-of-reused-numbers.md) | Fixed by date options | `ErasureTest.keepsTheReceiptsOfOtherDatesThanTheNamedOnes` |
 | O140, O186 | [`replace-node` of a spare and `restore-site` succeeded without their effect](tests/t10-weaker-after-site-epochs.md) | Fixed | `LostNodeTest`, `SpareRecoveryTest` |
@@ -219,6 +265,11 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S271-S273 | [`erase` left a receipt, a load restored it, and a backup kept it](security/s271-erasure-misses-ids.md) | Fixed | `ErasureTest` |
 | S400, O401 | [`erase` took the last of two equal field names, and did not say how many receipts it erased](../measurements/closing-review.md#fixes) | Fixed | `ErasureTest.repeatedFieldNameErasesNothing`, `ErasureTest.failureNamesTheDatesThatWereErased`, `EraseOutputTest` |
 | S310-S312 | [The adjusted lift and packed trees showed small counts](security/s310-s312-new-analyses.md) | Fixed | `SavedMeasuresTest`, `AdjustedLiftTest.maskedResultDependsOnNoSmallTotal`, `TreeResultTest.lowerBoundsBetweenTheExtremesAreMasked` |
+| S527 | [An erased receipt returned with other padding](loading/l526-receipt-keys.md) | Fixed | `ErasureTest.erasesAndKeepsOutEveryPaddingOfATillsId` |
+| S530 | [An id erased without names returned with them](loading/l526-receipt-keys.md) | Fixed | `ErasureTest.receiptErasedWithoutFieldNamesRefusesALoadUntilAnErasureNamesThem` |
+| S569 | [The feed logged whole receipts](loading/c563-ingest-blames-the-file.md) | Fixed | `DirectoryFeedTest.refusalInTheLogHasNoBasket` |
+| S651 to S653 | [The audit log missed requests, and `status` showed masked sizes](security/s651-s653-audit-log-and-status.md) | Fixed | `AuditLogTest`, `ScopeDisclosureTest.statusOmitsTheSizesBelowTheMask` |
+| S661 | [A node with an expired certificate kept its connections](security/s661-expired-certificate.md) | Fixed | `MutualTlsTest.closesAnOpenConnectionWhenItsCertificateExpires` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
@@ -273,6 +324,16 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C55 | [A replica with slow syncs refused all writes](sites/c55-slow-replica.md) | Fixed | `SlowDiskTest` |
 | C56 | [A site stayed frozen if the coordinator died during a replacement](../decisions/site-epochs.md) | Fixed | `FailoverTest.writesResumeWithinFiveSecondsOfLosingAnyMachine` |
 | C57 | [A site that awaited its upgrade could not restart or fail over](../decisions/site-epochs.md#upgrade-c57) | Fixed; sites upgrade first | `EarlierReleasesTest` |
+| C561 | [A long name stopped the feed at every start](loading/l555-follow-order.md) | Fixed | `FeedFilesTest.namesOfTheGreatestLengthMoveTwice` |
+| C563 | [Uploads exhausted the heap of `ingest`](loading/c563-ingest-blames-the-file.md) | Fixed | `SiteRequestsTest` |
+| C564, C565 | [A Parquet file killed the JVM, or exhausted its heap](loading/c563-ingest-blames-the-file.md) | Fixed | `ParquetSourceTest`, `StorageFailuresTest.parquetListsAreReadInASmallHeap` |
+| C582, L583 | [A spare's commit witness was neither cleared nor heard](membership/c582-commit-witness-of-a-spare.md) | Fixed | `SpareTest.restartedSpareRequiresNoCommitOfAnAbandonedHistory`, `RestoreSimulationTest` |
+| C588, O589 | [An earlier erasure kept a restarted node from being ready, and hid other reasons](sites/c588-readiness-after-an-erasure.md) | Fixed | `ErasureRestartTest`, `EraseCommandTest` |
+| C599 | [Two running clones counted as one member](membership/c599-cloned-machines.md) | Fixed | `SpareTest.cloneOfARunningCopyStaysOutAndSaysWhy` |
+| C601, W602, O603 to O605, L606 | [Repeated commands, and evidence that was too old](coordinators/c601-repeats-and-late-evidence.md) | Fixed; L606 has no test | `RepeatedCommandTest`, `LossAcceptanceTest`, `SiteBackupTest` |
+| C648 to C650 | [Many distinct items ended a node at every start](sites/c648-c650-uncharged-items.md) | Fixed | `SiteRoutesTest`, `RareItemsHeapTest` |
+| C659 | [A packed process refused its own directory](membership/c659-packed-directory.md) | Fixed | `DirectoryIdentityTest.retiredSiteReturnsToItsDirectory` |
+| C660 | [An erasure wrote an unreadable record](sites/c660-oversized-erasure-record.md) | Fixed | `ErasureTest.removesMoreVersionsThanOneRecordCanName` |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -345,7 +406,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O92 | [A leader with a full disk ended watches with a permanent error](coordinators/o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
 | O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O95 | [At a level, an existing category was refused as unknown](results/o95-category-at-a-level.md) | Partly fixed | `ItemCatalogTest`, `ResultLabelsTest`; expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` |
-| O96 | [A retired site that keeps running acknowledges writes](membership/o96-retired-site-accepts-writes.md) | No bug; now documented | None |
+| O96 | [A retired site that keeps running acknowledges writes](membership/o96-retired-site-accepts-writes.md) | Fixed | `ConfirmedSettingsTest.retiredSiteRefusesNewWritesUntilItIsAddedAgain` |
 | O99 | [A paused copy of another site delayed each plan of `ingest`](queries/o99-paused-site-delays-each-plan.md) | Gone | `SeveralSitesTest.siteThatIsDownDoesNotStopTheOthers` |
 | O102 | [An appended file of a loaded directory is refused when it is listed](loading/o102-appended-file-of-directory.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](loading/o103-dated-load-needed-clocks.md) | Gone | `ReceiptLoadingTest.nightlyFileSendsTheSameRequestsToAFullWindowAsToAnEmptyOne` |
@@ -359,6 +420,12 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](coordinators/o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
 | O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
 | O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| O540 | [Tag values with one hash counted as one](loading/o540-tag-hashes.md) | Fixed | `TaggedLoadTest.valuesWithOneStringHashCountSeparately` |
+| O562 | [`expire --source` missed a followed file](loading/l555-follow-order.md) | Fixed | `DirectoryFeedTest.eachFileWithoutIdsIsItsOwnSource` |
+| O566, O568 | [A disk error rejected valid files](loading/c563-ingest-blames-the-file.md) | Fixed | `StorageFailuresTest` |
+| O567 | [A name that is not UTF-8 was rejected](loading/c563-ingest-blames-the-file.md) | Fixed | `FeedFilesTest.namesThatAreNotUtf8KeepTheirBytesAndAreDifferentSources` |
+| O584, O585, L586, O587 | [A site's backup was not exactly a committed, intact state](sites/o584-backups-and-the-committed-state.md) | Fixed | `LogStoreTest.backupEndsAtTheCommittedRecord`, `LogStoreTest.corruptPayloadOfAReplacedDateIsRefusedUnlessAccepted`, `BackupTest.backupOfAStoppedSiteNeedsItsOption` |
+| O623 to O630 | [Ordinary files were refused, or the advice failed](readers/o623-refused-files-and-advice.md) | Fixed | `cell-cases.txt`, `OutputOptionsTest`, `MineCommandTest.adviceForCatalogNamesNoOption` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
