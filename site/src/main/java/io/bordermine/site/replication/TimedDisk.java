@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 
-/** Times the syncs of a disk, so that a spare can replace a slow copy. Thread-safe. */
+/** Times the syncs and changes of a disk, so that a spare can replace a slow copy. Thread-safe. */
 final class TimedDisk implements Disk {
   private static final Duration SLOW_SYNC_DURATION = Duration.ofSeconds(1);
   private static final int MIN_SLOW_SYNC_COUNT = 3;
@@ -17,7 +17,7 @@ final class TimedDisk implements Disk {
 
   private final Disk disk;
   private final EventLoop clock;
-  private int runningSyncCount;
+  private int runningCallCount;
   private int consecutiveSlowCount;
   private long progressNanos;
 
@@ -28,19 +28,37 @@ final class TimedDisk implements Disk {
 
   synchronized boolean isSlow() {
     return consecutiveSlowCount >= MIN_SLOW_SYNC_COUNT
-        || (runningSyncCount > 0 && clock.nanoTime() - progressNanos > STALL_DURATION.toNanos());
+        || (runningCallCount > 0 && clock.nanoTime() - progressNanos > STALL_DURATION.toNanos());
   }
 
-  private synchronized long startSync() {
+  private synchronized long startCall() {
     long now = clock.nanoTime();
-    if (runningSyncCount++ == 0) {
+    if (runningCallCount++ == 0) {
       progressNanos = now;
     }
     return now;
   }
 
+  private synchronized void endChange() {
+    runningCallCount--;
+  }
+
+  private interface Change {
+    void run() throws IOException;
+  }
+
+  /** A change that blocks is a stall. A fast one proves nothing, as it may reach only the cache. */
+  private void runChange(Change change) throws IOException {
+    startCall();
+    try {
+      change.run();
+    } finally {
+      endChange();
+    }
+  }
+
   private synchronized void endSync(long startNanos) {
-    runningSyncCount--;
+    runningCallCount--;
     progressNanos = clock.nanoTime();
     long nanos = progressNanos - startNanos;
     int slowCount =
@@ -51,7 +69,12 @@ final class TimedDisk implements Disk {
 
   @Override
   public File open(String name) throws IOException {
-    return new TimedFile(disk.open(name));
+    startCall();
+    try {
+      return new TimedFile(disk.open(name));
+    } finally {
+      endChange();
+    }
   }
 
   @Override
@@ -61,18 +84,18 @@ final class TimedDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
-    disk.delete(name);
+    runChange(() -> disk.delete(name));
   }
 
   @Override
   public void rename(String source, String target) throws IOException {
-    disk.rename(source, target);
+    runChange(() -> disk.rename(source, target));
   }
 
-  /** It is not timed, because it returns at once if the directory is unchanged. */
+  /** It counts as no sync, because it returns at once if the directory is unchanged. */
   @Override
   public void syncDirectory() throws IOException {
-    disk.syncDirectory();
+    runChange(disk::syncDirectory);
   }
 
   @Override
@@ -104,7 +127,7 @@ final class TimedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      long startNanos = startSync();
+      long startNanos = startCall();
       try {
         file.sync();
       } finally {
@@ -124,12 +147,12 @@ final class TimedDisk implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer source) throws IOException {
-      file.write(offset, source);
+      runChange(() -> file.write(offset, source));
     }
 
     @Override
     public void truncate(long size) throws IOException {
-      file.truncate(size);
+      runChange(() -> file.truncate(size));
     }
 
     @Override
