@@ -614,6 +614,7 @@ paths:
         - {$ref: "#/components/parameters/allSites"}
         - {$ref: "#/components/parameters/allowEmptyDates"}
         - {$ref: "#/components/parameters/named"}
+        - {name: reinstate, in: query, description: An insert or upsert stores receipts in spite of their tombstones, schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/timeZone"}
         - {$ref: "#/components/parameters/dayStart"}
         - {$ref: "#/components/parameters/datedBy"}

@@ -38,10 +38,22 @@ cannot be read has unknown sites.
 A receipt of a newer file is inserted if the site lacks it, since the operator may have expired the date in order to load the older file. The first draft dropped those, and would have left that date short.
 Keys are recorded for each site after its load: recorded earlier, a newer file that is refused later would have hidden an older correction. Voids apply in any order.
 
+Modification times alone cannot order two files: a clock may be wrong, and a name may be reused ([L570](../bugs/loading/l570-follow-guesses.md)). `FileOrder` adds the arrival by the command's own clock.
+
+| The file with the earlier time | Its receipts that the other has |
+|---|---|
+| Was seen before the other was loaded | Stay as they are, and the file is done |
+| Came later, or has that time from a rejected file | Stay as they are, and if any differs, the file moves to the rejected directory after its load |
+
+Refusing the whole file would keep its other receipts from counting until an operator acts.
+
 ## Files that grow
 
 A pause of a producer cannot be told from its end, and no portable call says whether a file is open. So a loaded file is watched for a day, and moves back if it changes. A copy to another file system would leave
 the producer writing to a deleted file, so the original stays under its hidden name for that day. An open descriptor could watch it too, but not across a restart.
+
+A path in the done directory does not identify a file, so `FileFingerprint` compares the inode, the creation time and the loaded bytes. A hard link in `.bordermine` would be simpler, but `gzip` refuses
+a file with two links, and deleting it would free no space.
 
 ## Dry runs
 

@@ -15,7 +15,6 @@
 
 **Cost.** With `--replace`, 8 bytes a receipt for a week, and two more syncs for each file; each move writes its progress three times instead of once. A `stat` of each of the last day's files in every minimum age.
 
-**Limits.** A producer that pauses for over a day is not noticed, nor with a minimum age of 0 and a done directory on another file system. If a producer reuses the name of a rejected file after the operator has
-deleted that, its next file takes the rejected one's order time.
+**Limits.** A producer that pauses for over a day is not noticed, nor with a minimum age of 0 and a done directory on another file system. These fixes caused [L570 to L572](l570-follow-guesses.md).
 
 **Tests.** `FeedOrderTest`, `FeedFilesTest`, `DirectoryFeedTest`, and the seeded `FollowModelTest`. A subdirectory on another file system needs a mount, so only the tester's script has run that case.

@@ -115,6 +115,11 @@ public final class Load {
     return withOption("named", true);
   }
 
+  /** Lets the batches of an insert or upsert store receipts that a void has removed or awaits. */
+  public Load withReinstatement() {
+    return withOption("reinstate", true);
+  }
+
   long getLoadId() {
     return loadId;
   }

@@ -19,7 +19,7 @@ record SiteWrites(BordermineClient client, String site, Duration retryTimeout) {
   private static final int MIN_ATTEMPT_COUNT = 5;
 
   /** Each lifts a refusal that a node of release 0.5.0 lacks, and such a node refuses the name. */
-  private static final List<String> NEW_FLAGS = List.of("allowEmptyDates", "allDates");
+  private static final List<String> NEW_FLAGS = List.of("allowEmptyDates", "allDates", "reinstate");
 
   /** Takes the path below the site's. A dry run and a staged part need no fence. */
   <T> T sendWrite(

@@ -239,6 +239,49 @@ final class BordermineClientTest {
   }
 
   @Test
+  void doesNotRepeatPermanentErrorOfAFencedRequest() throws IOException {
+    URI url =
+        startServer(
+            createReply(200, "{\"fence\":\"f\"}"), createReply(404, formatError("NOT_FOUND")));
+    try (BordermineClient client = createClient(url)) {
+      assertEquals(
+          ErrorCode.NOT_FOUND,
+          assertThrows(BordermineException.class, () -> client.expireBatch("s", "b")).getCode());
+    }
+    assertEquals(List.of("fence", "batches/b?fence=f"), listSitePaths());
+  }
+
+  @Test
+  void fencedWriteFailsOverAndFetchesTheFenceOfTheNewPrimary() throws IOException {
+    HttpHandler fence = createReply(200, "{\"fence\":\"new\"}");
+    HttpHandler success = createReply(200, "{\"sequence\":7}");
+    try (BordermineClient client =
+        createClient(
+            startServer(createReply(200, "{\"fence\":\"old\"}"), HttpExchange::close),
+            startServer(
+                createReply(412, formatError("STALE_FENCE")), fence, success, fence, success))) {
+      assertEquals(7, client.expireBatch("s", "b").sequence());
+      assertEquals(7, client.expireBatch("s", "b").sequence());
+    }
+    assertEquals(
+        List.of(
+            "fence",
+            "batches/b?fence=old",
+            "batches/b?fence=old",
+            "fence",
+            "batches/b?fence=new",
+            "fence",
+            "batches/b?fence=new"),
+        listSitePaths());
+  }
+
+  private List<String> listSitePaths() {
+    return requests.stream()
+        .map(request -> request.substring("/v1/sites/s/".length(), request.indexOf(' ')))
+        .toList();
+  }
+
+  @Test
   void reportsLastErrorAfterRetryTimeout() throws IOException {
     try (BordermineClient client =
         createClient(startServer(createReply(503, formatError("REPLICA_UNAVAILABLE"))))) {

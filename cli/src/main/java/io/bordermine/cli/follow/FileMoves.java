@@ -16,6 +16,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Moves files out of a followed directory, in steps that survive a kill. A producer may replace a
@@ -124,13 +125,24 @@ record FileMoves(
     return copied;
   }
 
-  /** Returns whether a producer has written to a file since it was loaded and moved. */
+  /** Returns whether the path that a file has moved to has another size or time. */
   boolean hasChanged(String id, Progress progress) throws IOException {
     return progress.isMoved()
-        && progress.refusal() == null
+        && progress.state() != State.REMOVED
         && FileVersion.readVersion(progress.resolveName(), getOriginalPath(id, progress))
             .filter(current -> !current.computeId().equals(id))
             .isPresent();
+  }
+
+  /** Returns whether a changed file is the moved one, to which its producer has appended. */
+  boolean hasGrown(String id, Progress progress) throws IOException {
+    FileFingerprint fingerprint = progress.fingerprint();
+    Path original = getOriginalPath(id, progress);
+    // No other program uses the hidden name.
+    return isStaged(id, progress)
+        || (fingerprint != null
+            && (progress.refusal() == null || Files.size(original) > fingerprint.size())
+            && fingerprint.isPrefixOf(original));
   }
 
   /** Moves a changed file back, or returns false while its name, which is its source, is taken. */
@@ -144,6 +156,10 @@ record FileMoves(
     if (progress.state() == State.COPIED && progressFiles.listDoneIds(target).equals(List.of(id))) {
       Files.deleteIfExists(target.resolveIn(doneDirectory));
     }
+    Path message = new FileName(target.bytes() + MESSAGE_SUFFIX).resolveIn(rejectedDirectory);
+    if (progress.refusal() != null && Files.exists(message)) {
+      Files.delete(message);
+    }
     progressFiles.writeProgress(id, progress.asMoved(State.RETURNED));
     if (transferFile(original, returned, id)) {
       Files.delete(original);
@@ -155,7 +171,8 @@ record FileMoves(
   private Path getOriginalPath(String id, Progress progress) {
     return progress.state() == State.COPIED || isStaged(id, progress)
         ? getStagingPath(id, progress)
-        : requireNonNull(progress.target()).resolveIn(doneDirectory);
+        : requireNonNull(progress.target())
+            .resolveIn(progress.refusal() == null ? doneDirectory : rejectedDirectory);
   }
 
   /** Returns whether the file of {@code progress} is in the rejected directory. */
@@ -163,7 +180,16 @@ record FileMoves(
     FileName target = progress.target();
     return target != null
         && progress.refusal() != null
+        && progress.state() != State.REMOVED
+        && progress.state() != State.RETURNED
         && Files.exists(target.resolveIn(rejectedDirectory), LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /** Returns whether the followed directory has a file with a name of {@code progress}. */
+  boolean hasSuccessor(Progress progress) {
+    return Stream.of(progress.resolveName(), progress.target())
+        .anyMatch(name ->
+            name != null && progress.hasName(name) && Files.exists(name.resolveIn(directory)));
   }
 
   boolean isStaged(String id, Progress progress) {

@@ -2,6 +2,7 @@ package io.bordermine.cli.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.cli.follow.FileOrder.Origin;
 import io.bordermine.cli.follow.ProgressFiles.Progress;
 import io.bordermine.cli.follow.ProgressFiles.State;
 import io.bordermine.core.BordermineException;
@@ -55,11 +56,11 @@ public final class FollowedDirectory implements Closeable {
   private final FileMoves moves;
   private final ReceiptHistory receipts;
   private final Set<String> printedWarnings = new HashSet<>();
-  private Map<FileVersion, Long> firstSeenNanos = Map.of();
+  private Map<FileVersion, Arrival> arrivals = Map.of();
   private OptionalLong lastReviewNanos = OptionalLong.empty();
 
-  /** By name, the id of a rejected or returned file, whose order time its next version keeps. */
-  private final Map<FileName, String> earlierIds = new HashMap<>();
+  /** When this process first saw a version, by the monotonic clock and by the wall clock. */
+  private record Arrival(long nanos, FileOrder order) {}
 
   FollowedDirectory(Path directory, Path doneDirectory, Path rejectedDirectory, Duration minAge)
       throws IOException {
@@ -93,13 +94,6 @@ public final class FollowedDirectory implements Closeable {
             stateDirectory,
             progressFiles,
             !minAge.isZero());
-    progressFiles
-        .listProgress()
-        .forEach((id, progress) -> {
-          if (progress.refusal() != null || progress.state() == State.RETURNED) {
-            earlierIds.put(progress.resolveName(), id);
-          }
-        });
   }
 
   private boolean tryLock() throws IOException {
@@ -116,24 +110,27 @@ public final class FollowedDirectory implements Closeable {
    */
   public List<FileVersion> listReadyFiles(long nowNanos) throws IOException {
     List<FileVersion> files = listFiles();
+    Instant now = Instant.now();
+    Map<FileVersion, Arrival> seen = new HashMap<>();
+    for (FileVersion file : files) {
+      var order = new FileOrder(file.modifiedTime().toInstant(), now, Origin.OWN);
+      seen.put(file, arrivals.getOrDefault(file, new Arrival(nowNanos, order)));
+    }
+    arrivals = seen;
     long reviewIntervalNanos = Math.max(minAge.toNanos(), MIN_REVIEW_INTERVAL.toNanos());
     if (lastReviewNanos.isEmpty()
         || nowNanos - lastReviewNanos.getAsLong() >= reviewIntervalNanos) {
       lastReviewNanos = OptionalLong.of(nowNanos);
       reviewProgress(files);
     }
-    Map<FileVersion, Long> seen = new HashMap<>();
-    files.forEach(file -> seen.put(file, firstSeenNanos.getOrDefault(file, nowNanos)));
-    firstSeenNanos = seen;
-    Map<FileVersion, Instant> orderTimes = new HashMap<>();
-    files.forEach(file -> orderTimes.put(file, getOrderTime(file)));
     files.sort(
-        Comparator.comparing((FileVersion file) -> requireNonNull(orderTimes.get(file)))
+        Comparator.comparing((FileVersion file) -> getArrival(file).order.getTime())
+            .thenComparing(FileVersion::modifiedTime)
             .thenComparing(file -> file.name().bytes()));
     List<FileVersion> ready = new ArrayList<>();
     boolean hasYoungFile = false;
     for (FileVersion file : files) {
-      long ageNanos = nowNanos - requireNonNull(seen.get(file));
+      long ageNanos = nowNanos - getArrival(file).nanos;
       hasYoungFile |= ageNanos < minAge.toNanos();
       // An older file that keeps changing must not stop the others.
       if (ageNanos >= (hasYoungFile ? 2 : 1) * minAge.toNanos()) {
@@ -143,19 +140,71 @@ public final class FollowedDirectory implements Closeable {
     return ready;
   }
 
+  private Arrival getArrival(FileVersion file) {
+    return requireNonNull(arrivals.get(file));
+  }
+
   /**
-   * Returns the time that decides which of two files is newer. It is the modification time, but a
-   * file keeps its first one when it grows after its move, or is edited after its refusal.
+   * Returns the position of a listed file. It is stored before the first attempt, so that neither a
+   * restart nor a wait changes it.
    */
-  public Instant getOrderTime(FileVersion file) {
-    Progress progress = progressFiles.findProgress(file.computeId());
-    String earlierId = earlierIds.get(file.name());
-    if (progress == null && earlierId != null) {
-      Progress earlier = progressFiles.findProgress(earlierId);
-      progress = earlier == null || moves.isStillRejected(earlier) ? null : earlier;
+  public FileOrder resolveOrder(FileVersion file) throws IOException {
+    String id = file.computeId();
+    Progress progress = progressFiles.findProgress(id);
+    FileOrder order = progress == null ? null : progress.order();
+    if (order != null && (!requireNonNull(progress).isMoved() || progress.refusal() != null)) {
+      return order;
     }
-    Instant orderTime = progress == null ? null : progress.orderTime();
-    return orderTime == null ? file.modifiedTime().toInstant() : orderTime;
+    Map<String, FileOrder> earlierOrders = findEarlierVersions(file);
+    order =
+        earlierOrders.values().stream()
+            .min(Comparator.comparing(FileOrder::getTime))
+            .orElse(getArrival(file).order);
+    Set<Long> voidKeys = new HashSet<>();
+    earlierOrders.forEach((earlierId, earlier) -> {
+      if (earlier.origin() == Origin.BEFORE_GROWTH) {
+        voidKeys.addAll(getVoidKeys(earlierId));
+      }
+    });
+    if (progress != null && progress.isMoved()) {
+      // The same version is delivered again.
+      moves.forgetFile(id, progress);
+    }
+    var fingerprint = FileFingerprint.readFingerprint(file, moves.stateDirectory());
+    progressFiles.writeProgress(
+        id,
+        Progress.of(file.name(), order, fingerprint)
+            .withOutcome(getLoadedSites(file), null, voidKeys));
+    return order;
+  }
+
+  /**
+   * Returns by id the positions of the versions that {@code file} continues or may repair. It is no
+   * repair of a rejected file that was removed before its arrival, unless they share a line.
+   */
+  private Map<String, FileOrder> findEarlierVersions(FileVersion file) throws IOException {
+    Map<String, FileOrder> orders = new HashMap<>();
+    for (Map.Entry<String, Progress> entry : progressFiles.listProgress().entrySet()) {
+      Progress earlier = entry.getValue();
+      FileOrder order = earlier.order();
+      FileFingerprint fingerprint = earlier.fingerprint();
+      if (order == null
+          || fingerprint == null
+          || !earlier.hasName(file.name())
+          || entry.getKey().equals(file.computeId())) {
+        continue;
+      }
+      if (earlier.state() == State.RETURNED
+          || (earlier.stagingPath() == null && fingerprint.isPrefixOf(file.path()))) {
+        orders.put(entry.getKey(), order.inheritAs(Origin.BEFORE_GROWTH));
+      } else if (earlier.refusal() != null
+          && earlier.isMoved()
+          && !moves.isStillRejected(earlier)
+          && (earlier.state() != State.REMOVED || fingerprint.sharesLineWith(file.path()))) {
+        orders.put(entry.getKey(), order.inheritAs(Origin.REJECTED_FILE));
+      }
+    }
+    return orders;
   }
 
   public ReceiptHistory getReceiptHistory() {
@@ -169,12 +218,18 @@ public final class FollowedDirectory implements Closeable {
     try {
       receipts.deleteOldKeys(
           files.stream()
-              .map(this::getOrderTime)
+              .map(this::getEarliestTime)
               .min(Comparator.naturalOrder())
               .orElse(Instant.MAX));
     } catch (IOException e) {
       warnOnce("cannot delete the keys of old files: " + e);
     }
+  }
+
+  private Instant getEarliestTime(FileVersion file) {
+    Progress progress = progressFiles.findProgress(file.computeId());
+    FileOrder stored = progress == null ? null : progress.order();
+    return (stored == null ? getArrival(file).order : stored).getTime();
   }
 
   private void reviewFile(String id, Set<String> listedIds) {
@@ -186,14 +241,24 @@ public final class FollowedDirectory implements Closeable {
       }
       boolean isDone =
           progress.isMoved() && progress.refusal() == null && progress.state() != State.RETURNED;
-      if (moves.hasChanged(id, progress)) {
+      boolean hasChanged = moves.hasChanged(id, progress);
+      if (hasChanged && moves.hasGrown(id, progress)) {
         warnOnce(progress.name() + " has changed since its move, and is loaded again");
-        if (moves.returnFile(id, progress)) {
-          earlierIds.put(progress.resolveName(), id);
-        }
-      } else if (progressFiles.isOlderThan(id, isDone ? WATCH_DURATION : ReceiptHistory.RETENTION)
-          && !listedIds.contains(id)
-          && !moves.isStillRejected(progress)) {
+        moves.returnFile(id, progress);
+      } else if (hasChanged && isDone) {
+        warnOnce(
+            "%s in %s was replaced or rewritten after its load; to load its new content, move it to %s"
+                .formatted(progress.target(), doneDirectory, directory));
+        moves.forgetFile(id, progress);
+      } else if (listedIds.contains(id)
+          || moves.isStillRejected(progress)
+          || (!isDone && progress.isMoved() && moves.hasSuccessor(progress))) {
+        return;
+      } else if (progress.refusal() != null
+          && (progress.state() == State.RENAMED || progress.state() == State.COPIED)) {
+        progressFiles.writeProgress(id, progress.asMoved(State.REMOVED));
+      } else if (progressFiles.isOlderThan(
+          id, isDone ? WATCH_DURATION : ReceiptHistory.RETENTION)) {
         moves.forgetFile(id, progress);
       }
     } catch (IOException e) {
@@ -272,8 +337,32 @@ public final class FollowedDirectory implements Closeable {
   }
 
   public void writeLoadedSites(FileVersion file, Set<String> sites) throws IOException {
-    progressFiles.writeProgress(
-        file.computeId(), Progress.of(file.name(), getOrderTime(file), sites, null));
+    progressFiles.writeProgress(file.computeId(), createProgress(file, sites, null));
+  }
+
+  private Progress createProgress(FileVersion file, Set<String> sites, @Nullable String refusal) {
+    return requireProgress(file).withOutcome(sites, refusal, getVoidKeys(file.computeId()));
+  }
+
+  /** {@link #resolveOrder} has stored it. */
+  private Progress requireProgress(FileVersion file) {
+    return requireNonNull(progressFiles.findProgress(file.computeId()));
+  }
+
+  /** Stores {@code keys}, and returns them with those of the file's earlier versions. */
+  public Set<Long> addVoidKeys(FileVersion file, Set<Long> keys) throws IOException {
+    Set<Long> allKeys = new HashSet<>(getVoidKeys(file.computeId()));
+    if (allKeys.addAll(keys)) {
+      progressFiles.writeProgress(
+          file.computeId(), requireProgress(file).withOutcome(getLoadedSites(file), null, allKeys));
+    }
+    return allKeys;
+  }
+
+  private Set<Long> getVoidKeys(String id) {
+    Progress progress = progressFiles.findProgress(id);
+    Set<Long> keys = progress == null ? null : progress.voidKeys();
+    return keys == null ? Set.of() : keys;
   }
 
   /**
@@ -283,15 +372,15 @@ public final class FollowedDirectory implements Closeable {
   public void moveFile(FileVersion file, Set<String> loadedSites, @Nullable String refusal)
       throws IOException {
     String id = file.computeId();
-    var progress = Progress.of(file.name(), getOrderTime(file), loadedSites, refusal);
-    if (!file.isCurrent() || !moves.startMove(file, progress)) {
+    var progress = createProgress(file, loadedSites, refusal);
+    if (!file.isCurrent()) {
       return;
     }
-    String earlierId = earlierIds.remove(file.name());
-    if (refusal != null) {
-      earlierIds.put(file.name(), id);
+    Set<String> earlierIds = findEarlierVersions(file).keySet();
+    if (!moves.startMove(file, progress)) {
+      return;
     }
-    if (earlierId != null && !earlierId.equals(id)) {
+    for (String earlierId : earlierIds) {
       progressFiles.deleteProgress(earlierId);
     }
     reviewFile(id, Set.of());

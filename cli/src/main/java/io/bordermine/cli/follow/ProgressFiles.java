@@ -28,7 +28,9 @@ final class ProgressFiles {
     /** From another file system. */
     COPIED,
     /** It has changed there, and goes back to be loaded again. */
-    RETURNED
+    RETURNED,
+    /** It has left the rejected directory, and has not appeared in the followed one. */
+    REMOVED
   }
 
   /**
@@ -36,9 +38,11 @@ final class ProgressFiles {
    *
    * @param loadedSites those that must not get it again
    * @param refusal set once a refused file is about to move
-   * @param orderTime its position among the files; see {@link FollowedDirectory#getOrderTime}
+   * @param order its position among the files
+   * @param voidKeys the receipts that it or a shorter version of it may have voided
    * @param stagingPath the URI of its hidden name, from just before it is renamed to that
    * @param target its name in the done or rejected directory, from just before it moves there
+   * @param fingerprint that of the version
    * @param state null until it is there
    */
   record Progress(
@@ -46,14 +50,30 @@ final class ProgressFiles {
       Set<String> loadedSites,
       @Nullable String refusal,
       @Nullable FileName exactName,
-      @Nullable Instant orderTime,
+      @Nullable FileOrder order,
+      @Nullable Set<Long> voidKeys,
       @Nullable String stagingPath,
       @Nullable FileName target,
+      @Nullable FileFingerprint fingerprint,
       @Nullable State state) {
-    static Progress of(
-        FileName name, Instant orderTime, Set<String> loadedSites, @Nullable String refusal) {
+    static Progress of(FileName name, FileOrder order, FileFingerprint fingerprint) {
       return new Progress(
-          name.toString(), Set.copyOf(loadedSites), refusal, name, orderTime, null, null, null);
+          name.toString(), Set.of(), null, name, order, Set.of(), null, null, fingerprint, null);
+    }
+
+    /** Returns the progress of a file that is in the followed directory. */
+    Progress withOutcome(Set<String> sites, @Nullable String newRefusal, Set<Long> newVoidKeys) {
+      return new Progress(
+          name,
+          Set.copyOf(sites),
+          newRefusal,
+          exactName,
+          order,
+          Set.copyOf(newVoidKeys),
+          null,
+          null,
+          fingerprint,
+          null);
     }
 
     FileName resolveName() {
@@ -62,12 +82,35 @@ final class ProgressFiles {
 
     Progress withStagingPath(Path path) {
       return new Progress(
-          name, loadedSites, refusal, exactName, orderTime, path.toUri().toString(), target, state);
+          name,
+          loadedSites,
+          refusal,
+          exactName,
+          order,
+          voidKeys,
+          path.toUri().toString(),
+          target,
+          fingerprint,
+          state);
     }
 
     Progress withTarget(FileName newTarget) {
       return new Progress(
-          name, loadedSites, refusal, exactName, orderTime, stagingPath, newTarget, state);
+          name,
+          loadedSites,
+          refusal,
+          exactName,
+          order,
+          voidKeys,
+          stagingPath,
+          newTarget,
+          fingerprint,
+          state);
+    }
+
+    /** Returns whether {@code other} is its name in the followed or in the rejected directory. */
+    boolean hasName(FileName other) {
+      return other.equals(resolveName()) || (refusal != null && other.equals(target));
     }
 
     boolean isMoved() {
@@ -78,7 +121,16 @@ final class ProgressFiles {
     Progress asMoved(State newState) {
       Set<String> sites = refusal == null ? Set.of() : loadedSites;
       return new Progress(
-          name, sites, refusal, exactName, orderTime, stagingPath, target, newState);
+          name,
+          sites,
+          refusal,
+          exactName,
+          order,
+          voidKeys,
+          stagingPath,
+          target,
+          fingerprint,
+          newState);
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -39,10 +38,29 @@ public final class ReceiptHistory {
   /** The latest order time of a file whose keys have been deleted. */
   private Instant horizon = Instant.MIN;
 
-  private record Entry(Instant orderTime, String id, Instant loadTime) {
-    String formatFileName() {
-      return "%d_%d_%s%s".formatted(orderTime.getEpochSecond(), orderTime.getNano(), id, SUFFIX);
+  private record Entry(FileOrder order, String id, Instant loadTime) {
+    Instant orderTime() {
+      return order.getTime();
     }
+
+    String formatFileName() {
+      return "%s_%s_%s%s"
+          .formatted(formatTime(order.modifiedTime()), formatTime(order.arrivalTime()), id, SUFFIX);
+    }
+  }
+
+  /** Receives the keys of the newer files at one site. */
+  public interface KeyConsumer {
+    /** {@code isOrderUncertain} is true if the file with {@code key} may be the older one. */
+    void acceptKey(long key, boolean isOrderUncertain);
+  }
+
+  private static String formatTime(Instant time) {
+    return time.getEpochSecond() + "_" + time.getNano();
+  }
+
+  private static Instant parseTime(String[] fields, int index) {
+    return Instant.ofEpochSecond(Long.parseLong(fields[index]), Long.parseLong(fields[index + 1]));
   }
 
   ReceiptHistory(Path directory) throws IOException {
@@ -55,8 +73,8 @@ public final class ReceiptHistory {
       String[] fields = file.getFileName().toString().replace(SUFFIX, "").split("_", -1);
       entries.add(
           new Entry(
-              Instant.ofEpochSecond(Long.parseLong(fields[0]), Long.parseLong(fields[1])),
-              fields[2],
+              new FileOrder(parseTime(fields, 0), parseTime(fields, 2), FileOrder.Origin.OWN),
+              fields[4],
               Files.getLastModifiedTime(file).toInstant()));
     }
     if (Files.exists(getHorizonFile())) {
@@ -66,7 +84,7 @@ public final class ReceiptHistory {
 
   /** Records that some sites have loaded their parts of a file. */
   public <T> void addKeys(
-      Instant orderTime, Map<String, T> partsBySite, Function<T, LongCollection> keyReader)
+      FileOrder order, Map<String, T> partsBySite, Function<T, LongCollection> keyReader)
       throws IOException {
     Path partial = directory.resolve("keys.tmp");
     try (var output =
@@ -81,15 +99,15 @@ public final class ReceiptHistory {
         }
       }
     }
-    var entry = new Entry(orderTime, UUID.randomUUID().toString(), Instant.now());
+    var entry = new Entry(order, UUID.randomUUID().toString(), Instant.now());
     FileDisk.syncPath(partial);
     Files.move(partial, directory.resolve(entry.formatFileName()), StandardCopyOption.ATOMIC_MOVE);
     FileDisk.syncPath(directory);
     entries.add(entry);
   }
 
-  public boolean hasNewerFile(Instant orderTime) {
-    return !entries.isEmpty() && entries.last().orderTime.isAfter(orderTime);
+  public boolean hasNewerFile(FileOrder order) {
+    return entries.stream().anyMatch(entry -> entry.order.isAfter(order));
   }
 
   /** Returns false if the keys of a file after {@code orderTime} have been deleted. */
@@ -97,21 +115,22 @@ public final class ReceiptHistory {
     return !horizon.isAfter(orderTime);
   }
 
-  /** Passes the keys of all files after {@code orderTime} to the consumers of their sites. */
-  public void readNewerKeys(Instant orderTime, Map<String, LongConsumer> consumers)
+  /** Passes the keys of all files after {@code order} to the consumers of their sites. */
+  public void readNewerKeys(FileOrder order, Map<String, KeyConsumer> consumers)
       throws IOException {
-    for (Entry entry : entries.tailSet(new Entry(orderTime.plusNanos(1), "", orderTime))) {
+    for (Entry entry : entries.stream().filter(other -> other.order.isAfter(order)).toList()) {
+      boolean isOrderUncertain = order.mayFollowLoad(entry.loadTime);
       Path file = directory.resolve(entry.formatFileName());
       try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
         for (int siteCount = input.readInt(); siteCount > 0; siteCount--) {
-          LongConsumer consumer = consumers.get(input.readUTF());
+          KeyConsumer consumer = consumers.get(input.readUTF());
           int keyCount = input.readInt();
           if (consumer == null) {
             input.skipNBytes((long) keyCount * Long.BYTES);
             continue;
           }
           for (; keyCount > 0; keyCount--) {
-            consumer.accept(input.readLong());
+            consumer.acceptKey(input.readLong(), isOrderUncertain);
           }
         }
       }
@@ -123,15 +142,13 @@ public final class ReceiptHistory {
     Instant cutoff = Instant.now().minus(RETENTION);
     List<Entry> expired =
         entries.stream()
-            .takeWhile(entry -> !entry.orderTime.isAfter(oldestOrderTime))
+            .takeWhile(entry -> !entry.orderTime().isAfter(oldestOrderTime))
             .filter(entry -> entry.loadTime.isBefore(cutoff))
             .toList();
     if (expired.isEmpty()) {
       return;
     }
-    // A file from the future must not leave all later ones before the horizon.
-    Instant lastTime = Collections.min(List.of(expired.getLast().orderTime, cutoff));
-    horizon = Collections.max(List.of(horizon, lastTime));
+    horizon = Collections.max(List.of(horizon, expired.getLast().orderTime()));
     FileDisk.replaceFile(getHorizonFile(), horizon.toString());
     for (Entry entry : expired) {
       Files.deleteIfExists(directory.resolve(entry.formatFileName()));

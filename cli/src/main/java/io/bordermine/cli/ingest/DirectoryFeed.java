@@ -3,6 +3,7 @@ package io.bordermine.cli.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.cli.client.ConnectionOptions;
+import io.bordermine.cli.follow.FileOrder;
 import io.bordermine.cli.follow.FileVersion;
 import io.bordermine.cli.follow.FollowedDirectory;
 import io.bordermine.cli.follow.SiteOutages;
@@ -31,6 +32,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -55,6 +57,10 @@ final class DirectoryFeed implements Closeable {
           ErrorCode.BATCH_CONFLICT,
           ErrorCode.LIMIT_EXCEEDED,
           ErrorCode.OUTSIDE_WINDOW);
+
+  /** The one conflict that is a state of the site. It ends with {@code retained reinsert}. */
+  private static final Pattern PENDING_REINSERTION =
+      Pattern.compile("^site [^ ]+: \\d+ expired baskets are inside the window again;");
 
   private final FollowedDirectory directory;
   private final ConnectionOptions connection;
@@ -169,7 +175,11 @@ final class DirectoryFeed implements Closeable {
 
   private void loadFile(FileVersion entry, SiteRequests requests, Set<String> blockedSites)
       throws IOException {
+    if (!entry.isCurrent()) {
+      return;
+    }
     List<String> sites = clientSettings.siteUrls().keySet().stream().sorted().toList();
+    FileOrder position = directory.resolveOrder(entry);
     var loader = new InputLoader(options, sites, blockedSites);
     Set<String> loadedSites = new TreeSet<>(directory.getLoadedSites(entry));
     try (InputSpool spool = loader.createSpool()) {
@@ -182,7 +192,13 @@ final class DirectoryFeed implements Closeable {
       }
       if (entry.isCurrent()) {
         loads.keySet().removeAll(loadedSites);
-        sendLoads(entry, loads, loadedSites, requests.withSiteCount(loads.size()), blockedSites);
+        sendLoads(
+            entry,
+            position,
+            loads,
+            loadedSites,
+            requests.withSiteCount(loads.size()),
+            blockedSites);
       }
     }
   }
@@ -204,7 +220,7 @@ final class DirectoryFeed implements Closeable {
           .forEach(site -> outages.recordFailure(site, nanoTime.getAsLong()));
       awaitedSites.put(entry, Set.copyOf(failure.getSites()));
       printOutcome(entry, Status.WAITING, report, failure);
-    } else if (!REFUSALS.contains(failure.getCode())) {
+    } else if (!isRefusal(failure)) {
       postponeFile(entry, failure);
     } else if (entry.isCurrent()) {
       rejectFile(entry, loadedSites, failure);
@@ -219,6 +235,7 @@ final class DirectoryFeed implements Closeable {
 
   private void sendLoads(
       FileVersion entry,
+      FileOrder position,
       SortedMap<String, SiteLoad> loads,
       Set<String> loadedSites,
       SiteRequests requests,
@@ -226,10 +243,10 @@ final class DirectoryFeed implements Closeable {
       throws IOException {
     Set<String> awaited = new TreeSet<>(loads.keySet());
     loads.keySet().removeAll(blockedSites);
-    var order =
-        ReceiptOrder.of(
-            directory.getReceiptHistory(), directory.getOrderTime(entry), loads, options.replace);
+    var order = ReceiptOrder.of(directory.getReceiptHistory(), position, loads, options.replace);
     order.markSupersededReceipts();
+    ReceiptOrder.markReinstatedReceipts(
+        loads, directory.addVoidKeys(entry, ReceiptOrder.listVoidKeys(loads)));
     SiteRequests probes = requests.withProbeTimeout();
     SortedMap<String, BordermineException> failures =
         SiteRequests.runAtSites(
@@ -257,6 +274,16 @@ final class DirectoryFeed implements Closeable {
         .filter(site -> !refusals.containsKey(site))
         .forEach(site -> outages.recordFailure(site, nanoTime.getAsLong()));
     awaited.removeAll(loadedSites);
+    // Such a site does not count as loaded, so the last attempt finds its refusal again.
+    loads.forEach((site, load) -> {
+      BordermineException refusal = loadedSites.contains(site) ? order.findSkipRefusal(load) : null;
+      if (refusal != null) {
+        loadedSites.remove(site);
+        if (awaited.isEmpty()) {
+          refusals.put(site, refusal);
+        }
+      }
+    });
     var report = new LoadReport(loads, failures);
     if (!refusals.isEmpty()) {
       BordermineException refusal = explainRefusal(SiteTasks.joinFailures(refusals), order);
@@ -295,8 +322,13 @@ final class DirectoryFeed implements Closeable {
   private static SortedMap<String, BordermineException> selectRefusals(
       SortedMap<String, BordermineException> failures) {
     SortedMap<String, BordermineException> refusals = new TreeMap<>(failures);
-    refusals.values().removeIf(failure -> !REFUSALS.contains(failure.getCode()));
+    refusals.values().removeIf(failure -> !isRefusal(failure));
     return refusals;
+  }
+
+  private static boolean isRefusal(BordermineException failure) {
+    return REFUSALS.contains(failure.getCode())
+        && !PENDING_REINSERTION.matcher(String.valueOf(failure.getMessage())).find();
   }
 
   private void rejectFile(FileVersion entry, Set<String> loadedSites, BordermineException refusal)

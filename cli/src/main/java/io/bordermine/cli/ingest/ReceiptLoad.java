@@ -33,8 +33,14 @@ final class ReceiptLoad extends SiteLoad {
   /** The baskets whose receipts a newer file has loaded. */
   private final BitSet superseded = new BitSet();
 
-  /** The dry runs of those of them that the site has, and that are therefore not sent. */
+  /** Those of them for which the order of the two files is uncertain. */
+  private final BitSet uncertain = new BitSet();
+
+  /** The dry runs of the superseded baskets that the site has, and that are therefore not sent. */
   private final List<Map.Entry<Partition, WriteReply>> supersededReplies = new ArrayList<>();
+
+  /** The baskets whose receipts a shorter version of the file has voided. */
+  private final BitSet reinstated = new BitSet();
 
   private boolean refusesReplacements;
 
@@ -43,8 +49,30 @@ final class ReceiptLoad extends SiteLoad {
   }
 
   /** Inserts the basket only if the site lacks its receipt. A void applies in any order. */
-  void markSuperseded(int basket) {
-    superseded.set(basket, !spool.voids().get(basket));
+  void markSuperseded(int basket, boolean isOrderUncertain) {
+    if (!spool.voids().get(basket)) {
+      // One file that is certainly newer decides.
+      uncertain.set(basket, isOrderUncertain && (uncertain.get(basket) || !superseded.get(basket)));
+      superseded.set(basket);
+    }
+  }
+
+  /** Returns the receipts that differ from the site's, and were skipped by an uncertain order. */
+  long countUncertainReceipts() {
+    return supersededReplies.stream()
+        .filter(skipped -> uncertain.get(skipped.getKey().baskets().getInt(0)))
+        .mapToLong(skipped -> skipped.getValue().replacedCount())
+        .sum();
+  }
+
+  /** Returns the receipts that the site has skipped because of its own corrections and voids. */
+  long countVoidedReceipts() {
+    return LoadCounts.sumCounts(List.of(counts)).getOrDefault(LoadCounts.Outcome.SUPERSEDED, 0L)
+        - supersededReplies.stream().mapToLong(skipped -> skipped.getValue().replacedCount()).sum();
+  }
+
+  void markReinstated(int basket) {
+    reinstated.set(basket, !spool.voids().get(basket));
   }
 
   /** Makes a receipt with other items a conflict, as it is for an insert. */
@@ -124,8 +152,11 @@ final class ReceiptLoad extends SiteLoad {
     List<Batch> planned = new ArrayList<>();
     Partition partition = whole;
     if (!superseded.isEmpty()) {
-      for (Partition content : spool.splitBatches(filterBaskets(whole, superseded::get))) {
-        addAbsentReceipts(planned, load, content, requests);
+      IntPredicate isCertain = basket -> superseded.get(basket) && !uncertain.get(basket);
+      for (IntPredicate selector : List.<IntPredicate>of(isCertain, uncertain::get)) {
+        for (Partition content : spool.splitBatches(filterBaskets(whole, selector))) {
+          addAbsentReceipts(planned, load, content, requests);
+        }
       }
       partition = filterBaskets(whole, basket -> !superseded.get(basket));
     }
@@ -176,8 +207,17 @@ final class ReceiptLoad extends SiteLoad {
   }
 
   private void addBatches(List<Batch> planned, Load load, Partition partition, boolean exchanges) {
-    for (Partition content : spool.splitBatches(partition)) {
+    // A newer file may have voided the receipt too.
+    IntPredicate reinstates = basket -> reinstated.get(basket) && !superseded.get(basket);
+    Partition others =
+        reinstated.isEmpty() ? partition : filterBaskets(partition, reinstates.negate());
+    for (Partition content : spool.splitBatches(others)) {
       planned.add(new Batch(createBatchId(), load, content, exchanges));
+    }
+    if (!reinstated.isEmpty()) {
+      for (Partition content : spool.splitBatches(filterBaskets(partition, reinstates))) {
+        planned.add(new Batch(createBatchId(), load.withReinstatement(), content, exchanges));
+      }
     }
   }
 

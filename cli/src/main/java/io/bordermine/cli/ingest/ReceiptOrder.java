@@ -1,61 +1,124 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.cli.follow.FileOrder;
 import io.bordermine.cli.follow.ReceiptHistory;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a followed file from replacing the receipts of a newer one, in whatever order they reach a
  * site.
  *
- * @param orderTime that of the file
+ * @param order that of the file
  */
-record ReceiptOrder(ReceiptHistory history, Instant orderTime, Map<String, ReceiptLoad> loads) {
+record ReceiptOrder(ReceiptHistory history, FileOrder order, Map<String, ReceiptLoad> loads) {
   /** Spreads consecutive dates over all bits. */
   private static final long DATE_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Takes those of {@code loads} that can replace receipts. */
   static ReceiptOrder of(
-      ReceiptHistory history, Instant orderTime, Map<String, SiteLoad> loads, boolean replaces) {
+      ReceiptHistory history, FileOrder order, Map<String, SiteLoad> loads, boolean replaces) {
     Map<String, ReceiptLoad> upserts = new HashMap<>();
     loads.forEach((site, load) -> {
       if (replaces && load instanceof ReceiptLoad upsert) {
         upserts.put(site, upsert);
       }
     });
-    return new ReceiptOrder(history, orderTime, upserts);
+    return new ReceiptOrder(history, order, upserts);
   }
 
   /** Returns whether the history is too short for the file, which may then replace nothing. */
   boolean isTooOld() {
-    return !loads.isEmpty() && !history.isCompleteAfter(orderTime);
+    return !loads.isEmpty() && !history.isCompleteAfter(order.getTime());
   }
 
   void markSupersededReceipts() throws IOException {
     if (isTooOld()) {
       loads.values().forEach(ReceiptLoad::refuseReplacements);
     }
-    if (!loads.isEmpty() && history.hasNewerFile(orderTime)) {
-      Map<String, LongConsumer> consumers = new HashMap<>();
+    if (!loads.isEmpty() && history.hasNewerFile(order)) {
+      Map<String, ReceiptHistory.KeyConsumer> consumers = new HashMap<>();
       loads.forEach((site, load) -> {
         Long2IntMap baskets = indexBaskets(load);
         consumers.put(
             site,
-            key -> {
+            (key, isOrderUncertain) -> {
               if (baskets.containsKey(key)) {
-                load.markSuperseded(baskets.get(key));
+                load.markSuperseded(baskets.get(key), isOrderUncertain);
               }
             });
       });
-      history.readNewerKeys(orderTime, consumers);
+      history.readNewerKeys(order, consumers);
     }
+  }
+
+  /** Returns the refusal if the completed {@code load} has skipped receipts that may be current. */
+  @Nullable BordermineException findSkipRefusal(SiteLoad load) {
+    if (!(load instanceof ReceiptLoad receipts)) {
+      return null;
+    }
+    String reason;
+    if (receipts.countUncertainReceipts() > 0) {
+      reason =
+          ("%d receipts stay as a file with a later modification time has them, although this file may be the newer"
+                  + " one; if it is, load it with ingest --replace")
+              .formatted(receipts.countUncertainReceipts());
+    } else if (order.origin() == FileOrder.Origin.BEFORE_GROWTH
+        && receipts.countVoidedReceipts() > 0) {
+      reason =
+          ("%d receipts are skipped as corrected or voided, possibly by an incomplete earlier version of this file;"
+                  + " to restore them, load their whole dates with ingest --replace-dates")
+              .formatted(receipts.countVoidedReceipts());
+    } else {
+      return null;
+    }
+    return new BordermineException(
+        ErrorCode.BATCH_CONFLICT, "the other receipts of the file are loaded, but " + reason);
+  }
+
+  /** Returns the keys of the voids of {@code siteLoads}, with or without {@code --replace}. */
+  static Set<Long> listVoidKeys(Map<String, SiteLoad> siteLoads) {
+    Set<Long> keys = new HashSet<>();
+    siteLoads.forEach((site, load) -> {
+      if (load instanceof ReceiptLoad receipts && !load.spool.voids().isEmpty()) {
+        indexBaskets(receipts)
+            .forEach((key, basket) -> {
+              if (load.spool.voids().get(basket)) {
+                keys.add(addSite(key, site));
+              }
+            });
+      }
+    });
+    return keys;
+  }
+
+  /** A producer that pauses inside a quantity, as after the 0 of 0.75, has voided nothing. */
+  static void markReinstatedReceipts(Map<String, SiteLoad> siteLoads, Set<Long> voidKeys) {
+    siteLoads.forEach((site, load) -> {
+      if (load instanceof ReceiptLoad receipts && !voidKeys.isEmpty()) {
+        indexBaskets(receipts)
+            .forEach((key, basket) -> {
+              if (voidKeys.contains(addSite(key, site))) {
+                receipts.markReinstated(basket);
+              }
+            });
+      }
+    });
+  }
+
+  private static long addSite(long key, String site) {
+    return HashCommon.murmurHash3(key) + site.hashCode();
   }
 
   /** Call it before the file's progress names {@code sites}. */
@@ -63,7 +126,7 @@ record ReceiptOrder(ReceiptHistory history, Instant orderTime, Map<String, Recei
     Map<String, ReceiptLoad> loaded = new HashMap<>(loads);
     loaded.keySet().retainAll(sites);
     if (!loaded.isEmpty()) {
-      history.addKeys(orderTime, loaded, load -> indexBaskets(load).keySet());
+      history.addKeys(order, loaded, load -> indexBaskets(load).keySet());
     }
   }
 

@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.site.window.AutomaticWindow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -147,6 +149,34 @@ class DirectoryFeedTest extends FeedFixture {
     }
     assertBaskets("a35\nb35\n" + "tea\n".repeat(36));
     assertEquals(List.of(), listFiles("rejected"));
+    // Each file has one progress file, and keys for each attempt that has reached a site.
+    assertEquals(
+        Map.of("json", 72L, "keys", 108L, "lock", 1L),
+        listFiles("in/.bordermine").stream()
+            .collect(
+                Collectors.groupingBy(
+                    name -> name.replaceFirst(".*\\.", ""), Collectors.counting())));
+    advanceStateAge(8);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      runPass(feed, 0);
+    }
+    assertEquals(List.of("horizon", "lock"), listFiles("in/.bordermine"));
+  }
+
+  @Test
+  void fileWaitsWhileItsSiteAwaitsAReinsertion() throws Exception {
+    addFile("sales.csv", HEADER + "a,2024-03-01,1,tea\n");
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      proxy.setErrorMessage("site a: " + AutomaticWindow.describeReinsertable(100));
+      proxy.setFailingRequests(ErrorCode.BATCH_CONFLICT, request -> !request.startsWith("GET "));
+      try (DirectoryFeed feed = openFeed("")) {
+        assertContains("sales.csv: waiting", loadFiles(feed));
+        proxy.setFailingRequests(ErrorCode.BATCH_CONFLICT, _ -> false);
+        runUntilDone(feed, 1);
+      }
+    }
+    assertBaskets("tea");
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Followed files that grow, have unusual names, or meet a failure that is not theirs. */
 class FeedFilesTest extends FeedFixture {
@@ -142,5 +144,47 @@ class FeedFilesTest extends FeedFixture {
       assertContains("first.csv: done", runPass(feed, 1));
     }
     assertBaskets("tea");
+  }
+
+  /** A file system may give the second file the inode of the first. */
+  @ParameterizedTest
+  @ValueSource(strings = {HEADER, ROWS})
+  void fileOfAnotherProgramInTheDoneDirectoryIsNotLoaded(String firstContent) throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", firstContent);
+      loadFiles(feed);
+      Files.delete(directory.resolve("in/done/sales.csv"));
+      writeFile("in/done/sales.csv", ROWS + "a,2024-03-01,2,jam\n");
+      assertEquals("", loadFiles(feed) + loadFiles(feed));
+    }
+    assertEquals(firstContent.equals(ROWS) ? List.of("tea") : List.of(), sites.readBaskets());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --replace"})
+  void pauseInsideAQuantityVoidsNothing(String options) throws IOException {
+    try (DirectoryFeed feed = openFeed(options)) {
+      addFile(
+          "sales.csv",
+          "site,date,receipt,item,quantity\na,2024-03-01,1,tea,1\na,2024-03-01,2,ham,0");
+      assertContains("1 voids without a receipt", loadFiles(feed));
+      Files.writeString(directory.resolve("in/done/sales.csv"), ".75\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.csv: done, 1 baskets inserted", loadFiles(feed));
+    }
+    assertBaskets("tea\nham");
+  }
+
+  @Test
+  void rejectedFileThatGrowsIsLoadedAgain() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("sales.csv", ROWS + "a,2024-0");
+      assertContains("sales.csv: rejected", loadFiles(feed));
+      Files.writeString(directory.resolve("rejected/sales.csv"), "3-01,2,jam\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.csv: done", loadFiles(feed));
+    }
+    assertEquals(List.of(), listFiles("rejected"));
+    assertBaskets("tea\njam");
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,5 +87,19 @@ abstract class FeedFixture extends CommandFixture {
           .sorted()
           .toList();
     }
+  }
+
+  /** Makes the state of a stopped command {@code dayCount} days old. */
+  void advanceStateAge(int dayCount) throws IOException {
+    for (String name : listFiles("in/.bordermine")) {
+      Files.setLastModifiedTime(
+          directory.resolve("in/.bordermine", name),
+          FileTime.from(Instant.now().minus(Duration.ofDays(dayCount))));
+    }
+  }
+
+  void deleteRejectedFile(String name) throws IOException {
+    Files.delete(directory.resolve("rejected", name));
+    Files.delete(directory.resolve("rejected", name + ".error.txt"));
   }
 }

@@ -6,10 +6,11 @@ import io.bordermine.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No followed file undoes a newer one. */
 class FeedOrderTest extends FeedFixture {
@@ -50,7 +51,12 @@ class FeedOrderTest extends FeedFixture {
     }
     try (DirectoryFeed feed = openFeed(" --replace")) {
       addFile("export.csv", EXPORT, 10);
-      assertContains("1 replaced, 1 skipped as corrected", loadFiles(feed));
+      assertContains(
+          "rejected, 0 baskets inserted, 0 already present, 1 replaced, 1 skipped as corrected",
+          loadFiles(feed));
+      assertContains(
+          "1 receipts stay as",
+          Files.readString(directory.resolve("rejected/export.csv.error.txt")));
     }
     assertBaskets("jam\ntea\noat\noat");
   }
@@ -135,11 +141,7 @@ class FeedOrderTest extends FeedFixture {
       addFile("correction.csv", CORRECTION, 20);
       loadFiles(feed);
     }
-    for (String name : listFiles("in/.bordermine")) {
-      Files.setLastModifiedTime(
-          directory.resolve("in/.bordermine", name),
-          FileTime.from(Instant.now().minus(Duration.ofDays(8))));
-    }
+    advanceStateAge(8);
     try (DirectoryFeed feed = openFeed(" --replace")) {
       runPass(feed, 0);
       assertEquals(List.of("horizon", "lock"), listFiles("in/.bordermine"));
@@ -148,5 +150,57 @@ class FeedOrderTest extends FeedFixture {
       assertContains("older than one that was loaded over a week ago", loadFiles(feed));
     }
     assertBaskets("jam\noat");
+  }
+
+  @Test
+  void newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("correction.csv", HEADER + "unknown,2024-03-01,3,oat\n");
+      loadFiles(feed);
+      deleteRejectedFile("correction.csv");
+      addFile("export.csv", EXPORT);
+      loadFiles(feed);
+      addFile("correction.csv", CORRECTION);
+      assertContains("correction.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairAfterAWeekUndoesNoCorrection(boolean isRemovedFirst) throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT + "unknown,2024-03-01,3,oat\n");
+      loadFiles(feed);
+    }
+    advanceStateAge(8);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("correction.csv", CORRECTION);
+      loadFiles(feed);
+      deleteRejectedFile("export.csv");
+      if (isRemovedFirst) {
+        loadFiles(feed);
+      }
+      addFile("export.csv", EXPORT);
+      runPass(feed, 30);
+      assertContains("1 receipts stay as", runPass(feed, 30));
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void timeInTheFutureOrdersOnlyAmongSuchTimes() throws IOException {
+    long futureSecond = Instant.now().getEpochSecond() + 3600;
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT, futureSecond);
+      loadFiles(feed);
+      addFile("older.csv", HEADER + "a,2024-03-01,2,rye\n", futureSecond - 1);
+      assertContains("older.csv: rejected", loadFiles(feed));
+      addFile("correction.csv", CORRECTION);
+      Files.setLastModifiedTime(
+          directory.resolve("in/correction.csv"), FileTime.from(Instant.now()));
+      assertContains("correction.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
   }
 }

@@ -35,6 +35,7 @@ final class InterceptingProxy implements AutoCloseable {
   private volatile boolean taskCompleted;
   private volatile Predicate<String> failingRequests = _ -> false;
   private volatile ErrorCode errorCode = ErrorCode.UNAVAILABLE;
+  private volatile String errorMessage = "injected";
 
   InterceptingProxy(URI target) throws IOException {
     this(target, 0, () -> {});
@@ -63,6 +64,10 @@ final class InterceptingProxy implements AutoCloseable {
   void setFailingRequests(ErrorCode code, Predicate<String> predicate) {
     errorCode = code;
     failingRequests = predicate;
+  }
+
+  void setErrorMessage(String message) {
+    errorMessage = message;
   }
 
   /** Closes the connection of each matching request, and keeps the request as a network may. */
@@ -96,7 +101,8 @@ final class InterceptingProxy implements AutoCloseable {
       if (failingRequests.test(line)) {
         exchange.sendResponseHeaders(errorCode.getHttpStatus(), 0);
         String error =
-            "{\"error\": {\"code\": \"%s\", \"message\": \"injected\"}}".formatted(errorCode);
+            "{\"error\": {\"code\": \"%s\", \"message\": \"%s\"}}"
+                .formatted(errorCode, errorMessage);
         exchange.getResponseBody().write(error.getBytes(UTF_8));
         return;
       }

@@ -57,7 +57,9 @@ final class WriteParameters {
           "datedBy",
           "changeDayRule");
   private static final List<String> LOAD_REQUEST_NAMES =
-      Stream.concat(Stream.of("date", "stage", "parts", "fence", "dryRun"), LOAD_NAMES.stream())
+      Stream.concat(
+              Stream.of("date", "stage", "parts", "fence", "dryRun", "reinstate"),
+              LOAD_NAMES.stream())
           .toList();
 
   private static final Map<String, InsertOptions.Mode> MODES_BY_FLAG =
@@ -153,7 +155,8 @@ final class WriteParameters {
                 staged,
                 parsePartCount(parameters, hasParts && !staged),
                 parameters.parseFlag("dryRun"))
-            .withNamed(parameters.parseFlag("named")));
+            .withNamed(parameters.parseFlag("named"))
+            .withReinstatement(parameters.parseFlag("reinstate")));
   }
 
   private static int parsePartCount(QueryParameters parameters, boolean commits) {

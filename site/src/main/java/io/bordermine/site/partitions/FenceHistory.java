@@ -2,6 +2,7 @@ package io.bordermine.site.partitions;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.index.LogIndex;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class FenceHistory {
   /** The version of each event's last occurrence, in ascending order. */
   private final SequencedMap<Event, Long> versions = new LinkedHashMap<>();
 
+  private final ConfirmedReceipts receipts = new ConfirmedReceipts();
   private long version;
   private long firstVersion;
   private long epoch;
@@ -55,6 +57,20 @@ public final class FenceHistory {
   }
 
   synchronized void addEvent(Kind kind, DayRange range, @Nullable Fence fence) {
+    putEvent(kind, range, fence);
+    if (kind == Kind.CONFIRMATION) {
+      receipts.addUnknownReceipts(version);
+    }
+  }
+
+  /** Adds a confirmation that concerns no receipt but those of {@code hashes}. */
+  synchronized void addConfirmation(
+      DayRange range, @Nullable Fence fence, @Nullable BasketHashes hashes) {
+    putEvent(Kind.CONFIRMATION, range, fence);
+    receipts.addReceipts(version, range, fence == null ? NO_LOAD_ID : fence.loadId(), hashes);
+  }
+
+  private void putEvent(Kind kind, DayRange range, @Nullable Fence fence) {
     versions.putLast(
         new Event(kind, range, fence == null ? NO_LOAD_ID : fence.loadId()), ++version);
     if (versions.size() > MAX_EVENT_COUNT) {
@@ -71,19 +87,29 @@ public final class FenceHistory {
 
   /** Throws if another client has caused such an event in {@code range} since {@code fence}. */
   synchronized void checkNoEvent(Fence fence, Kind kind, DayRange range) {
-    checkIssued(fence);
-    for (Map.Entry<Event, Long> entry : versions.reversed().entrySet()) {
-      if (entry.getValue() <= fence.version()) {
-        return;
-      }
-      Event event = entry.getKey();
-      if (event.kind == kind
-          && event.loadId != fence.loadId()
-          && event.range.firstDay() <= range.lastDay()
-          && range.firstDay() <= event.range.lastDay()) {
-        throw createConflictError();
-      }
+    if (hasEvent(fence, kind, range)) {
+      throw createConflictError();
     }
+  }
+
+  /** Throws if another client may have confirmed other items for a receipt of {@code request}. */
+  synchronized void checkReceipts(Fence fence, int epochDay, BasketHashes request) {
+    if (hasEvent(fence, Kind.CONFIRMATION, DayRange.of(epochDay))
+        && receipts.mayContradict(fence, epochDay, request)) {
+      throw createConflictError();
+    }
+  }
+
+  synchronized boolean hasEvent(Fence fence, Kind kind, DayRange range) {
+    checkIssued(fence);
+    return versions.reversed().entrySet().stream()
+        .takeWhile(entry -> entry.getValue() > fence.version())
+        .map(Map.Entry::getKey)
+        .anyMatch(event ->
+            event.kind == kind
+                && event.loadId != fence.loadId()
+                && event.range.firstDay() <= range.lastDay()
+                && range.firstDay() <= event.range.lastDay());
   }
 
   static BordermineException createConflictError() {

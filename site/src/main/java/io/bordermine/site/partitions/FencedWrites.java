@@ -1,5 +1,6 @@
 package io.bordermine.site.partitions;
 
+import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.partitions.FenceHistory.Kind;
@@ -16,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 record FencedWrites(PartitionLog log, FenceHistory history) {
   /** Executes an insert with {@code options}. */
   interface InsertExecutor {
-    WriteResult executeInsert(InsertOptions options) throws IOException;
+    Execution executeInsert(InsertOptions options) throws IOException;
   }
+
+  /** {@code hashes} are the request's, by the id fields of its date, or null without ids. */
+  record Execution(WriteResult result, @Nullable BasketHashes hashes) {}
 
   /** {@code ranges} are the dates that the insert and its parts write to. */
   void checkInsert(
@@ -34,26 +38,38 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
             log.streamBatches(range)
                 .filter(log.index::isActive)
                 .noneMatch(insert -> isChangedSince(fence, insert)));
-      } else if (options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS) {
-        history.checkNoEvent(fence, Kind.CONFIRMATION, range);
-        // Tills may keep adding other receipts to the date.
+      } else if ((options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS || options.reinstates())
+          && (log.getSequence() != fence.sequence()
+              || history.hasEvent(fence, Kind.CONFIRMATION, range))) {
+        // Tills may keep adding and repeating other receipts of the date.
+        Execution preview = executor.executeInsert(options.asDryRun());
         checkCondition(
-            log.getSequence() == fence.sequence()
-                || executor.executeInsert(options.asDryRun()).receipts().revisions().stream()
-                    .noneMatch(revision -> isLaterThan(fence, revision.insertSequence())));
+            preview.result.receipts().revisions().stream()
+                .noneMatch(revision -> isLaterThan(fence, revision.insertSequence())));
+        if (preview.hashes != null) {
+          history.checkReceipts(fence, range.firstDay(), preview.hashes);
+        }
       }
     }
   }
 
+  /** Uses only the history, so any thread may call it. */
   void recordInsert(
-      @Nullable Fence fence, List<DayRange> ranges, InsertOptions options, WriteResult result) {
+      @Nullable Fence fence, List<DayRange> ranges, InsertOptions options, Execution execution) {
+    WriteResult result = execution.result;
+    BasketHashes hashes = execution.hashes;
+    boolean confirms =
+        result.duplicate()
+            || result.receipts().skippedCount() > 0
+            || (hashes != null && hashes.absentKeys().keys().length > 0);
     for (DayRange range : ranges) {
-      if (options.mode() == InsertOptions.Mode.REPLACE_DATES && !options.dryRun()) {
+      if (options.mode() != InsertOptions.Mode.REPLACE_DATES) {
+        if (confirms) {
+          history.addConfirmation(range, fence, hashes);
+        }
+      } else if (!options.dryRun()) {
         history.addEvent(Kind.REMOVAL, range, fence);
-      } else if (result.receipts().skippedCount() > 0
-          || result.receipts().getRemovedCount() > 0
-          || result.unmatchedCount() > 0
-          || result.duplicate()) {
+      } else if (confirms) {
         history.addEvent(Kind.CONFIRMATION, range, fence);
       }
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param load null for a till's write
  * @param dryRun whether the outcome is only reported
  * @param named whether the user of a load has chosen the batch id
+ * @param reinstates whether a load stores a receipt in spite of its tombstone
  */
 public record InsertOptions(
     Mode mode,
@@ -30,7 +31,8 @@ public record InsertOptions(
     IdFields idFields,
     @Nullable Load load,
     boolean dryRun,
-    boolean named) {
+    boolean named,
+    boolean reinstates) {
   public static final InsertOptions DEFAULT = new InsertOptions(Mode.ADD, false, 0);
 
   /** The kinds of insert. */
@@ -53,7 +55,7 @@ public record InsertOptions(
       IdFields idFields,
       @Nullable Load load,
       boolean dryRun) {
-    this(mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, false);
+    this(mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, false, false);
   }
 
   public InsertOptions(Mode mode, boolean additional, int partCount) {
@@ -80,12 +82,17 @@ public record InsertOptions(
 
   public InsertOptions withNamed(boolean isNamed) {
     return new InsertOptions(
-        mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, isNamed);
+        mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, isNamed, reinstates);
+  }
+
+  public InsertOptions withReinstatement(boolean isRequested) {
+    return new InsertOptions(
+        mode, additional, checkIdSpellings, partCount, idFields, load, dryRun, named, isRequested);
   }
 
   InsertOptions asDryRun() {
     return new InsertOptions(
-        mode, additional, checkIdSpellings, partCount, idFields, load, true, named);
+        mode, additional, checkIdSpellings, partCount, idFields, load, true, named, reinstates);
   }
 
   /** Returns whether the insert may change earlier batches. */

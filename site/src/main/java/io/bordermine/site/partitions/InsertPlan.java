@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides one insert of a till or a load, and adds its record to the group. */
 final class InsertPlan {
@@ -59,6 +60,11 @@ final class InsertPlan {
       }
       throw e;
     }
+  }
+
+  /** Returns the request's hashes by the id fields that {@link #executePlan} has chosen. */
+  @Nullable BasketHashes getHashes() {
+    return request.hashes();
   }
 
   private WriteResult executeTillWrite(Commit commit) throws IOException {

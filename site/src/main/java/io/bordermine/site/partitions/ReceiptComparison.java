@@ -106,7 +106,7 @@ final class ReceiptComparison {
       outcome.outdatedCount++;
     } else if (slot != ReceiptTable.ABSENT) {
       changeReceipt(slot, basket, hashes.keys().getPadding(basket));
-    } else if (isVoided(key)) {
+    } else if (isVoided(key) && !options.reinstates()) {
       outcome.skipped.set(basket);
       outcome.voidedCount++;
     } else {
@@ -115,8 +115,9 @@ final class ReceiptComparison {
   }
 
   /**
-   * A file may be read again with any content, so no load lifts a tombstone. A till sends each
-   * write once, so its upsert reinstates a receipt, unless it is the sale that the void awaits.
+   * A file may be read again with any content, so no load lifts a tombstone by default. A till
+   * sends each write once, so its upsert reinstates a receipt, unless it is the sale that the void
+   * awaits.
    */
   private boolean isVoided(long key) {
     return table.matchedTombstones.contains(key)

@@ -15,8 +15,11 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,25 +82,53 @@ public final class WritePlanner {
       throws IOException {
     RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
     FencedWrites.InsertExecutor executor =
-        chosen ->
-            new InsertPlan(log, batchId, request, epochDay, datedByArrival, chosen).executePlan();
+        chosen -> {
+          var plan = new InsertPlan(log, batchId, request, epochDay, datedByArrival, chosen);
+          WriteResult result = plan.executePlan();
+          return new FencedWrites.Execution(result, plan.getHashes());
+        };
     if (options.mode() == InsertOptions.Mode.STAGE) {
-      return executor.executeInsert(options);
+      return executor.executeInsert(options).result();
     }
     Map<Integer, Content> inputs = new Commit(log, batchId, request, epochDay, options).sumInputs();
     Load load = options.load();
-    DayRange overwritten = load == null ? null : load.range();
-    List<DayRange> ranges =
-        overwritten == null
-            ? inputs.keySet().stream().map(DayRange::of).toList()
-            : List.of(overwritten);
+    List<DayRange> ranges = listRanges(options, inputs.keySet().stream());
     fences.checkInsert(conditions.fence(), ranges, options, executor);
     if (load != null) {
       conditions.checkEmptiedDates(log, load, inputs);
     }
-    WriteResult result = executor.executeInsert(options);
-    fences.recordInsert(conditions.fence(), ranges, options, result);
-    return result;
+    FencedWrites.Execution execution = executor.executeInsert(options);
+    fences.recordInsert(conditions.fence(), ranges, options, execution);
+    return execution.result();
+  }
+
+  /**
+   * Protects from late requests what the reply to a repeat of {@code insert} promises. The event
+   * loop calls it between two groups.
+   */
+  public void recordRepeat(
+      RecordHeader insert, EncodedBatch request, InsertOptions options, @Nullable Fence fence) {
+    if (options.mode() == InsertOptions.Mode.STAGE) {
+      return;
+    }
+    Stream<RecordHeader> parts =
+        IntStream.rangeClosed(1, options.partCount())
+            .mapToObj(number -> log.index.findInsert(insert.batchId() + "." + number))
+            .takeWhile(Objects::nonNull);
+    fences.recordInsert(
+        fence,
+        listRanges(options, Stream.concat(Stream.of(insert), parts).map(RecordHeader::epochDay)),
+        options,
+        new FencedWrites.Execution(WriteResult.of(insert).asDuplicate(), request.hashes()));
+  }
+
+  /** Returns the dates that an insert with baskets on {@code epochDays} writes to. */
+  private static List<DayRange> listRanges(InsertOptions options, Stream<Integer> epochDays) {
+    Load load = options.load();
+    DayRange overwritten = load == null ? null : load.range();
+    return overwritten == null
+        ? epochDays.distinct().map(DayRange::of).toList()
+        : List.of(overwritten);
   }
 
   /**

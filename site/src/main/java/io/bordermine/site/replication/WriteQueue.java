@@ -212,6 +212,9 @@ final class WriteQueue {
       write.repeatedRecord = findRepeatedRecord(write.request);
       if (write.repeatedRecord == null) {
         group.addWrite(write.request, decision -> write.decision = decision);
+      } else if (write.request instanceof WriteRequest.Insert insert) {
+        planner.recordRepeat(
+            write.repeatedRecord, insert.batch(), insert.options(), insert.conditions().fence());
       }
     }
     return group;

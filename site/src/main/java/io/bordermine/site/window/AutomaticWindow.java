@@ -103,7 +103,8 @@ public final class AutomaticWindow {
     }
   }
 
-  private static String describeReinsertable(long basketCount) {
+  /** {@code ingest --follow} recognizes this text, and lets its files wait. */
+  public static String describeReinsertable(long basketCount) {
     return "%d expired baskets are inside the window again; count them with `retained reinsert`, or delete them with `retained purge`"
         .formatted(basketCount);
   }

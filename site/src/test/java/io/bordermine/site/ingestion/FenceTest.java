@@ -9,6 +9,7 @@ import io.bordermine.site.partitions.DayRange;
 import io.bordermine.site.partitions.Fence;
 import io.bordermine.site.partitions.RetentionPlan;
 import java.time.LocalDate;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The fences of the requests that {@code LateRequestTest} cannot send, and their lifetime. */
@@ -37,6 +38,43 @@ final class FenceTest {
     assertEquals("skipped 1", site.writeBatch(UPSERT + formatFence(7), "1=tea"));
     site.assertRefused(STALE, UPSERT + otherFence, "1=jam");
     assertEquals("inserted 1, replaced 1", site.writeBatch(UPSERT + ownFence, "2=jam"));
+  }
+
+  @Test
+  void repeatedReceiptOfATillFencesOnlyOtherItemsForIt() {
+    site.writeBatch(DATE, "1=tea", "2=tea");
+    String fence = formatFence(7);
+    assertEquals("skipped 1", site.writeBatch(DATE, "1=tea"));
+    site.assertRefused(STALE, UPSERT + fence, "1=jam");
+    site.assertRefused(STALE, UPSERT + fence, "1=");
+    assertEquals(
+        "inserted 2, skipped 1, replaced 1",
+        site.writeBatch(UPSERT + fence, "1=tea", "2=jam", "3=rye"));
+  }
+
+  @Test
+  void repeatedBatchIdFencesWhatWouldUndoIt() {
+    String overwrite =
+        "operation=overwrite&fromDate=2026-03-02&toDate=2026-03-02&idFields=id&" + DATE;
+    for (String load : List.of("first?operation=insert&" + DATE, "second?" + overwrite)) {
+      site.writeBatch(load, "1=tea");
+      String fence = formatFence(0);
+      site.writeBatch(load, "1=tea");
+      site.assertRefused(STALE, overwrite + fence, "1=jam");
+      site.assertRefused(STALE, UPSERT + fence, "1=jam");
+    }
+  }
+
+  @Test
+  void repeatedVoidFencesAReinstatement() {
+    site.writeBatch(DATE, "1=tea");
+    site.writeBatch(DATE + "&replace=true", "1=");
+    String fence = formatFence(0);
+    site.writeBatch(DATE + "&replace=true", "1=");
+    site.assertRefused(STALE, DATE + "&replace=true" + fence, "1=jam");
+    String insert = "operation=insert&reinstate=true&" + DATE;
+    site.assertRefused(STALE, insert + fence, "1=jam");
+    assertEquals("inserted 1", site.writeBatch(insert + formatFence(0), "1=jam"));
   }
 
   @Test

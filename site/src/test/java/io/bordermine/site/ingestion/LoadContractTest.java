@@ -594,6 +594,13 @@ class LoadContractTest {
       assertEquals("skipped 2", site.writeBatch(target, "1=tea", "2=jam"));
       long sequence = site.getSequence();
       site.writeBatch(target, "2=jam", "1=tea");
+      assertEquals(sequence, site.getSequence());
+      // Without a source no other batch stands for a subset, so it has one record of its own.
+      sequence += target.equals(INSERT) ? 1 : 0;
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertEquals("skipped 1", site.writeBatch(target, "02=jam"));
+        assertEquals(sequence, site.getSequence());
+      }
       site.writeBatch(INSERT + "&source=first", "02=jam");
       site.writeBatch(INSERT + "&source=first", "1=tea");
       assertEquals(sequence, site.getSequence());

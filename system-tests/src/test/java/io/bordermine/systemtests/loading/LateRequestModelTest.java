@@ -66,6 +66,9 @@ final class LateRequestModelTest {
       new SeededScenario(seed, scenario, drivers.stream().map(network::wrapDriver).toList())
           .runSteps();
       assertFalse(network.getDeliveries().isEmpty());
+      var repeatNetwork = new LateRequests();
+      new SeededScenario(seed, scenario, drivers).runRepeatConflict(repeatNetwork);
+      assertEquals(1, repeatNetwork.getDeliveries().size());
     } catch (Exception | AssertionError failure) {
       failures.put(
           seed,

@@ -74,6 +74,25 @@ record RareCommands(String site, Random random) {
                 Dating.BY_DATE_COLUMN)));
   }
 
+  /** Returns sequences whose last command would undo a repeat of the one before it. */
+  List<List<Command>> listRepeatConflicts() {
+    var named = new LoadKey(null, "rerun", false);
+    List<Basket> sale = List.of(createReceipt("tea", "1"));
+    List<Basket> correction = List.of(createReceipt("jam", "1"));
+    List<Basket> voids = List.of(new Basket(site, DATE, List.of("1"), List.of()));
+    return List.of(
+        List.of(
+            createLoad(Operation.INSERT, named, sale),
+            new Expiry(List.of(site), new DateRange(DATE, DATE), null, null, false)),
+        List.of(
+            createLoad(Operation.OVERWRITE, new LoadKey(null, "rerun-overwrite", false), sale),
+            createLoad(Operation.OVERWRITE, LoadKey.NONE, correction)),
+        List.of(
+            createTillWrite("rerun-sale", Operation.INSERT, sale),
+            createTillWrite("rerun-void", Operation.UPSERT, voids),
+            createTillWrite("late", Operation.UPSERT, correction)));
+  }
+
   /** Its baskets are as many as need {@code additional} beside equal ones, or one fewer. */
   private Load generateLargeLoad(LocalDate date, String name) {
     List<Basket> baskets = createBaskets(date, random.nextInt(6) == 0 ? 19 : 20);

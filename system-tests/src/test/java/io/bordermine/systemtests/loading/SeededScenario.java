@@ -1,7 +1,10 @@
 package io.bordermine.systemtests.loading;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.systemtests.loading.Scenario.Call;
 import io.bordermine.systemtests.loading.drivers.Driver;
+import io.bordermine.systemtests.loading.drivers.LateRequests;
 import io.bordermine.systemtests.loading.drivers.Layout;
 import io.bordermine.systemtests.loading.model.Basket;
 import io.bordermine.systemtests.loading.model.Command;
@@ -88,6 +91,24 @@ final class SeededScenario {
     scenario.assertAllDates();
     scenario.assertAllHours();
     runRareCommands();
+  }
+
+  /** Abandons a command, and lets it arrive after a repeat that has stored nothing. */
+  void runRepeatConflict(LateRequests network) throws Exception {
+    String site = listSites(seed).getLast();
+    List<List<Command>> sequences = new RareCommands(site, random).listRepeatConflicts();
+    List<Command> commands = sequences.get(seed / drivers.size() % sequences.size());
+    scenario.runCall(createCall(new Expiry(List.of(site), null, null, null, false)));
+    Call repeat = null;
+    for (Command command : commands.subList(0, commands.size() - 1)) {
+      repeat = createCall(command);
+      scenario.runCall(repeat);
+    }
+    Driver abandoningDriver = createCall(commands.getLast()).driver();
+    Driver driver =
+        network.wrapDriver(requireNonNull(repeat).driver(), abandoningDriver, commands.getLast());
+    scenario.runCall(new Call(repeat.command(), driver, repeat.layout()));
+    scenario.assertAllDates();
   }
 
   /** Empties the edge of the short window, so that a run across midnight has the same outcome. */

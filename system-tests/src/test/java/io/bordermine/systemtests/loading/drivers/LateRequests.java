@@ -22,6 +22,11 @@ public final class LateRequests {
 
   private record LateRequest(int deliveryIndex, Command command, Callable<?> sender) {}
 
+  private interface CommandRunner {
+    Outcome runCommand(Driver driver, Command command, Layout layout, Path clusterFile)
+        throws Exception;
+  }
+
   /** Returns the command of each request that has arrived late. */
   public List<String> getDeliveries() {
     return deliveries;
@@ -29,6 +34,26 @@ public final class LateRequests {
 
   /** Returns {@code driver} behind this network. */
   public Driver wrapDriver(Driver driver) {
+    return wrapDriver(driver, this::runWithLateWrite);
+  }
+
+  /**
+   * Returns a driver that delivers the write of {@code abandoned} just after each command. Nobody
+   * repeats {@code abandoned}, so only that command can make its fence stale.
+   */
+  public Driver wrapDriver(Driver driver, Driver abandoningDriver, Command abandoned) {
+    return wrapDriver(
+        driver,
+        (_, command, layout, clusterFile) -> {
+          List<Callable<?>> withheld =
+              withholdWrite(abandoningDriver, abandoned, layout, clusterFile);
+          Outcome outcome = driver.runCommand(command, layout, clusterFile);
+          deliverRequests(abandoned, 0, withheld);
+          return outcome;
+        });
+  }
+
+  private static Driver wrapDriver(Driver driver, CommandRunner runner) {
     return new Driver() {
       @Override
       public String getName() {
@@ -44,7 +69,7 @@ public final class LateRequests {
       public Outcome runCommand(Command command, Layout layout, Path clusterFile) throws Exception {
         // Any other file is that of a client which the scenario kills.
         return clusterFile.endsWith("cluster.json")
-            ? runWithLateWrite(driver, command, layout, clusterFile)
+            ? runner.runCommand(driver, command, layout, clusterFile)
             : driver.runCommand(command, layout, clusterFile);
       }
     };
@@ -52,15 +77,21 @@ public final class LateRequests {
 
   private Outcome runWithLateWrite(Driver driver, Command command, Layout layout, Path clusterFile)
       throws Exception {
-    List<Callable<?>> withheld = new CopyOnWriteArrayList<>();
-    try (var proxy = new CrashProxy(clusterFile, 1, withheld)) {
-      driver.runCommand(command, layout, proxy.getClusterFile());
-    }
+    List<Callable<?>> withheld = withholdWrite(driver, command, layout, clusterFile);
     Outcome outcome = driver.runCommand(command, layout, clusterFile);
     int delay = 1 + new Random(layout.seed()).nextInt(MAX_DELAY_IN_COMMANDS);
     // The request of a refused command would be a new write, which the site may accept later.
     deliverRequests(command, delay, outcome.refusal() == null ? withheld : List.of());
     return outcome;
+  }
+
+  private static List<Callable<?>> withholdWrite(
+      Driver driver, Command command, Layout layout, Path clusterFile) throws Exception {
+    List<Callable<?>> withheld = new CopyOnWriteArrayList<>();
+    try (var proxy = new CrashProxy(clusterFile, 1, withheld)) {
+      driver.runCommand(command, layout, proxy.getClusterFile());
+    }
+    return withheld;
   }
 
   private synchronized void deliverRequests(Command command, int delay, List<Callable<?>> withheld)

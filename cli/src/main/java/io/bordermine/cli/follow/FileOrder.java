@@ -1,0 +1,49 @@
+package io.bordermine.cli.follow;
+
+import java.time.Instant;
+
+/**
+ * The position of a file among the others. See journal/decisions/following-a-directory.md.
+ *
+ * @param modifiedTime by the clock of its producer
+ * @param arrivalTime when the command first saw it, by the command's clock
+ * @param origin the version to which those times belong
+ */
+public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin) {
+  /** The version of a file that has set its position. */
+  public enum Origin {
+    OWN,
+    /** A shorter version of the same file. */
+    BEFORE_GROWTH,
+    /** A rejected file of the same name, of which this one may be a repair. */
+    REJECTED_FILE
+  }
+
+  /** Returns the order time. No file was written after its arrival. */
+  public Instant getTime() {
+    return isClockAhead() ? arrivalTime : modifiedTime;
+  }
+
+  boolean isClockAhead() {
+    return modifiedTime.isAfter(arrivalTime);
+  }
+
+  /** Two modification times in the future are taken for those of one clock. */
+  boolean isAfter(FileOrder other) {
+    return isClockAhead() && other.isClockAhead()
+        ? modifiedTime.isAfter(other.modifiedTime)
+        : getTime().isAfter(other.getTime());
+  }
+
+  /** Returns whether this file may be newer than one with a later time and {@code loadTime}. */
+  boolean mayFollowLoad(Instant loadTime) {
+    return origin == Origin.REJECTED_FILE || arrivalTime.isAfter(loadTime);
+  }
+
+  /** Returns the position of a later version. A position that was a guess remains one. */
+  FileOrder inheritAs(Origin newOrigin) {
+    return origin == Origin.REJECTED_FILE
+        ? this
+        : new FileOrder(modifiedTime, arrivalTime, newOrigin);
+  }
+}
