@@ -13,4 +13,4 @@ Writing the leader's mark to `coordinator-change.backup`: a restored directory u
 
 **Cost.** About 60 bytes in each reply to a spare. A spare that follows a copy of 0.5.0 still gets no mark.
 
-**Test.** `ConfirmedSettingsTest.spareStoresTheSettingsForItsBackup` failed on 0.5.0's code.
+**Test.** `ConfirmedSettingsTest.spareStoresTheSettingsForItsBackup` failed on 0.5.0's code. `LogStoreTest.backupHasTheLaterMarkOfAFormerCopy` was not run there.

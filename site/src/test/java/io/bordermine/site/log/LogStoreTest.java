@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.PartialDirectory;
@@ -21,6 +22,7 @@ import io.bordermine.simulation.Simulation;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.log.LogBackup.Defect;
 import io.bordermine.site.log.files.CommitFile;
+import io.bordermine.site.log.files.StateFile;
 import io.bordermine.site.log.format.BatchSummary;
 import io.bordermine.site.log.format.Checksums;
 import io.bordermine.site.log.format.EncodedBatch;
@@ -221,6 +223,29 @@ class LogStoreTest {
     assertEquals(
         List.of(SegmentFiles.formatName(2), SegmentFiles.formatName(3), SegmentFiles.formatName(5)),
         disk.mount().listFiles());
+  }
+
+  @Test
+  void backupHasTheLaterMarkOfAFormerCopy(@TempDir Path directory) throws IOException {
+    Disk source = new FileDisk(directory.resolve("log"));
+    try (LogStore store = openStore(source)) {
+      appendInsert(store, "a");
+      store.storeCommitted();
+    }
+    new StateFile(source, LogBackup.BACKUP_MARK_FILE).writeContent(encodeMark(9));
+    new StateFile(source, LogBackup.MARK_FILE).writeContent(encodeMark(2));
+    for (int followedNumber : new int[] {1, 3}) {
+      new StateFile(source, LogBackup.FOLLOWED_MARK_FILE).writeContent(encodeMark(followedNumber));
+      Path backup = directory.resolve("backup-" + followedNumber);
+      LogBackup.copyLog(SITE, directory.resolve("log"), backup, Set.of(), _ -> false);
+      assertArrayEquals(
+          encodeMark(Math.max(2, followedNumber)),
+          new StateFile(new FileDisk(backup), LogBackup.BACKUP_MARK_FILE).readContent());
+    }
+  }
+
+  private static byte[] encodeMark(int number) {
+    return ChangeMark.newBuilder().setNumber(number).build().toByteArray();
   }
 
   @Test
