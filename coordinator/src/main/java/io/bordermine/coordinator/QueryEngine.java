@@ -11,6 +11,7 @@ import io.bordermine.core.plan.Grouping;
 import io.bordermine.core.plan.ItemGroup;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.MemoryAccount;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,9 @@ public interface QueryEngine {
    * query.
    */
   Cancellable submitQuery(Query query, Listener listener);
+
+  /** Returns the account of the process, to which the engine charges its tiers and answers. */
+  MemoryAccount getMemoryAccount();
 
   /**
    * Submits a query whose approximate answers refine those of {@code previous}: the handle of an

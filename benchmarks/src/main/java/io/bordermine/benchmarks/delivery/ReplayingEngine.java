@@ -15,6 +15,7 @@ import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -54,6 +55,7 @@ final class ReplayingEngine implements QueryEngine {
                       "site-%03d"::formatted,
                       _ -> new SitePosition(13_000, 0, BASKET_COUNT / SITE_COUNT, 0))));
   private final Membership membership = Membership.createInitial(cut.positions().keySet());
+  private final MemoryAccount account = new MemoryAccount(Runtime.getRuntime().maxMemory());
   private final Plan plan;
   private final long[] counts;
   private volatile CountSnapshot snapshot;
@@ -108,6 +110,11 @@ final class ReplayingEngine implements QueryEngine {
           random.nextLong(BASKET_COUNT) < counts[index] * BATCH_BASKET_COUNT * Long.SIZE ? 1 : 0;
     }
     snapshot = new CountSnapshot(plan, counts.clone());
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return account;
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.bordermine.coordinator.api.documents.SiteGroupEndpoints;
 import io.bordermine.coordinator.api.endpoints.ApiServices;
 import io.bordermine.coordinator.api.endpoints.ComparisonEndpoint;
 import io.bordermine.coordinator.api.endpoints.CountEndpoint;
+import io.bordermine.coordinator.api.endpoints.PendingAnswers;
 import io.bordermine.coordinator.api.endpoints.QueryEndpoint;
 import io.bordermine.coordinator.api.endpoints.ResultEndpoints;
 import io.bordermine.coordinator.api.endpoints.SavedResultEndpoints;
@@ -28,6 +29,7 @@ import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.coordinator.state.io.Tasks;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.server.Access;
 import io.bordermine.server.Routes;
 import io.javalin.http.Handler;
@@ -60,6 +62,8 @@ public final class QueryApi implements AutoCloseable {
   private final ResultStore results;
   private final ResultWorkspace workspace;
   private final ResourceLimit requestMemory;
+  private final PendingAnswers pendingAnswers;
+  private final MemoryAccount.Budget cacheMemory;
   private @Nullable SettingsService settings;
   private Supplier<List<String>> warningSource = List::of;
   private Supplier<List<UpgradeApi.NodeRelease>> processSource = List::of;
@@ -115,16 +119,28 @@ public final class QueryApi implements AutoCloseable {
     this.metrics = metrics;
     this.dataDirectory = dataDirectory;
     audit = new AuditLog(dataDirectory.resolve("audit.log"));
+    MemoryAccount account = engine.getMemoryAccount();
     results =
         new ResultStore(
-            dataDirectory.resolve("results"), limits.resultMemoryBytes(), limits.resultRetention());
-    workspace = new ResultWorkspace(limits.workingMemoryBytes());
+            dataDirectory.resolve("results"),
+            limits.resultMemoryBytes(),
+            limits.resultRetention(),
+            account);
+    workspace = new ResultWorkspace(limits.workingMemoryBytes(), account);
+    pendingAnswers = new PendingAnswers(account.createBudget(limits.workingMemoryBytes() / 2));
+    cacheMemory = account.createBudget(limits.workingMemoryBytes());
     requestMemory =
-        new ResourceLimit(limits.workingMemoryBytes() / 4, "bytes for running requests");
+        new ResourceLimit(limits.workingMemoryBytes() / 4, "bytes for running requests", account);
+    metrics.gauge("bordermine.reserved.heap.bytes", account, MemoryAccount::getTotalBytes);
     metrics.gauge("bordermine.result.memory.bytes", results, ResultStore::getResidentBytes);
     var _ =
         reclaimer.scheduleWithFixedDelay(
-            results::reclaimMemory, 0, RECLAIM_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            this::reclaimMemory, 0, RECLAIM_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void reclaimMemory() {
+    results.reclaimMemory();
+    cacheMemory.setUsedBytes(results.getHeapBytes() + workspace.getCachedBytes());
   }
 
   /** Sets what the status reports beside the engine's state. Must precede the registration. */
@@ -157,7 +173,8 @@ public final class QueryApi implements AutoCloseable {
             disclosure::checkItemView);
     Tasks.repeatTask(
         reclaimer, "decode the catalog", CATALOG_CHECK_INTERVAL, scopes.catalogs()::prepareCatalog);
-    var services = new ApiServices(engine, results, workspace, disclosure, scopes, audit);
+    var services =
+        new ApiServices(engine, results, workspace, pendingAnswers, disclosure, scopes, audit);
     var query = new QueryEndpoint(services, router.localId(), metrics);
     var watch = new WatchEndpoint(services);
     var counts = new CountEndpoint(services);

@@ -38,6 +38,7 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.protocol.wire.SiteEpoch;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +74,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final FrequentSetMonitor monitor;
   final JoiningSites joiningSites;
   private final QuerySources sources;
+  private final MemoryAccount.Budget tierMemory;
   private final long uptimeId;
   private final List<Execution> executions = new ArrayList<>();
   private final List<ThresholdWatch> watches = new ArrayList<>();
@@ -90,6 +92,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   LeaderSession(
       NodeRuntime runtime,
       EngineSettings settings,
+      MemoryAccount account,
       EngineMetrics metrics,
       ChildRegistry children,
       ClusterStateStore store,
@@ -122,7 +125,8 @@ final class LeaderSession implements ChildRegistry.Listener {
             publisher,
             tiers,
             monitor,
-            new ApproximationBudget(settings.tuning()));
+            new ApproximationBudget(settings.tuning(), account));
+    tierMemory = account.createBudget(settings.tuning().memoryBytes());
     nextAnnouncementNanos = context.nanoTime();
     activeUntilNanos = context.nanoTime();
     nextPassNanos = context.nanoTime();
@@ -179,6 +183,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     dispatcher.forgetCalls();
     joiningSites.close();
     tiers.close();
+    tierMemory.setUsedBytes(0);
     executions.forEach(Execution::close);
     executions.forEach(execution -> execution.getRequest().fail(error));
     watches.forEach(watch -> watch.fail(error));
@@ -305,6 +310,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     publisher.resolveUncertainSites();
     uncertainty = publisher.describeUncertainty();
     tiers.collectProgress();
+    tierMemory.setUsedBytes(tiers.getByteSize());
     advanceExecutions();
     joiningSites.advancePreparations();
     tiers.advance(

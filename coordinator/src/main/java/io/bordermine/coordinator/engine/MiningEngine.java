@@ -26,6 +26,7 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -47,6 +48,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
   private final SharedComputation<EngineStatus> statusReports;
 
   private final EngineSettings settings;
+  private final MemoryAccount account;
   private final ClusterStateStore store;
   private final LogReplicator replicator;
   private final StandbyTiers standby;
@@ -69,6 +71,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
     uptimeId = runtime.random().nextLong() | 1;
     statusReports = new SharedComputation<>(runtime.loop(), this::createStatus);
     this.settings = settings;
+    account = settings.tuning().createMemoryAccount();
     this.store = store;
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning());
@@ -101,6 +104,11 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
   }
 
   @Override
+  public MemoryAccount getMemoryAccount() {
+    return account;
+  }
+
+  @Override
   public void endPreparation(String site) {
     runAsLeader(leader -> leader.joiningSites.endPreparation(site), _ -> {});
   }
@@ -125,7 +133,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
               children.exchangeCommitReports();
               session =
                   new LeaderSession(
-                      runtime, settings, metrics, children, store, replicator, uptimeId);
+                      runtime, settings, account, metrics, children, store, replicator, uptimeId);
               session.start(standby, state);
             } else {
               session.updateMembership(state);

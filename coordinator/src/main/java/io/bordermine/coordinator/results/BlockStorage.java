@@ -82,6 +82,10 @@ final class BlockStorage implements BlockSource {
     }
   }
 
+  RetentionBudget getBudget() {
+    return budget;
+  }
+
   long getStoredBytes() {
     return storedBytes.get();
   }

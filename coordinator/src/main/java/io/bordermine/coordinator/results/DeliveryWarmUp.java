@@ -10,6 +10,7 @@ import io.bordermine.core.result.ItemsetTree;
 import io.bordermine.core.result.TreeBase;
 import io.bordermine.core.result.Widening;
 import io.bordermine.export.PackedTreeEncoder;
+import io.bordermine.runtime.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -62,8 +63,9 @@ public final class DeliveryWarmUp {
       boolean exact = repeat % 2 == 0;
       var snapshot = new CountSnapshot(plan, counts, counts, exact ? counts : counts.clone());
       // Nothing is spilled, so the path is not used.
-      var storage = new BlockStorage(Path.of(""), new RetentionBudget(0, Path.of("")));
-      var countStorage = new BlockStorage(Path.of(""), new RetentionBudget(0, Path.of("")));
+      var budget = new RetentionBudget(0, Path.of(""), new MemoryAccount(0));
+      var storage = new BlockStorage(Path.of(""), budget);
+      var countStorage = new BlockStorage(Path.of(""), budget);
       var sorted =
           new SortedSnapshot(
               snapshot,
@@ -79,7 +81,7 @@ public final class DeliveryWarmUp {
         var rows =
             new ResultRows(
                 sorted.getItemNames(), prefix, List.of(), exact, Widening.NONE, new Disclosure(2));
-        ItemsetTree tree = requireNonNull(rows.findSnapshotTree(0));
+        ItemsetTree tree = requireNonNull(rows.findSnapshotTree(0, null));
         TreeBase base = tree.createBase();
         PackedTreeEncoder.encodeBatch(tree.readDifferences(0, null, base));
         PackedTreeEncoder.encodeBatch(tree.readDifferences(0, base, null));

@@ -1,9 +1,12 @@
 package io.bordermine.coordinator.results;
 
 import com.google.protobuf.CodedOutputStream;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.PlanSelection;
+import io.bordermine.runtime.MemoryAccount;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +67,41 @@ final class PackedSnapshot {
 
   /** Returns the heap of the columns, while a band is still to be packed. */
   long getUnpackedBytes() {
-    return unpacked == null ? 0 : Long.BYTES * (3L * plan.size() - 2L * firstBoundedIndex);
+    return unpacked == null ? 0 : getColumnBytes();
+  }
+
+  private long getColumnBytes() {
+    return Long.BYTES * (3L * plan.size() - 2L * firstBoundedIndex);
+  }
+
+  /** The heap for the columns, and for one sorted index of each itemset. Readers share it. */
+  final class Reader implements AutoCloseable {
+    private final MemoryAccount.Reservation reservation;
+
+    private Reader(MemoryAccount.Reservation reservation) {
+      this.reservation = reservation;
+    }
+
+    /** The caller must not retain the snapshot after {@link #close}. */
+    CountSnapshot getSnapshot() {
+      return readSnapshot();
+    }
+
+    @Override
+    public void close() {
+      reservation.close();
+    }
+  }
+
+  /** Waits for the memory. Until the reader is closed, its owner must not wait for a client. */
+  Reader openReader() {
+    long byteCount = getColumnBytes() + (long) Integer.BYTES * plan.size();
+    try {
+      return new Reader(storage.getBudget().readMemory.awaitReservation(this, byteCount));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BordermineException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+    }
   }
 
   /**
@@ -116,7 +153,7 @@ final class PackedSnapshot {
    * Returns the original while anything refers to it. Otherwise the snapshot has the itemsets of
    * the bands, and a negative estimate for the others.
    */
-  synchronized CountSnapshot readSnapshot() {
+  private synchronized CountSnapshot readSnapshot() {
     CountSnapshot snapshot = decoded.get();
     if (snapshot == null) {
       snapshot = unpackSnapshot();

@@ -30,12 +30,7 @@ record PackingBudget(long maxHeapBytes) {
     }
     Set<long[]> bases = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<Plan> versions = Collections.newSetFromMap(new IdentityHashMap<>());
-    long freeBytes = maxHeapBytes;
-    for (PackedSnapshot packed : retained) {
-      bases.add(packed.base);
-      versions.add(packed.plan);
-      freeBytes -= packed.getUnpackedBytes();
-    }
+    long freeBytes = maxHeapBytes - collectReferences(retained, bases, versions);
     boolean addsVersion = versions.add(snapshot.getPlan());
     long retainedBytes = countBaseBytes(bases) + estimatePlanBytes(versions);
     // A snapshot of a retained version keeps nothing more reachable once it is packed.
@@ -54,6 +49,27 @@ record PackingBudget(long maxHeapBytes) {
             && retainedBytes + addedBytes <= freeBytes
             && countBaseBytes(bases) + addedBytes <= maxHeapBytes / BASE_BUDGET_DIVISOR;
     return becomesBase ? estimates : closest;
+  }
+
+  /** Returns the heap that {@code retained} keep reachable. A tier may share the plans. */
+  static long countRetainedBytes(List<PackedSnapshot> retained) {
+    Set<long[]> bases = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Plan> versions = Collections.newSetFromMap(new IdentityHashMap<>());
+    return collectReferences(retained, bases, versions)
+        + countBaseBytes(bases)
+        + estimatePlanBytes(versions);
+  }
+
+  /** Fills {@code bases} and {@code versions}, and returns the bytes that are not packed yet. */
+  private static long collectReferences(
+      List<PackedSnapshot> retained, Set<long[]> bases, Set<Plan> versions) {
+    long unpackedBytes = 0;
+    for (PackedSnapshot packed : retained) {
+      bases.add(packed.base);
+      versions.add(packed.plan);
+      unpackedBytes += packed.getUnpackedBytes();
+    }
+    return unpackedBytes;
   }
 
   private static long countBaseBytes(Set<long[]> bases) {

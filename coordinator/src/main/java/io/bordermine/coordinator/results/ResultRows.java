@@ -74,9 +74,16 @@ public record ResultRows(
     return exact ? table : disclosure.maskTable(widening.widenTable(table));
   }
 
+  /** Waits for the memory to read the packed snapshot, if there is one. */
+  PackedSnapshot.@Nullable Reader openReader() {
+    PackedSnapshot packed = prefix == null ? null : prefix.snapshot().getPacked();
+    return packed == null ? null : packed.openReader();
+  }
+
   /** Returns the tree of all rows, if they can still be read from their snapshot. */
-  public @Nullable ItemsetTree findSnapshotTree(long unlistedUpperBound) {
-    ItemsetListing listing = prefix == null ? null : prefix.findListing(exact);
+  @Nullable ItemsetTree findSnapshotTree(
+      long unlistedUpperBound, PackedSnapshot.@Nullable Reader reader) {
+    ItemsetListing listing = prefix == null ? null : prefix.findListing(exact, reader);
     return listing == null
         ? null
         : new SnapshotTree(listing, unlistedUpperBound, this::adjustCounts);

@@ -12,6 +12,7 @@ import io.bordermine.core.analysis.ItemsetValues;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.Widening;
+import io.bordermine.runtime.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -141,10 +142,11 @@ public final class ResultStore implements AutoCloseable {
   private long cachedBytes;
 
   /** Deletes the files that an earlier process left in {@code spillDirectory}. */
-  public ResultStore(Path spillDirectory, long memoryBudgetBytes, Duration retention)
+  public ResultStore(
+      Path spillDirectory, long memoryBudgetBytes, Duration retention, MemoryAccount account)
       throws IOException {
     this.spillDirectory = Files.createDirectories(spillDirectory);
-    budget = new RetentionBudget(memoryBudgetBytes, spillDirectory);
+    budget = new RetentionBudget(memoryBudgetBytes, spillDirectory, account);
     this.retention = retention;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(spillDirectory, "*.result")) {
       for (Path file : files) {
@@ -503,6 +505,17 @@ public final class ResultStore implements AutoCloseable {
     spillRows(budget.memoryBytes / 4 * 3);
   }
 
+  /** Returns the heap of the filters, the loaded saved results, and the plans and bases. */
+  public synchronized long getHeapBytes() {
+    return budget.viewBytes.get()
+        + cachedBytes
+        + PackingBudget.countRetainedBytes(listPackedSnapshots());
+  }
+
+  private synchronized List<PackedSnapshot> listPackedSnapshots() {
+    return packedSnapshots.stream().map(sorted -> requireNonNull(sorted.getPacked())).toList();
+  }
+
   public long getResidentBytes() {
     return budget.residentBytes.get();
   }
@@ -548,12 +561,7 @@ public final class ResultStore implements AutoCloseable {
           sorted.getPacked() != null
               ? null
               : new PackingBudget(budget.memoryBytes / PACKING_BUDGET_DIVISOR)
-                  .findBase(
-                      listing.snapshot(),
-                      retainedRowCount,
-                      packedSnapshots.stream()
-                          .map(other -> requireNonNull(other.getPacked()))
-                          .toList());
+                  .findBase(listing.snapshot(), retainedRowCount, listPackedSnapshots());
       if (base != null) {
         sorted.deferRows(listing.snapshot(), base);
         packedSnapshots.add(sorted);

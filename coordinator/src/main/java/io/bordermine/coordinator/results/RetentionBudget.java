@@ -2,6 +2,7 @@ package io.bordermine.coordinator.results;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.MemoryAccount;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,14 +21,19 @@ final class RetentionBudget {
   /** Filters stay on the heap, within the memory budget divided by this. */
   private static final int VIEW_BUDGET_DIVISOR = 16;
 
+  /** Packed snapshots that are being read take heap up to the memory budget divided by this. */
+  private static final int READ_BUDGET_DIVISOR = 2;
+
   final long memoryBytes;
   final AtomicLong residentBytes = new AtomicLong();
   final AtomicLong spilledBytes = new AtomicLong();
   final AtomicLong pendingBytes = new AtomicLong();
   final AtomicLong viewBytes = new AtomicLong();
+  final MemoryAccount.Budget readMemory;
   private final File spillDirectory;
 
-  RetentionBudget(long memoryBytes, Path spillDirectory) {
+  RetentionBudget(long memoryBytes, Path spillDirectory, MemoryAccount account) {
+    readMemory = account.createBudget(memoryBytes / READ_BUDGET_DIVISOR);
     this.memoryBytes = memoryBytes;
     this.spillDirectory = spillDirectory.toFile();
   }

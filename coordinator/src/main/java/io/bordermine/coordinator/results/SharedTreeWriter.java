@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -62,6 +63,12 @@ public final class SharedTreeWriter {
     }
   }
 
+  /** Builds the tree of a result. */
+  public interface TreeBuilder {
+    /** {@code snapshotTree} does the work for that of the snapshot, and is empty without one. */
+    ItemsetTree buildTree(Supplier<Optional<ItemsetTree>> snapshotTree);
+  }
+
   private final long cacheBytes;
   private final AsyncCache<Object, EncodedTree> trees;
 
@@ -77,6 +84,10 @@ public final class SharedTreeWriter {
             .buildAsync();
   }
 
+  public long getCachedBytes() {
+    return trees.synchronous().policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
   /** Estimates the heap that a download holds while its client does not read. */
   public static int estimateBytes(ResultRows rows, TreeOptions options) {
     long bytesPerRow =
@@ -89,7 +100,7 @@ public final class SharedTreeWriter {
   public void writeTree(
       Result result,
       TreeOptions options,
-      Supplier<ItemsetTree> builder,
+      TreeBuilder builder,
       ResultStore.Owner owner,
       OutputStream output)
       throws IOException {
@@ -97,7 +108,7 @@ public final class SharedTreeWriter {
     EncodedTree baseTree = takeBase(owner.clientId(), options.baseResultId());
     TreeBase base = baseTree == null ? null : baseTree.base();
     Supplier<EncodedTree> encoder =
-        () -> startEncoding(builder.get(), result, options, base, owner.executor());
+        () -> encodeTree(builder, result, options, base, owner.executor());
     int byteCount = estimateBytes(result.rows(), options);
     EncodedTree tree;
     if (baseTree != null && baseTree.rowsId().equals(rowsId)) {
@@ -170,8 +181,7 @@ public final class SharedTreeWriter {
   /** A full Caffeine cache would reject the new tree instead. */
   private void evictOldestTrees(int addedBytes) {
     Policy<Object, EncodedTree> policy = trees.synchronous().policy();
-    long excessBytes =
-        policy.eviction().orElseThrow().weightedSize().orElseThrow() + addedBytes - cacheBytes;
+    long excessBytes = getCachedBytes() + addedBytes - cacheBytes;
     while (excessBytes > 0) {
       Map<Object, EncodedTree> oldest = policy.expireAfterWrite().orElseThrow().oldest(1);
       if (oldest.isEmpty()) {
@@ -179,6 +189,32 @@ public final class SharedTreeWriter {
       }
       trees.synchronous().invalidateAll(oldest.keySet());
       excessBytes -= oldest.values().iterator().next().byteCount();
+    }
+  }
+
+  /** Reserves the snapshot until the last batch is encoded, however slowly the client reads. */
+  private static EncodedTree encodeTree(
+      TreeBuilder builder,
+      Result result,
+      TreeOptions options,
+      @Nullable TreeBase base,
+      Executor executor) {
+    PackedSnapshot.Reader reader = result.rows().openReader();
+    List<CompletableFuture<byte[]>> parts = List.of();
+    try {
+      ItemsetTree tree =
+          builder.buildTree(() ->
+              Optional.ofNullable(
+                  result.rows().findSnapshotTree(result.unlistedUpperBound(), reader)));
+      EncodedTree encoded = startEncoding(tree, result, options, base, executor);
+      parts = encoded.parts();
+      return encoded;
+    } finally {
+      if (reader != null) {
+        var _ =
+            CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> reader.close());
+      }
     }
   }
 

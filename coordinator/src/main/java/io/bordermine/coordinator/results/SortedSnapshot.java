@@ -47,9 +47,8 @@ final class SortedSnapshot {
    */
   record Prefix(SortedSnapshot snapshot, int rowCount, long minEstimate, IntList extraIndexes) {
     /** Returns null if only the stored rows remain. */
-    @Nullable ItemsetListing findListing(boolean exact) {
-      PackedSnapshot packed = snapshot.packed;
-      CountSnapshot counts = packed == null ? snapshot.original.get() : packed.readSnapshot();
+    @Nullable ItemsetListing findListing(boolean exact, PackedSnapshot.@Nullable Reader reader) {
+      CountSnapshot counts = reader == null ? snapshot.original.get() : reader.getSnapshot();
       return counts == null
           ? null
           : new ItemsetListing(counts, minEstimate, extraIndexes.toIntArray(), exact);
@@ -60,12 +59,14 @@ final class SortedSnapshot {
       int neededCount = Math.min(rowCount, limit);
       StoredRows rows = snapshot.stored;
       if (rows.rowCount() < neededCount) {
-        CountSnapshot counts = requireNonNull(snapshot.packed).readSnapshot();
-        // A sample can mislead. Each miss, and each later page, at least doubles the stored rows.
-        for (long rank = neededCount; rows.rowCount() < neededCount; rank *= 2) {
-          long estimate =
-              rank >= rowCount / 4 ? minEstimate : counts.findEstimateOfRank((int) rank);
-          rows = snapshot.appendRows(counts, Math.max(minEstimate, estimate), executor);
+        try (var reader = requireNonNull(snapshot.packed).openReader()) {
+          CountSnapshot counts = reader.getSnapshot();
+          // A sample can mislead. Each miss, and each later page, at least doubles the stored rows.
+          for (long rank = neededCount; rows.rowCount() < neededCount; rank *= 2) {
+            long estimate =
+                rank >= rowCount / 4 ? minEstimate : counts.findEstimateOfRank((int) rank);
+            rows = snapshot.appendRows(counts, Math.max(minEstimate, estimate), executor);
+          }
         }
       }
       return RowBlock.sliceBlocks(rows.blocks(), 0, neededCount);

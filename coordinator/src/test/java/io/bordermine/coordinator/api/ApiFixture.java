@@ -23,6 +23,7 @@ import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.protocol.wire.SiteDirective;
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.security.CertificateAuthority;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
@@ -134,6 +135,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
       };
 
   final MeterRegistry metrics = new SimpleMeterRegistry();
+  final MemoryAccount account = new MemoryAccount(Runtime.getRuntime().maxMemory());
   private final QueryApi api;
   private final HttpServer server;
   private final HttpClient client;
@@ -296,6 +298,11 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
         .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
         .timeout(TIMEOUT)
         .build();
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return account;
   }
 
   @Override

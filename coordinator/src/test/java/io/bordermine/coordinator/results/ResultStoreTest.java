@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.github.luben.zstd.ZstdInputStream;
 import io.bordermine.client.TreeParser;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
@@ -15,9 +16,13 @@ import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.export.OutputFormat;
+import io.bordermine.export.ResultColumns;
+import io.bordermine.runtime.MemoryAccount;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -27,13 +32,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Large results are retained as packed counts, and their rows are stored when they are read. */
 @Timeout(120)
@@ -42,6 +55,7 @@ class ResultStoreTest {
   private static final long MEMORY_BYTES = 32 << 20;
   private static final int RESULT_COUNT = 40;
 
+  private final MemoryAccount account = new MemoryAccount(4 * MEMORY_BYTES);
   private final Path directory;
   @AutoClose private final ResultStore store;
   private final Random random = new Random(1);
@@ -55,7 +69,7 @@ class ResultStoreTest {
 
   ResultStoreTest(@TempDir Path directory) throws IOException {
     this.directory = directory;
-    store = new ResultStore(directory, MEMORY_BYTES, Duration.ofMinutes(5));
+    store = new ResultStore(directory, MEMORY_BYTES, Duration.ofMinutes(5), account);
   }
 
   @Test
@@ -152,23 +166,99 @@ class ResultStoreTest {
         writer.writeTree(
             result,
             options,
-            () -> requireNonNull(result.rows().findSnapshotTree(0)),
+            snapshotTree -> snapshotTree.get().orElseThrow(),
             new ResultStore.Owner("first", Runnable::run),
             OutputStream.nullOutputStream());
         var owner = new ResultStore.Owner("second", _ -> Assertions.fail());
-        writer.writeTree(result, options, Assertions::fail, owner, output);
+        writer.writeTree(result, options, _ -> Assertions.fail(), owner, output);
       }
       ItemsetTable table = TreeParser.parseTree(new ByteArrayInputStream(output.toByteArray()));
       Assertions.assertArrayEquals(listing.toTable().counts(), table.counts());
     }
   }
 
+  @Test
+  void concurrentFirstPagesWaitForTheMemoryOfTheirSnapshots() throws Exception {
+    long[] counts = random.longs(plan.size(), 1, 1 << 20).toArray();
+    var sortingCount = new AtomicInteger();
+    var sortPermits = new Semaphore(0);
+    Executor blockedExecutor =
+        task -> {
+          sortingCount.incrementAndGet();
+          sortPermits.acquireUninterruptibly();
+          task.run();
+        };
+    List<FutureTask<Integer>> pages = new ArrayList<>();
+    for (int cut = 0; cut < RESULT_COUNT; cut++) {
+      ResultRows rows = addResult(cut, createListing(counts.clone(), true)).getResult().rows();
+      pages.add(new FutureTask<>(() -> rows.getPage(0, 10, blockedExecutor).getRowCount()));
+    }
+    List<Thread> readers = pages.stream().map(Thread.ofPlatform().daemon()::start).toList();
+    while (!readers.stream().allMatch(reader -> reader.getState() == Thread.State.WAITING)) {
+      Thread.sleep(1);
+    }
+    long snapshotBytes = (long) sortingCount.get() * Long.BYTES * ITEM_COUNT;
+    sortPermits.release(Integer.MAX_VALUE);
+
+    for (FutureTask<Integer> page : pages) {
+      assertEquals(10, page.get());
+    }
+    assertTrue(snapshotBytes <= MEMORY_BYTES / 2, "bytes: " + snapshotBytes);
+    assertEquals(0, account.getTotalBytes());
+  }
+
+  /** If few names are long, only the first block exceeds its limit. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "10, false", "10, true"})
+  void downloadOfLongNamesEncodesNoMoreAheadThanItReserves(int longNameDivisor, boolean zstd)
+      throws IOException {
+    int itemCount = 20_000;
+    List<String> names =
+        IntStream.range(0, itemCount)
+            .mapToObj(item ->
+                random
+                    .ints(item < itemCount / longNameDivisor ? 1000 : 12, 'a', 'z')
+                    .mapToObj(Character::toString)
+                    .collect(Collectors.joining()))
+            .toList();
+    long[] counts = LongStream.rangeClosed(0, itemCount).map(index -> 100_000 - index).toArray();
+    ItemsetListing listing =
+        ItemsetListing.ofExact(
+            new CountSnapshot(
+                Plan.EMPTY.extend(new PlanDelta(0, names, new long[0], new int[0])), counts),
+            1);
+    var expected = new ByteArrayOutputStream();
+    OutputFormat.NDJSON.write(ResultColumns.ofItemsets(listing.toTable(), 0, null), expected);
+    var largestWrite = new AtomicInteger();
+    var output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            largestWrite.accumulateAndGet(length, Math::max);
+            super.write(bytes, offset, length);
+          }
+        };
+    try (var lease = addResult(0, listing)) {
+      ResultRows rows = lease.getResult().rows().getPage(0, itemCount, Runnable::run);
+      new SharedNdjsonWriter(0).writeRows(rows, zstd, Runnable::run, output);
+      long blockBytes =
+          SharedNdjsonWriter.estimateTextBytes(
+              rows.getPage(0, RowBlock.MAX_ROW_COUNT, Runnable::run));
+      assertTrue(largestWrite.get() <= (zstd ? 1 << 19 : blockBytes), "bytes: " + largestWrite);
+    }
+    InputStream text = new ByteArrayInputStream(output.toByteArray());
+    Assertions.assertArrayEquals(
+        expected.toByteArray(), (zstd ? new ZstdInputStream(text) : text).readAllBytes());
+  }
+
   private static int computeTreeHash(ResultStore.Lease lease) {
-    ItemsetTree tree = requireNonNull(lease.getResult().rows().findSnapshotTree(0));
-    return IntStream.range(0, tree.getBatchCount())
-        .mapToObj(index -> computeHash(tree.readBatch(index).toTable(tree.getItemNames())))
-        .toList()
-        .hashCode();
+    try (var reader = lease.getResult().rows().openReader()) {
+      ItemsetTree tree = requireNonNull(lease.getResult().rows().findSnapshotTree(0, reader));
+      return IntStream.range(0, tree.getBatchCount())
+          .mapToObj(index -> computeHash(tree.readBatch(index).toTable(tree.getItemNames())))
+          .toList()
+          .hashCode();
+    }
   }
 
   /** Returns the resident bytes afterwards. */

@@ -103,6 +103,11 @@ public final class CountSnapshot {
     return hasBounds ? List.of(estimates, lowerBounds, upperBounds) : List.of(estimates);
   }
 
+  /** Returns the heap of the columns. */
+  public long getByteCount() {
+    return getColumns().stream().mapToLong(column -> (long) Long.BYTES * column.length).sum();
+  }
+
   /**
    * Returns, from a sample, an estimate that somewhat more than {@code rowCount} itemsets reach.
    */

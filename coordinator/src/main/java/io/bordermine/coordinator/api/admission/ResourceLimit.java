@@ -2,6 +2,7 @@ package io.bordermine.coordinator.api.admission;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.MemoryAccount;
 import io.javalin.http.Handler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded quantity, such as concurrent requests or bytes. A request that does not fit takes the
@@ -35,6 +37,7 @@ public final class ResourceLimit {
 
   private final long capacity;
   private final String unit;
+  private final MemoryAccount.@Nullable Budget memory;
   private final Set<Reservation> holders = new HashSet<>();
   private final Map<String, Long> usedByClient = new HashMap<>();
 
@@ -49,6 +52,14 @@ public final class ResourceLimit {
   public ResourceLimit(long capacity, String unit) {
     this.capacity = capacity;
     this.unit = unit;
+    memory = null;
+  }
+
+  /** Creates a limit of bytes, which must also fit {@code account}. */
+  public ResourceLimit(long capacity, String unit, MemoryAccount account) {
+    this.capacity = capacity;
+    this.unit = unit;
+    memory = account.createBudget(capacity + capacity / RESERVE_DIVISOR);
   }
 
   public long getCapacity() {
@@ -79,9 +90,12 @@ public final class ResourceLimit {
       return List.of();
     }
     nextStallCheckNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(STALL_CHECK_INTERVAL_MILLIS);
+    // The other budgets of the account release their memory without notice.
+    waiters.removeIf(Reservation::tryGrant);
+    // If a waiter lacks only memory of the account, the usable capacity is what is in use.
+    boolean isAccountFull = waiters.stream().anyMatch(waiter -> waiter.reservation().lacksMemory);
     long shortage =
-        used
-            - capacity
+        (isAccountFull ? Math.max(0, used - capacity) : used - capacity)
             + waiters.stream()
                 .mapToLong(waiter -> waiter.amount() - waiter.reservation().amount)
                 .sum()
@@ -120,6 +134,7 @@ public final class ResourceLimit {
     private long amount;
     private boolean aborted;
     private boolean indefinite;
+    private boolean lacksMemory;
 
     private Reservation(ClientConnection connection) {
       this.connection = connection;
@@ -203,7 +218,9 @@ public final class ResourceLimit {
       long change = newAmount - amount;
       long share = usedByClient.getOrDefault(connection.getClientId(), 0L) + change;
       long reserve = share <= capacity / SMALL_SHARE_DIVISOR ? capacity / RESERVE_DIVISOR : 0;
-      if (change > 0 && used + change > capacity + reserve) {
+      boolean fitsCapacity = change <= 0 || used + change <= capacity + reserve;
+      lacksMemory = fitsCapacity && memory != null && !memory.tryAddBytes(change);
+      if (!fitsCapacity || lacksMemory) {
         return false;
       }
       used += change;

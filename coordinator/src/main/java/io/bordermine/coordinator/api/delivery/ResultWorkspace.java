@@ -30,6 +30,7 @@ import io.bordermine.core.analysis.RuleTable;
 import io.bordermine.core.analysis.TableTree;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.system.ProcessExecutors;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -41,7 +42,9 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cores and the heap memory with which requests store, filter and encode results. */
@@ -86,9 +89,9 @@ public final class ResultWorkspace {
   private final FairScheduler analysisScheduler;
 
   /** Uses {@code memoryBytes} at most, including the reserves of the limits. */
-  public ResultWorkspace(long memoryBytes) {
-    tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets");
-    ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules");
+  public ResultWorkspace(long memoryBytes, MemoryAccount account) {
+    tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets", account);
+    ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules", account);
     tables =
         createCache(
             memoryBytes / 12,
@@ -128,6 +131,14 @@ public final class ResultWorkspace {
   private static long estimateBytes(int rowCount, boolean exact, long bytesPerRow) {
     // The constant covers the objects around an empty table.
     return (rowCount + 16L) * (exact ? 1 : 2) * bytesPerRow;
+  }
+
+  public long getCachedBytes() {
+    return Stream.of(tables, orders)
+            .mapToLong(cache -> cache.policy().eviction().orElseThrow().weightedSize().orElse(0))
+            .sum()
+        + ndjsonWriter.getCachedBytes()
+        + treeWriter.getCachedBytes();
   }
 
   public Session openSession(ClientConnection connection) {
@@ -190,15 +201,13 @@ public final class ResultWorkspace {
         throws IOException {
       BacklogLimit.DOWNLOADS.awaitAdmission(this::getBacklog, result.rows()::getRowCount, () -> {});
       reserveBytes(SharedTreeWriter.estimateBytes(result.rows(), options));
-      treeWriter.writeTree(result, options, () -> buildTree(result), getOwner(), output);
+      treeWriter.writeTree(
+          result, options, snapshotTree -> buildTree(result, snapshotTree), getOwner(), output);
     }
 
-    private ItemsetTree buildTree(Result result) {
+    private ItemsetTree buildTree(Result result, Supplier<Optional<ItemsetTree>> snapshotTree) {
       return blockScheduler
-          .runInTurn(
-              connection.getClientId(),
-              () ->
-                  Optional.ofNullable(result.rows().findSnapshotTree(result.unlistedUpperBound())))
+          .runInTurn(connection.getClientId(), snapshotTree)
           .orElseGet(() ->
               analyzeResult(
                   result, 0, all -> new TableTree(all.getSource(), result.unlistedUpperBound())));

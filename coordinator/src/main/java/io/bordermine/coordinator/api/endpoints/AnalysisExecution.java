@@ -96,7 +96,7 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
     return fields;
   }
 
-  private Duration getRemainingTime() {
+  Duration getRemainingTime() {
     return QueryParameters.computeRemainingTime(request.timeout(), startNanos);
   }
 }

@@ -19,11 +19,11 @@ interface AnalysisRequest {
 
   boolean heartbeats();
 
-  default QueryEngine.Query toEngineQuery(ResolvedScope queriedScope) {
+  default QueryEngine.Query toEngineQuery(ResolvedScope queriedScope, Duration remainingTime) {
     return new QueryEngine.Query(
         threshold(),
         allowLag(),
-        timeout(),
+        remainingTime,
         true,
         allowLag() == QueryEngine.AllowLag.UNREACHABLE,
         queriedScope.engineScope(),

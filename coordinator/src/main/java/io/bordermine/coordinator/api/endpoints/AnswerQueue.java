@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes answers from the engine to a request's thread. A newer answer replaces one that has not
- * been taken, so a slow client retains at most one.
+ * been taken, so a slow client retains at most one, which is charged to {@link PendingAnswers}.
  */
-final class AnswerQueue implements QueryEngine.Listener {
+final class AnswerQueue implements QueryEngine.Listener, AutoCloseable {
+  final Thread requestThread = Thread.currentThread();
+  private final PendingAnswers pending;
   private final Semaphore events = new Semaphore(0);
-  private final AtomicReference<@Nullable Answer> pendingAnswer = new AtomicReference<>();
   private final AtomicReference<@Nullable List<String>> pendingAwaitedSites =
       new AtomicReference<>();
   private volatile @Nullable BordermineException failure;
@@ -31,14 +32,33 @@ final class AnswerQueue implements QueryEngine.Listener {
 
   private final Consumer<Progress> onProgress;
 
+  private @Nullable Answer pendingAnswer;
+
+  /** Whether the request's thread is about to take the next answer, which needs no reservation. */
+  private boolean isAwaited;
+
+  private boolean isDropped;
+  private boolean isClosed;
+
+  /** The last answer was dropped to free its memory. The engine can compute another. */
+  static final class DroppedAnswerException extends BordermineException {
+    DroppedAnswerException() {
+      super(
+          ErrorCode.OVERLOADED,
+          "the answers of waiting requests use all their memory; repeat the request");
+    }
+  }
+
   /** Creates the queue of a query. */
-  AnswerQueue(StageTimer stages) {
+  AnswerQueue(PendingAnswers pending, StageTimer stages) {
+    this.pending = pending;
     this.acceptsProvenSets = false;
     this.onProgress = stages::recordProgress;
   }
 
   /** Creates the queue of a watch. */
-  AnswerQueue(boolean acceptsProvenSets) {
+  AnswerQueue(PendingAnswers pending, boolean acceptsProvenSets) {
+    this.pending = pending;
     this.acceptsProvenSets = acceptsProvenSets;
     this.onProgress = _ -> {};
   }
@@ -67,8 +87,34 @@ final class AnswerQueue implements QueryEngine.Listener {
   @Override
   public void onAnswer(Answer answer) {
     pendingAwaitedSites.set(null);
-    pendingAnswer.set(answer);
+    synchronized (pending) {
+      if (isClosed) {
+        return;
+      }
+      pending.releaseAnswer(this);
+      pendingAnswer = answer;
+      isDropped = false;
+      if (!isAwaited) {
+        pending.reserveAnswer(this, answer);
+      }
+    }
     events.release();
+  }
+
+  void dropAnswer() {
+    synchronized (pending) {
+      pending.releaseAnswer(this);
+      pendingAnswer = null;
+      isDropped = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (pending) {
+      isClosed = true;
+      dropAnswer();
+    }
   }
 
   @Override
@@ -79,7 +125,7 @@ final class AnswerQueue implements QueryEngine.Listener {
 
   /**
    * Returns the newest answer, and keeps {@code stream} alive meanwhile. Throws the engine's error
-   * after its last answer, and throws if the client has disconnected.
+   * after its last answer, a {@link DroppedAnswerException}, or that the client has disconnected.
    */
   Answer awaitAnswer(JsonLineStream stream) {
     return Objects.requireNonNull(awaitAnswer(stream, () -> false));
@@ -87,9 +133,41 @@ final class AnswerQueue implements QueryEngine.Listener {
 
   /** Returns null as soon as {@code isObsolete} holds. */
   @Nullable Answer awaitAnswer(JsonLineStream stream, BooleanSupplier isObsolete) {
+    return awaitAnswer(stream, isObsolete, true);
+  }
+
+  /** Waits like {@link #awaitAnswer}, but leaves the answer in the queue, where it is charged. */
+  void awaitPendingAnswer(JsonLineStream stream) {
+    awaitAnswer(stream, () -> false, false);
+  }
+
+  /** Returns whether an answer is pending. */
+  private boolean setAwaited(boolean awaited) {
+    synchronized (pending) {
+      isAwaited = awaited;
+      return pendingAnswer != null;
+    }
+  }
+
+  private @Nullable Answer pollAnswer(boolean removes) {
+    synchronized (pending) {
+      if (isDropped) {
+        throw new DroppedAnswerException();
+      }
+      Answer answer = pendingAnswer;
+      if (removes) {
+        pending.releaseAnswer(this);
+        pendingAnswer = null;
+      }
+      return answer;
+    }
+  }
+
+  private @Nullable Answer awaitAnswer(
+      JsonLineStream stream, BooleanSupplier isObsolete, boolean removes) {
     while (!isObsolete.getAsBoolean()) {
       BordermineException error = failure;
-      Answer answer = pendingAnswer.getAndSet(null);
+      Answer answer = pollAnswer(removes);
       if (answer != null) {
         return answer;
       }
@@ -101,7 +179,10 @@ final class AnswerQueue implements QueryEngine.Listener {
         stream.reportAwaitedSites(awaitedSites);
       }
       try {
-        if (!events.tryAcquire(stream.getPollMillis(), TimeUnit.MILLISECONDS)) {
+        setAwaited(removes);
+        boolean hasEvent = events.tryAcquire(stream.getPollMillis(), TimeUnit.MILLISECONDS);
+        // The write may block, so an answer without a reservation is taken first.
+        if (!setAwaited(false) && !hasEvent) {
           stream.keepAlive();
         }
       } catch (InterruptedException e) {

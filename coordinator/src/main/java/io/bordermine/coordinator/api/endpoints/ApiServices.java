@@ -17,6 +17,7 @@ public record ApiServices(
     QueryEngine engine,
     ResultStore results,
     ResultWorkspace workspace,
+    PendingAnswers pendingAnswers,
     DisclosurePolicy disclosure,
     ScopeResolver scopes,
     AuditLog audit) {

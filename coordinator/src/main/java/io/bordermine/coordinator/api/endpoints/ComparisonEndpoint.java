@@ -19,10 +19,14 @@ import io.bordermine.runtime.Cancellable;
 import io.bordermine.server.ErrorResponses;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code POST /v1/comparisons}. It queries both scopes at once, and then counts each itemset
@@ -52,23 +56,84 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       services.results().checkCapacity(connection.getClientId(), view);
       Permit permit = checkRequest(request.scope());
       Permit basePermit = checkBaseline();
-      AnswerQueue answers = new AnswerQueue(stages);
-      AnswerQueue baseAnswers = new AnswerQueue(stages);
-      Cancellable query =
-          services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
-      Cancellable baseQuery =
-          services.engine().submitQuery(request.toEngineQuery(request.baseScope()), baseAnswers);
-      try {
-        Answer answer = answers.awaitAnswer(stream);
-        Answer base = baseAnswers.awaitAnswer(stream);
+      try (var query = new ScopeQuery(request.scope());
+          var baseQuery = new ScopeQuery(request.baseScope())) {
+        // A scope may be refused because of the other's tier, so it is repeated after that is done.
+        Stream.of(query, baseQuery)
+            .filter(scopeQuery -> scopeQuery.awaitOutcome() != null)
+            .toList()
+            .forEach(ScopeQuery::repeatQuery);
+        Answer answer = query.answers.awaitAnswer(stream);
+        Answer base = baseQuery.answers.awaitAnswer(stream);
         services.scopes().checkNoRepeatedChange(request.scope());
         services.scopes().checkNoRepeatedChange(request.baseScope());
         permit.checkAnswer(answer);
         basePermit.checkAnswer(base);
         return joinAnswers(answer, base);
-      } finally {
-        query.cancel();
-        baseQuery.cancel();
+      }
+    }
+
+    /** The query of one scope. Its answer stays in its queue while the other scope waits. */
+    private final class ScopeQuery implements AutoCloseable {
+      /**
+       * The engine keeps the tier of a finished query for 5 s, even if another needs its memory.
+       */
+      private static final Duration REPEAT_TIMEOUT = Duration.ofSeconds(6);
+
+      private static final Duration REPEAT_INTERVAL = Duration.ofMillis(250);
+
+      private final ResolvedScope scope;
+      private AnswerQueue answers;
+      private Cancellable running;
+
+      ScopeQuery(ResolvedScope scope) {
+        this.scope = scope;
+        submitQuery();
+      }
+
+      private void submitQuery() {
+        answers = new AnswerQueue(services.pendingAnswers(), stages);
+        running =
+            services
+                .engine()
+                .submitQuery(request.toEngineQuery(scope, getRemainingTime()), answers);
+      }
+
+      /** Returns null once there is an answer, or an {@code OVERLOADED}. Throws any other error. */
+      @Nullable BordermineException awaitOutcome() {
+        try {
+          answers.awaitPendingAnswer(stream);
+          return null;
+        } catch (BordermineException e) {
+          if (e.getCode() != ErrorCode.OVERLOADED) {
+            throw e;
+          }
+          return e;
+        }
+      }
+
+      void repeatQuery() {
+        long deadlineNanos = System.nanoTime() + REPEAT_TIMEOUT.toNanos();
+        while (true) {
+          close();
+          submitQuery();
+          BordermineException refusal = awaitOutcome();
+          if (refusal == null) {
+            return;
+          }
+          if (System.nanoTime() - deadlineNanos >= 0
+              || getRemainingTime().compareTo(REPEAT_INTERVAL) <= 0) {
+            throw refusal;
+          }
+          stream.keepAlive();
+          LockSupport.parkNanos(REPEAT_INTERVAL.toNanos());
+        }
+      }
+
+      @Override
+      public void close() {
+        running.cancel();
+        answers.close();
       }
     }
 

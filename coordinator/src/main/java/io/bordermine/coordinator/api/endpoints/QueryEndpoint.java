@@ -197,10 +197,13 @@ public final class QueryEndpoint {
           next.maxLength() < SearchRestriction.ofFilter(request.view().filter()).maxLength();
       omitsInterimAnswers = answered || isShortened;
       restriction = next;
+      StoredAnswer last =
+          threshold == null
+              ? searchTopK()
+              : awaitLastAnswer(threshold, answer -> isShortened && answer.converged());
+      // The handle retains the content of an approximate answer, and the last write may block.
       lastQuery = null;
-      return threshold == null
-          ? searchTopK()
-          : awaitLastAnswer(threshold, answer -> isShortened && answer.converged());
+      return last;
     }
 
     @Override
@@ -303,19 +306,31 @@ public final class QueryEndpoint {
 
     /** Streams the answers before the one that ends the query or satisfies {@code endsEarly}. */
     StoredAnswer awaitLastAnswer(Threshold threshold, Predicate<StoredAnswer> endsEarly) {
+      for (boolean isRepeat = false; ; isRepeat = true) {
+        try {
+          return streamAnswers(threshold, endsEarly, isRepeat);
+        } catch (AnswerQueue.DroppedAnswerException e) {
+          // The client reads again, and gets the answer of a later cut.
+        }
+      }
+    }
+
+    /** A repeat writes only converged answers, so that its slow client does not block it again. */
+    private StoredAnswer streamAnswers(
+        Threshold threshold, Predicate<StoredAnswer> endsEarly, boolean isRepeat) {
       QueryEngine.Query query =
           request.toEngineQuery(
               threshold,
               restriction,
               QueryParameters.computeRemainingTime(request.timeout(), startNanos),
               disclosure);
-      AnswerQueue answers = new AnswerQueue(stages);
+      AnswerQueue answers = new AnswerQueue(services.pendingAnswers(), stages);
       Cancellable running =
           lastQuery == null
               ? services.engine().submitQuery(query, answers)
               : services.engine().continueQuery(lastQuery, query, answers);
       lastQuery = running;
-      try {
+      try (answers) {
         // The write overlaps the probe.
         auditLine.close();
         while (true) {
@@ -325,6 +340,7 @@ public final class QueryEndpoint {
           }
           // An older cut may have too few baskets for a support that the last cut permits.
           if (!omitsInterimAnswers
+              && (!isRepeat || answer.converged())
               && disclosure.permitsThreshold(answer.minCount(), answer.basketCount())) {
             writeAnswer(answer);
           }

@@ -65,10 +65,12 @@ public record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
     Answer queryItems() {
       services.results().checkCapacity(connection.getClientId(), request.view());
       Permit permit = checkRequest(request.scope());
-      AnswerQueue answers = new AnswerQueue(stages);
+      AnswerQueue answers = new AnswerQueue(services.pendingAnswers(), stages);
       Cancellable query =
-          services.engine().submitQuery(request.toEngineQuery(request.scope()), answers);
-      try {
+          services
+              .engine()
+              .submitQuery(request.toEngineQuery(request.scope(), getRemainingTime()), answers);
+      try (answers) {
         Answer answer = answers.awaitAnswer(stream);
         services.scopes().checkNoRepeatedChange(request.scope());
         permit.checkAnswer(answer);

@@ -134,19 +134,22 @@ public record WatchEndpoint(ApiServices services) {
     void streamChanges(ResolvedScope scope, Permit permit) {
       needsExactAnswer = false;
       // Whether an itemset is closed depends on the counts, not only on the set.
-      AnswerQueue answers = new AnswerQueue(request.filter().kind() != ItemsetKind.CLOSED);
+      AnswerQueue answers =
+          new AnswerQueue(services.pendingAnswers(), request.filter().kind() != ItemsetKind.CLOSED);
       Cancellable watch =
           services
               .engine()
               .watchThreshold(
                   request.threshold(), request.allowLag(), scope.engineScope(), answers);
       BooleanSupplier isOutdated = () -> services.scopes().isOutdated(scope);
-      try {
+      try (answers) {
         while (!needsExactAnswer && !isOutdated.getAsBoolean()) {
           try (var session = services.workspace().openSession(connection)) {
             prepareOutput(answers.awaitAnswer(stream, isOutdated), scope, permit, session).run();
           }
         }
+      } catch (AnswerQueue.DroppedAnswerException e) {
+        needsExactAnswer = true;
       } finally {
         watch.cancel();
       }

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.context;
 
+import io.bordermine.runtime.MemoryAccount;
 import java.time.Duration;
 
 /**
@@ -61,5 +62,10 @@ public record EngineTuning(
         Duration.ofSeconds(3),
         Duration.ofSeconds(10),
         256 << 20);
+  }
+
+  /** Creates an account for the heap of which {@link #createForHeap} gives the tiers half. */
+  public MemoryAccount createMemoryAccount() {
+    return new MemoryAccount(2 * memoryBytes);
   }
 }

@@ -4,6 +4,7 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -39,7 +40,9 @@ public final class Approximation {
 
   private final IntArrayList extraIndexes = new IntArrayList();
   private final CountSnapshot counts;
-  private @Nullable BitSet listed;
+
+  /** Weak, because each of hundreds of waiting queries would retain a bit for each itemset. */
+  private WeakReference<@Nullable BitSet> listedIndexes = new WeakReference<>(null);
 
   /** Every itemset with this estimate or a higher one is listed. */
   private long minEstimate;
@@ -312,6 +315,7 @@ public final class Approximation {
 
   /** Only a further answer at the same cut needs this set. */
   private synchronized BitSet getListed() {
+    BitSet listed = listedIndexes.get();
     if (listed == null) {
       long[] words = new long[plan.size() / Long.SIZE + 1];
       for (int index = 1; index < plan.size(); index++) {
@@ -319,6 +323,7 @@ public final class Approximation {
       }
       listed = BitSet.valueOf(words);
       extraIndexes.intStream().forEach(listed::set);
+      listedIndexes = new WeakReference<>(listed);
     }
     return listed;
   }

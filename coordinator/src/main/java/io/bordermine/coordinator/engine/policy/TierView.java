@@ -148,7 +148,7 @@ public record TierView(
     return statistics == null || backlog > basketCount / MAX_CHANGE_DIVISOR;
   }
 
-  long getByteSize() {
+  public long getByteSize() {
     return Math.max(
         statistics == null ? 0 : statistics.byteSize(),
         (long) size * StepPlanner.BYTES_PER_ITEMSET);

@@ -9,7 +9,10 @@ import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Tier;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
+import io.bordermine.core.result.CountSnapshot;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -38,12 +41,19 @@ final class ApproximationSender {
 
   private static final Duration APPROXIMATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** A check visits all sites. */
+  private static final Duration RELEASE_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** A plan that is the union of two answers' plans. */
+  private static final long BYTES_PER_COPIED_ITEMSET = 22;
+
   private final QueryExecution execution;
   private final QuerySources sources;
   private final EngineContext context;
   private final ClientRequest request;
   private final boolean masksSmallCounts;
   private final boolean isTopKStep;
+  private final boolean needsConvergedAnswer;
   private boolean approximating;
   private long nextCheckNanos;
   private @Nullable Source lastSource;
@@ -53,6 +63,7 @@ final class ApproximationSender {
 
   private @Nullable Content preparedContent;
   private int remainingPreviewCount;
+  private long nextReleaseNanos;
 
   /** All that the content of a converged answer depends on. */
   private record ContentKey(
@@ -88,6 +99,61 @@ final class ApproximationSender {
     context = execution.context;
     request = execution.request;
     nextCheckNanos = execution.startNanos + FIRST_ANSWER_DELAY.toNanos();
+    nextReleaseNanos = execution.startNanos;
+    needsConvergedAnswer = query.stopWhenConverged() || isTopKStep;
+    sources.approximations().retainContent(request, request.lastApproximation);
+  }
+
+  /**
+   * Releases what no later answer needs, while none is in progress. Only an answer at the same cut
+   * reads the content of the last one, and a tier does not return to a cut that it has passed.
+   */
+  void releaseUnneededContent(List<Tier> serving) {
+    preparedContent = null;
+    SentApproximation last = request.lastApproximation;
+    if (last == null
+        || last.content() == null
+        || serving.isEmpty()
+        || context.nanoTime() - nextReleaseNanos < 0) {
+      return;
+    }
+    nextReleaseNanos = context.nanoTime() + RELEASE_CHECK_INTERVAL.toNanos();
+    Cut counted = serving.getFirst().getCounts().getCut();
+    if (counted.positions().entrySet().stream()
+        .anyMatch(site ->
+            last.cut().positions().containsKey(site.getKey())
+                && site.getValue().sequence() > last.cut().getPosition(site.getKey()).sequence())) {
+      sources.approximations().retainContent(request, last.withoutContent());
+    }
+  }
+
+  /** Only the next step of a topK search refines the answers of a finished request. */
+  void releaseMemory() {
+    SentApproximation last = request.lastApproximation;
+    if (last != null && request.isFinished() && !isTopKStep) {
+      request.lastApproximation = last.withoutContent();
+    }
+    sources.approximations().release(request);
+    sources.approximations().releaseContent(request);
+  }
+
+  private boolean canSendAt(Cut cut) {
+    return request.lastApproximation == null || request.lastApproximation.permitsSuccessor(cut);
+  }
+
+  /**
+   * Returns whether a converged answer at {@code cut} may follow the last one. Otherwise the query
+   * waits for a later cut, or fails if it needs that answer and no such cut is in sight.
+   */
+  boolean admitConvergedAnswer(Cut cut) {
+    boolean isAdmitted = canSendAt(cut);
+    if (!isAdmitted && needsConvergedAnswer && !Execution.hasLaterCommit(execution.sites, cut)) {
+      request.fail(
+          new BordermineException(
+              ErrorCode.OVERLOADED,
+              "the approximate answers of waiting queries use all their memory; repeat the query"));
+    }
+    return isAdmitted;
   }
 
   /** Returns whether an approximate answer is being computed or published. */
@@ -116,6 +182,9 @@ final class ApproximationSender {
    * deep tier is also sent as an approximate answer, which the client can download while it waits.
    */
   void prepareLaggingAnswer(Tier tier, AnswerBasis basis, Lag lag) {
+    if (!canSendAt(basis.cut())) {
+      return;
+    }
     if (remainingPreviewCount > 0
         && tier.isDeep()
         && execution.isIdle()
@@ -187,7 +256,9 @@ final class ApproximationSender {
         () -> approximating = false,
         basis -> {
           // A newer cut would make the snapshot of a final answer in progress too old.
-          if (!execution.isWaiting() || answerCount != earlierAnswerCount) {
+          if (!execution.isWaiting()
+              || answerCount != earlierAnswerCount
+              || !canSendAt(basis.cut())) {
             return;
           }
           lastSource = source;
@@ -252,6 +323,13 @@ final class ApproximationSender {
     return new Content(key, CompletableFuture.supplyAsync(task, execution.getExecutor(basis)));
   }
 
+  private static long estimateContentBytes(Approximation content, AnswerBasis basis) {
+    CountSnapshot counts = content.getListing().snapshot();
+    boolean sharesPlan = counts.getPlan().equals(basis.snapshot().getLayout().plan());
+    return counts.getByteCount()
+        + (sharesPlan ? 0 : BYTES_PER_COPIED_ITEMSET * counts.getPlan().size());
+  }
+
   private void sendApproximation(
       AnswerBasis selected, double support, Lag lag, float[] estimates, Kind kind, Runnable onEnd) {
     int answerNumber = ++answerCount;
@@ -281,19 +359,25 @@ final class ApproximationSender {
             Approximation approximation = result.get();
             long unlistedUpperBound =
                 basis.raiseIfIncomplete(approximation.getUnlistedBound(), previous);
-            request.lastApproximation =
+            var sent =
                 new SentApproximation(
                     basis.cut(),
                     basis.basketCountBounds(),
                     Math.min(support, getAnsweredSupport()),
                     approximation,
+                    estimateContentBytes(approximation, basis),
                     unlistedUpperBound,
                     unmasked);
+            if (!sources.approximations().tryRetainContent(request, sent)) {
+              // An interim answer without its content would block the converged one at its cut.
+              if (kind != Kind.CONVERGED) {
+                return;
+              }
+              sources.approximations().retainContent(request, sent.withoutContent());
+            }
             if (kind == Kind.PREVIEW) {
               // Refining the same content by itself would change nothing.
-              preparedContent =
-                  new Content(
-                      content.key().withPrevious(request.lastApproximation), content.result());
+              preparedContent = new Content(content.key().withPrevious(sent), content.result());
             }
             execution.deliverAnswer(
                 basis.createAnswer(

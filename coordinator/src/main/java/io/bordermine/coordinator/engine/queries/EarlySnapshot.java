@@ -111,6 +111,10 @@ final class EarlySnapshot {
         .map(Attempt::snapshot);
   }
 
+  void releaseSnapshot() {
+    attempt = null;
+  }
+
   /** Returns the last attempt's snapshot, at most once. */
   Optional<QueuedSnapshot> claimSnapshot(Tier tier) {
     Optional<QueuedSnapshot> snapshot = getSnapshot(tier);

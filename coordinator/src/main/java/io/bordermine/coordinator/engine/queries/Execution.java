@@ -207,6 +207,14 @@ public abstract class Execution {
         .findFirst();
   }
 
+  /** Returns whether a reachable one of {@code sites} has passed {@code cut}. */
+  static boolean hasLaterCommit(List<Site> sites, Cut cut) {
+    return sites.stream()
+        .filter(site -> !site.isUnreachable())
+        .anyMatch(
+            site -> site.getVerified().getSequence() > cut.getPosition(site.getName()).sequence());
+  }
+
   final boolean hasAnsweredProbe(Site site) {
     return site.getVerified().isFresh(probeRound);
   }

@@ -37,6 +37,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
    */
   private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(250);
 
+  /** A query that still waits after this time no longer needs what it has prepared. */
+  private static final Duration PREPARATION_LIFETIME = SLOW_SITE_DELAY.multipliedBy(2);
+
   private final QueryEngine.Query query;
 
   private final Consumer<Answer> onAnswer;
@@ -196,6 +199,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     var _ = getMinimumCut();
     trace.sampleIfDue();
     List<Tier> serving = sources.tiers().findServingTiers(getCurrentDemand());
+    releaseUnneededMemory(serving);
     if (demand.isAwaitingBasketCount()) {
       demand.resumeIfBasketsAreCounted();
     } else if (serving.isEmpty()) {
@@ -210,6 +214,19 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     demand.updateFromTiers();
     if (isWaiting() && !query.exactOnly()) {
       approximations.sendIfChanged(serving);
+    }
+  }
+
+  private void releaseUnneededMemory(List<Tier> serving) {
+    if (!isIdle()) {
+      return;
+    }
+    sources.approximations().release(request);
+    if (!convergedWithout.isEmpty() || context.hasElapsed(startNanos, PREPARATION_LIFETIME)) {
+      approximations.releaseUnneededContent(serving);
+    }
+    if (context.hasElapsed(startNanos, PREPARATION_LIFETIME)) {
+      earlySnapshot.releaseSnapshot();
     }
   }
 
@@ -315,7 +332,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
               && !basis.needsGrowth()
               && !(isStepIncomplete && needsLateSteps(basis, lag))
               && !lag.unreachableSites().isEmpty()
-              && !lag.unreachableSites().equals(convergedWithout)) {
+              && !lag.unreachableSites().equals(convergedWithout)
+              && approximations.admitConvergedAnswer(basis.cut())) {
             sendConvergedAnswer(tier, basis, lag);
           }
         });
@@ -455,7 +473,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   @Override
   public void close() {
     super.close();
-    sources.approximations().release(request);
+    approximations.releaseMemory();
   }
 
   final void deliverAnswer(Answer answer) {

@@ -138,10 +138,7 @@ public final class ThresholdWatch {
   }
 
   private boolean hasLaterCommit(Cut cut, QuerySources sources) {
-    return sources.directory().selectSites(demand.space().sites()).stream()
-        .filter(site -> !site.isUnreachable())
-        .anyMatch(
-            site -> site.getVerified().getSequence() > cut.getPosition(site.getName()).sequence());
+    return Execution.hasLaterCommit(sources.directory().selectSites(demand.space().sites()), cut);
   }
 
   /** Makes the next answer due, as after a change of the members. */

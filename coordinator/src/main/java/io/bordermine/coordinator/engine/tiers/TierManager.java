@@ -13,6 +13,7 @@ import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.coordinator.engine.growth.StepStrategy;
 import io.bordermine.coordinator.engine.persistence.TierDescription;
 import io.bordermine.coordinator.engine.persistence.TierStorage;
@@ -187,6 +188,18 @@ public final class TierManager {
 
   public Templates getTemplates() {
     return templates;
+  }
+
+  /**
+   * Returns the estimated heap of all tiers and their steps, right after {@link #collectProgress}.
+   */
+  public long getByteSize() {
+    return views.stream()
+        .mapToLong(view ->
+            Math.max(
+                view.getByteSize(),
+                (long) StepPlanner.BYTES_PER_ITEMSET * getTier(view.id()).growth.getReservedSize()))
+        .sum();
   }
 
   public List<Tier> getTiers() {
