@@ -30,7 +30,7 @@ public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin
 
   /** Two modification times in the future are taken for those of one clock. */
   boolean isAfter(FileOrder other) {
-    return isClockAhead() && other.isClockAhead()
+    return (isClockAhead() && other.isClockAhead())
         ? modifiedTime.isAfter(other.modifiedTime)
         : getTime().isAfter(other.getTime());
   }
