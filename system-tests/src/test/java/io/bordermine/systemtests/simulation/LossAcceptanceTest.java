@@ -117,11 +117,11 @@ class LossAcceptanceTest extends MembershipScenario {
   }
 
   @Test
-  void spareThatReturnsWithAnEarlierMarkRevealsNoConfirmedLossAgain() {
+  void formerCopyThatReturnsWithAnEarlierMarkRevealsNoConfirmedLossAgain() {
     startCluster(FLAT, true);
     saveDocument("catalog", "first");
     runSeconds(5);
-    cutPower(SPARE);
+    cutPower(PRIMARY);
     getMachine(COORDINATOR).crash();
     startHosts(COORDINATOR);
     runSeconds(20);
@@ -130,8 +130,8 @@ class LossAcceptanceTest extends MembershipScenario {
     saveDocument("catalog", "second");
     confirmState();
     // It reports its own mark before it gets that of a copy.
-    List.of(PRIMARY, REPLICA).forEach(copy -> simulation.getNetwork().cutLink(SPARE, copy));
-    startHosts(SPARE);
+    List.of(SPARE, REPLICA).forEach(copy -> simulation.getNetwork().cutLink(PRIMARY, copy));
+    startHosts(PRIMARY);
     runSeconds(30);
     assertTeaCount(1);
     assertFalse(cluster.getLeader().listWarnings().toString().contains("old disks"));
