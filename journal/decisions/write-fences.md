@@ -34,4 +34,7 @@ remove a reload that had been acknowledged meanwhile ([L550](../bugs/loading/l55
 One more round trip for each fenced request, which the primary answers from memory. An upsert is compared twice if the log has grown since its fence. A refused request is uploaded again.
 An overwrite of a date to which a till writes during every attempt fails after `--retry-seconds`; before, it removed those writes.
 
+A replacing `ingest` of 100 receipts, in 12 alternating runs on a machine with a load average near 200, took a median of 1,823 ms (1,699 to 2,115) against 1,725 ms (1,581 to 2,319) with 0.5.0.
+The paired differences had a median of 61 ms and quartiles of -146 and 238 ms, so the runs show no difference beyond their noise; they also include every other change since 0.5.0. `GET /fence` alone took a median of 2.0 ms in 200 requests on the loopback.
+
 Not covered: requests without `fence`, and the coordinators' documents, whose conditional writes are separate.
