@@ -27,6 +27,10 @@ public final class MemoryAccount {
     return new Budget(maxBytes);
   }
 
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   public synchronized long getTotalBytes() {
     return totalBytes;
   }

@@ -38,7 +38,9 @@ class AnswerMemoryTest {
   AnswerMemoryTest(@TempDir Path directory) throws Exception {
     api =
         new ApiFixture(
-            directory, new QueryApi.Limits(16, 1L << 30, 1 << 20, Duration.ofMinutes(5), 1));
+            directory,
+            new QueryApi.Limits(16, 1L << 30, 1 << 20, Duration.ofMinutes(5), 1),
+            64 << 20);
   }
 
   @Test
@@ -96,6 +98,13 @@ class AnswerMemoryTest {
         };
     assertComparisonIsExact();
     assertEquals(4, api.queries.size());
+  }
+
+  @Test
+  void comparisonThatExceedsTheHeapIsTooLarge() throws Exception {
+    api.onSubmit = listener -> listener.onAnswer(createAnswer(3 * LARGE_ROW_COUNT, true));
+    JsonNode line = parseLines(api.sendRequest("POST", "/v1/comparisons", COMPARISON)).getLast();
+    assertEquals("RESULT_TOO_LARGE", line.at("/error/code").asString(), line::toString);
   }
 
   private void assertComparisonIsExact() throws Exception {

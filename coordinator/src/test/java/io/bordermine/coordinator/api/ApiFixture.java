@@ -135,7 +135,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
       };
 
   final MeterRegistry metrics = new SimpleMeterRegistry();
-  final MemoryAccount account = new MemoryAccount(Runtime.getRuntime().maxMemory());
+  private final MemoryAccount account;
   private final QueryApi api;
   private final HttpServer server;
   private final HttpClient client;
@@ -146,15 +146,21 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   }
 
   ApiFixture(Path directory, QueryApi.Limits limits, LeaderRouter router) throws IOException {
-    this(directory, limits, router, null);
+    this(directory, limits, router, null, Runtime.getRuntime().maxMemory());
+  }
+
+  ApiFixture(Path directory, QueryApi.Limits limits, long heapBytes) throws IOException {
+    this(directory, limits, SOLE_LEADER, null, heapBytes);
   }
 
   private ApiFixture(
       Path directory,
       QueryApi.Limits limits,
       LeaderRouter router,
-      @Nullable Credentials credentials)
+      @Nullable Credentials credentials,
+      long heapBytes)
       throws IOException {
+    account = new MemoryAccount(heapBytes);
     api = new QueryApi(this, documents, router, directory, limits, metrics);
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     server =
@@ -175,7 +181,12 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
     authority.issueCertificate(
         directory, "leader", "127.0.0.1", new NodeIdentity("coordinator", Set.of()));
     var fixture =
-        new ApiFixture(directory, limits, SOLE_LEADER, new Credentials(directory, "leader"));
+        new ApiFixture(
+            directory,
+            limits,
+            SOLE_LEADER,
+            new Credentials(directory, "leader"),
+            Runtime.getRuntime().maxMemory());
     for (Token.Role role :
         List.of(Token.Role.ANALYST, Token.Role.ADMINISTRATOR, Token.Role.MONITORING)) {
       fixture.tokens.put(role, authority.issueToken(role.toString(), role));

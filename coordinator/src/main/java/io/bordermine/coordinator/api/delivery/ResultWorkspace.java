@@ -14,6 +14,8 @@ import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.coordinator.results.SharedNdjsonWriter;
 import io.bordermine.coordinator.results.SharedTreeWriter;
 import io.bordermine.coordinator.results.TreeOptions;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
@@ -80,6 +82,11 @@ public final class ResultWorkspace {
 
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
+  private final MemoryAccount account;
+
+  /** What a table that is analyzed alone takes beyond {@link #tableMemory}. */
+  private final MemoryAccount.Budget excessMemory;
+
   private final Cache<Result, FrequentItemsets> tables;
   private final Cache<OrderKey, SortedRows> orders;
   private final SharedNdjsonWriter ndjsonWriter;
@@ -92,6 +99,8 @@ public final class ResultWorkspace {
   public ResultWorkspace(long memoryBytes, MemoryAccount account) {
     tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets", account);
     ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules", account);
+    this.account = account;
+    excessMemory = account.createBudget(0);
     tables =
         createCache(
             memoryBytes / 12,
@@ -163,6 +172,7 @@ public final class ResultWorkspace {
     private final ClientConnection connection;
     private final ResourceLimit.Reservation tableBytes;
     private final ResourceLimit.Reservation ruleBytes;
+    private MemoryAccount.Reservation excessBytes = () -> {};
 
     private Session(ClientConnection connection) {
       this.connection = connection;
@@ -394,7 +404,7 @@ public final class ResultWorkspace {
               connection.getClientId(),
               () -> RuleGenerator.generateRules(itemsets, query, key, onProgress));
       reserveRules.accept(rules.getRowCount());
-      tableBytes.resize(0);
+      reserveBytes(0);
       return rules;
     }
 
@@ -428,13 +438,23 @@ public final class ResultWorkspace {
       reserveBytes(byteCount + Math.min(byteCount, MAX_PARQUET_BUFFER_BYTES));
     }
 
-    /** The engine has admitted the result's size, so a table above the budget is analyzed alone. */
+    /** A table above the budget is analyzed alone, unless it exceeds the whole account. */
     private void reserveBytes(long byteCount) {
-      tableBytes.resize(Math.min(byteCount, tableMemory.getCapacity()));
+      if (byteCount > account.getCapacityBytes()) {
+        throw new BordermineException(
+            ErrorCode.RESULT_TOO_LARGE,
+            "the request needs about %d MiB of heap for its rows, and the coordinator has %d MiB; raise the threshold, or give the coordinators more heap"
+                .formatted(byteCount >> 20, account.getCapacityBytes() >> 20));
+      }
+      long limitedBytes = Math.min(byteCount, tableMemory.getCapacity());
+      tableBytes.resize(limitedBytes);
+      excessBytes.close();
+      excessBytes = excessMemory.reserveBytes(this, byteCount - limitedBytes);
     }
 
     @Override
     public void close() {
+      excessBytes.close();
       tableBytes.close();
       ruleBytes.close();
     }
