@@ -1,4 +1,4 @@
-# C670 to C673, O674: waiting queries, stalled readers and downloads exhausted a coordinator's heap
+# C670 to C673, O674, C675: waiting queries, stalled readers and downloads exhausted a coordinator's heap
 
 **Found by** the independent test of limits, whose five scripts failed at 0.5.0 and pass now. The design is in [one memory account](../../decisions/memory-account.md).
 
@@ -9,8 +9,9 @@
 | C672 | 40 concurrent first pages ended it | Each unpacked the counts of the whole plan | Only a `PackedSnapshot.Reader` gives the counts, and opening one waits for its reservation. Tree downloads had the same mistake. | `ResultStoreTest.concurrentFirstPagesWaitForTheMemoryOfTheirSnapshots` |
 | C673 | 16 NDJSON downloads of names with 1,000 bytes ended it | 128 bytes were reserved for a row, and nothing enforced that | The reservation follows the names, and a block above it is streamed instead of encoded ahead. Compressed blocks have a limit too. | `ResultStoreTest.downloadOfLongNamesEncodesNoMoreAheadThanItReserves` |
 | O674 | A large comparison always got `OVERLOADED` | The tier of its first scope counted against the second | A refused scope is repeated for 6 s after the other has ended, which outlasts the 5 s for which an unused tier is protected | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasRefusedBesideTheOther` |
+| C675 | Found by comparing the account with the live heap. A comparison of 4.2M itemsets in each scope lost its connection without a reply, probably to `OutOfMemoryError`; the log was not read. | A table above its budget was charged only that budget | The account gets the whole estimate, and one above its capacity is `RESULT_TOO_LARGE` | `AnswerMemoryTest.comparisonThatExceedsTheHeapIsTooLarge`, not run without the fix |
 
-The four tests of the coordinator module failed without the fix. The first version of `WaitingQueryMemoryTest`, with one absent site, retained 12 of 12 snapshots without it; it permits 2.
+The tests of C671 to O674 failed without the fix. The first version of `WaitingQueryMemoryTest`, with one absent site, retained 12 of 12 snapshots without it; it permits 2.
 
 ## Wrong guesses
 
