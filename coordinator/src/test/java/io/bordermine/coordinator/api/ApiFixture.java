@@ -99,6 +99,9 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   /** Changes each reply of {@link #describeWindows}. */
   volatile UnaryOperator<Map<String, SiteWindow>> onWindows = UnaryOperator.identity();
 
+  /** The only site of the status. */
+  volatile String statusSite = "site-000";
+
   volatile EngineStatus.SiteHealth siteHealth = EngineStatus.SiteHealth.HEALTHY;
 
   /** The role of the following requests to a secured server. */
@@ -360,7 +363,7 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   public CompletableFuture<EngineStatus> getStatus() {
     var site =
         new EngineStatus.SiteStatus(
-            "site-000",
+            statusSite,
             siteHealth,
             new SitePosition(7, 0, reportedBasketCount, 0),
             0,

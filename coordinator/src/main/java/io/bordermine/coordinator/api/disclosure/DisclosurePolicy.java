@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class DisclosurePolicy {
   private static final Duration MAX_CHAIN_SIZE_AGE = Duration.ofSeconds(1);
 
-  private static final Duration SLOW_SITE_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration SLOW_SITE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final String DISCLOSURE_ATTRIBUTE = "bordermine.disclosure";
 

@@ -183,10 +183,15 @@ public final class Permit {
   }
 
   boolean lacksSlowSite() {
-    return connection.awaitEngine(policy.engine.getStatus(), onIdle).sites().stream()
-        .anyMatch(site ->
-            site.health() != EngineStatus.SiteHealth.UNREACHABLE
-                && outdatedSites.contains(site.site()));
+    return includesSlowSite(outdatedSites);
+  }
+
+  private boolean includesSlowSite(List<String> sites) {
+    return !sites.isEmpty()
+        && connection.awaitEngine(policy.engine.getStatus(), onIdle).sites().stream()
+            .anyMatch(site ->
+                site.health() != EngineStatus.SiteHealth.UNREACHABLE
+                    && sites.contains(site.site()));
   }
 
   /** Also returns the sites whose counts precede the check, unless it holds for them too. */
@@ -308,7 +313,7 @@ public final class Permit {
       throw createSmallScopeError();
     }
     if (isolation.needsOtherSites()) {
-      isolation = fetchWindows(new QueryEngine.Scope(Set.of(), scope.baskets()));
+      isolation = fetchChainWindows();
     }
     isolation.checkScope();
     if (isSmall) {
@@ -342,6 +347,19 @@ public final class Permit {
                 + outdatedSites.getFirst()
                 + " are unknown, because it does not answer",
             outdatedSites);
+  }
+
+  /** Waits for a site that is only slow to count its tags, because the check fails without them. */
+  private ScopeIsolation fetchChainWindows() {
+    long deadlineNanos =
+        System.nanoTime()
+            + Math.min(timeout.toNanos(), DisclosurePolicy.SLOW_SITE_TIMEOUT.toNanos());
+    ScopeIsolation isolation;
+    do {
+      isolation = fetchWindows(new QueryEngine.Scope(Set.of(), scope.baskets()));
+    } while (includesSlowSite(isolation.listOtherSitesOfUnknownTags())
+        && System.nanoTime() - deadlineNanos < 0);
+    return isolation;
   }
 
   private ScopeIsolation fetchWindows(QueryEngine.Scope requestedScope) {

@@ -215,7 +215,24 @@ public final class ScopeIsolation {
       isolation.checkChain(sites, siteUnits);
     } else {
       isolation.checkSiteGroup(sites, siteUnits);
+      List<String> unknownSites = listOtherSitesOfUnknownTags();
+      if (!unknownSites.isEmpty()) {
+        throw new BordermineException(
+            ErrorCode.PERMISSION_DENIED,
+            "the tags at %s are unknown, because it does not answer, and an analyst token's siteGroup with tags must be checked against every site"
+                .formatted(unknownSites.getFirst()),
+            unknownSites);
+      }
     }
+  }
+
+  /** Returns the sites outside the scope that may have any number of baskets of a named tag. */
+  List<String> listOtherSitesOfUnknownTags() {
+    return windows.entrySet().stream()
+        .filter(site -> tagIsolation != null && !includesSite(site.getKey()))
+        .filter(site -> site.getValue().basketCount() > 0 && site.getValue().dates() == null)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the sites in scope that have not confirmed their windows. */

@@ -19,6 +19,7 @@ import io.javalin.http.Context;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class MaskedCounts {
   private final @Nullable Grouping grouping;
   private final GroupRestrictions groupRestrictions;
   private final Set<String> pooledSites;
+  private final Set<String> laggingSites;
 
   /** Whether the number of baskets of a pooled site or group would show the tag of a few. */
   private final boolean hidesSizes;
@@ -116,6 +118,7 @@ final class MaskedCounts {
     groupRestrictions =
         groupPermit == null ? GroupRestrictions.NONE : groupPermit.restrictGroups(counts);
     pooledSites = permit.getPooledSites();
+    laggingSites = Set.copyOf(counts.laggingSites());
     hidesSizes = scope.engineScope().baskets().predicate().limitsTags();
 
     countsBySite = new TreeMap<>(counts.countsBySite());
@@ -224,11 +227,7 @@ final class MaskedCounts {
       List<CountInterval> presentSizes = List.copyOf(sizes.values());
       maskItemset = itemset -> maskColumn(groupMask, counted.values(), presentSizes, itemset);
       // Any basket of a lagging site may be in any group.
-      var absentSize =
-          new CountInterval(
-              0,
-              sumSites(counts.laggingSites(), QueryEngine.SiteCounts::basketCountBounds)
-                  .upperBound());
+      var absentSize = new CountInterval(0, countAbsentBaskets());
       sizes.replaceAll((_, size) -> size.add(absentSize));
     }
     List<List<CountInterval>> columns =
@@ -252,14 +251,14 @@ final class MaskedCounts {
       int itemset) {
     SiteCountMask.Counts shown =
         groupMask.maskCounts(groups.stream().map(group -> group.counts().get(itemset)).toList());
-    CountInterval total = maskSites(itemset).total();
-    if (counts.laggingSites().isEmpty()
-        && (total.computeWidth() > 0 || shown.total().computeWidth() > 0)) {
+    SiteCountMask.Counts shownSites = maskSites(itemset);
+    CountInterval total = shownSites.total();
+    if (hidesPresentSum(shownSites, itemset) || shown.total().computeWidth() > 0) {
       // Each mask relies on its total, which the other would give away.
+      long absentSize = countAbsentBaskets();
       return sizes.stream()
-          .map(size ->
-              new CountInterval(
-                  0, disclosure.maskUpperBound(Math.min(size.upperBound(), total.upperBound()))))
+          .map(size -> Math.min(size.upperBound() + absentSize, total.upperBound()))
+          .map(bound -> new CountInterval(0, disclosure.maskUpperBound(bound)))
           .toList();
     }
     long absentCount =
@@ -270,6 +269,27 @@ final class MaskedCounts {
     return shown.bySite().stream()
         .map(count -> count.add(new CountInterval(0, absentCount)))
         .toList();
+  }
+
+  private long countAbsentBaskets() {
+    return sumSites(counts.laggingSites(), QueryEngine.SiteCounts::basketCountBounds).upperBound();
+  }
+
+  /** Returns whether {@code shown} masks the sum of the sites that do not lag, as groups add up. */
+  private boolean hidesPresentSum(SiteCountMask.Counts shown, int itemset) {
+    long laggingWidth = 0;
+    Iterator<CountInterval> intervals = shown.bySite().iterator();
+    for (Map.Entry<String, QueryEngine.SiteCounts> site : countsBySite.entrySet()) {
+      long width = intervals.next().computeWidth();
+      if (width > 0 && laggingSites.contains(site.getKey())) {
+        if (getInterval(site.getValue(), itemset).computeWidth() == 0) {
+          // The total minus that sum would be this site's masked count.
+          return true;
+        }
+        laggingWidth += width;
+      }
+    }
+    return shown.total().computeWidth() > laggingWidth;
   }
 
   private static CountInterval getInterval(QueryEngine.SiteCounts site, int itemset) {
