@@ -11,6 +11,7 @@ import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.system.FileDisk;
+import io.bordermine.runtime.system.PartialDirectory;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import java.io.IOException;
@@ -35,6 +36,8 @@ record SystemPlatform(
   public NodeRuntime createSiteRuntime(SiteConfiguration site) throws IOException {
     Path directory = SiteConfiguration.resolveLogDirectory(dataDirectory, site.id());
     DirectoryIdentity.claimDirectory(directory, clusterId, List.of(site.id()));
+    // A killed restore leaves baskets that no erasure or expiry would reach.
+    PartialDirectory.deleteAbandonedDirectories(directory.toAbsolutePath().resolveSibling(""));
     Network siteNetwork =
         site.link() == null
             ? network

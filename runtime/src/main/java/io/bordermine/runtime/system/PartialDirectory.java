@@ -33,13 +33,18 @@ public final class PartialDirectory implements Closeable {
     this.target = target;
     Path parent = target.toAbsolutePath().resolveSibling("");
     parentDisk = new FileDisk(parent);
-    try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent, PREFIX + "*")) {
-      siblings.forEach(PartialDirectory::deleteIfAbandoned);
-    }
+    deleteAbandonedDirectories(parent);
     path = Files.createTempDirectory(parent, PREFIX);
     lockChannel = FileChannel.open(path.resolve(LOCK_NAME), CREATE_NEW, WRITE);
     lockChannel.lock();
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Deletes the partial directories in {@code parent} whose process has ended. */
+  public static void deleteAbandonedDirectories(Path parent) throws IOException {
+    try (DirectoryStream<Path> directories = Files.newDirectoryStream(parent, PREFIX + "*")) {
+      directories.forEach(PartialDirectory::deleteIfAbandoned);
+    }
   }
 
   public Path getPath() {

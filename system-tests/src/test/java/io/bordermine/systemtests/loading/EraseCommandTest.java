@@ -85,7 +85,14 @@ final class EraseCommandTest {
     assertEquals(REMAINING, queryCounts(Map.of()));
     assertEquals(1, queryCounts(Map.of("fromDate", "2026-03-02")).get("tea"));
 
+    // What a killed restore leaves.
+    Path partial =
+        Files.createDirectory(
+            cluster.getDataDirectory("site-000-spare").resolve("sites", ".partial-1"));
+    Files.createFile(partial.resolve("partial.lock"));
+    Files.writeString(partial.resolve("000000000001.log"), SECRET);
     cluster.startProcesses("site-000-spare");
+    assertFalse(Files.exists(partial));
     assertFalse(containsSecret(cluster.getDataDirectory("site-000-spare")));
     String output =
         cluster
