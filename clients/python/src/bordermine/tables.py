@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 
 _Indexes = NDArray[np.int32]
 _ITEM_LIST = pyarrow.list_(pyarrow.field("element", pyarrow.string(), nullable=False))
+# The offsets of a string array have 32 bits.
+_MAX_TEXT_BYTES = 2**31 - 2
 
 
 def read_stream(body: bytes) -> pyarrow.Table:
@@ -136,7 +138,27 @@ def decode_items(table: pyarrow.Table) -> pyarrow.Table:
         pyarrow.field(field.name, _ITEM_LIST if _is_list(field.type) else field.type, False)
         for field in table.schema
     ]
+    row_bytes = max(map(_bound_encoded_row_bytes, table.columns), default=0)
+    if row_bytes * len(table) > _MAX_TEXT_BYTES:
+        batches = table.to_batches(max_chunksize=max(1, _MAX_TEXT_BYTES // row_bytes))
+        # A slice still has the elements of all rows, which a cast may decode.
+        compacted = [batch.take(np.arange(len(batch))) for batch in batches]
+        table = pyarrow.Table.from_batches(compacted)
     return table.cast(pyarrow.schema(fields))
+
+
+def _bound_encoded_row_bytes(column: Any) -> int:
+    """Return an upper bound for the text of one row of dictionary-encoded items, or else 0."""
+    if not (_is_list(column.type) and pyarrow.types.is_dictionary(column.type.value_type)):
+        return 0
+    return max(
+        (
+            int(chunk.value_lengths().to_numpy().max(initial=0))
+            * int(pyarrow.compute.binary_length(chunk.values.dictionary).to_numpy().max(initial=0))
+            for chunk in column.chunks
+        ),
+        default=0,
+    )
 
 
 def _is_list(column_type: Any) -> bool:
@@ -150,6 +172,8 @@ def convert_column(column: Any) -> Any:
         return column.cast(pyarrow.string()).cast(pyarrow.float64()).to_pandas()
     if not _is_list(column.type):
         return column.to_pandas()
+    if column.nbytes > _MAX_TEXT_BYTES and pyarrow.types.is_string(column.type.value_type):
+        column = column.cast(pyarrow.list_(pyarrow.large_string()))
     lists = column.combine_chunks()
     encoded = lists.values.dictionary_encode()
     names, items = encoded.dictionary.to_numpy(zero_copy_only=False), encoded.indices.to_numpy()

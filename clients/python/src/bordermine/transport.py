@@ -17,6 +17,7 @@ import httpx
 
 from bordermine.errors import (
     BordermineError,
+    InvalidInputError,
     UnavailableError,
     convert_errors,
     convert_reply_errors,
@@ -37,6 +38,8 @@ _EXPECTED_REPLY_SECONDS = 0.2
 _INITIAL_HEALTH_TIMEOUT_SECONDS = 2.0
 _MAX_BACKOFF_SECONDS = 0.5
 _MAX_REDIRECTS = 3
+# The refusal of a node from which the site has moved. Other nodes may still run it.
+_NO_COPY_PREFIX = "this node holds no copy of site "
 # OpenSSL's codes for a certificate that is not yet or no longer valid. Other nodes may be.
 _VALIDITY_PERIOD_CODES = (9, 10)
 # These detect a machine that has lost power during a long read. Not every system has all of them.
@@ -115,6 +118,7 @@ class NodeGroup:
         health_timeout = _INITIAL_HEALTH_TIMEOUT_SECONDS if check_health else None
         url_index = self._preferred_index
         headers: dict[str, str] = {}
+        urls_without_copy: set[httpx.URL] = set()
         while True:
             url = self._urls[url_index].join(path)
             url_index = (url_index + 1) % len(self._urls)
@@ -138,6 +142,13 @@ class NodeGroup:
                     return
             except UnavailableError as error:
                 failure = error
+            except InvalidInputError as error:
+                if error.code != "NOT_FOUND" or not error.message.startswith(_NO_COPY_PREFIX):
+                    raise
+                urls_without_copy.add(url.join("/"))
+                if urls_without_copy.issuperset(self._urls):
+                    raise
+                failure = UnavailableError("UNAVAILABLE", f"{url}: {error.message}")
             except httpx.RequestError as error:
                 _raise_if_untrusted(url, error)
                 if isinstance(error, _InterruptedRequestError):

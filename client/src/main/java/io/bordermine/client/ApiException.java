@@ -41,6 +41,12 @@ final class ApiException extends BordermineException {
     return new ApiException(error, defaultCode, "HTTP status " + httpStatus, retryAfter);
   }
 
+  /** Returns whether the node does not run the site, which other nodes may still do. */
+  boolean isMissingCopy() {
+    return getCode() == ErrorCode.NOT_FOUND
+        && String.valueOf(getMessage()).startsWith("this node holds no copy of site ");
+  }
+
   boolean isTransient() {
     return switch (getCode()) {
       case UNAVAILABLE, REPLICA_UNAVAILABLE, OVERLOADED -> true;

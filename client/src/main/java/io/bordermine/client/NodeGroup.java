@@ -11,6 +11,7 @@ import java.security.cert.CertPathValidatorException.BasicReason;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -78,6 +79,7 @@ final class NodeGroup {
     BordermineException[] failures = new BordermineException[urls.size()];
     long backoffMillis = MIN_BACKOFF_MILLIS;
     int timeoutCount = 0;
+    Set<URI> urlsWithoutCopy = new HashSet<>();
     SilentNode silentNode = new SilentNode();
     Duration extraIdleTime = Duration.ZERO;
     try {
@@ -95,12 +97,18 @@ final class NodeGroup {
               this::preferNode,
               reader);
         } catch (ApiException e) {
-          if (!e.isTransient()) {
+          if (e.isMissingCopy()) {
+            urlsWithoutCopy.add(url);
+          }
+          if (e.isMissingCopy() ? urlsWithoutCopy.containsAll(urls) : !e.isTransient()) {
             // The request that follows RESULT_EXPIRED must not wait for the lost node again.
             preferNode(url);
             throw e;
           }
-          failure = e;
+          failure =
+              e.isMissingCopy()
+                  ? new BordermineException(ErrorCode.UNAVAILABLE, url + ": " + e.getMessage())
+                  : e;
           // Retry-After has whole seconds: too coarse for an election or a reconnecting replica.
           if (e.getCode() == ErrorCode.OVERLOADED) {
             delayMillis += e.getRetryAfter().toMillis();

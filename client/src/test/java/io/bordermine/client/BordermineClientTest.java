@@ -54,6 +54,24 @@ final class BordermineClientTest {
   }
 
   @Test
+  void leavesANodeThatNoLongerHasTheSite() throws IOException {
+    String refusal =
+        "{\"error\": {\"code\": \"NOT_FOUND\", \"message\": \"this node holds no copy of site s\"}}";
+    URI former = startServer(createReply(404, refusal), createReply(404, refusal));
+    URI primary =
+        startServer(createReply(503, formatError("UNAVAILABLE")), createReply(200, WRITTEN));
+    try (BordermineClient client = createClient(former, primary)) {
+      assertEquals(1, insertEmptyBatch(client).sequence());
+    }
+    requests.clear();
+    try (BordermineClient client = createClient(startServer(createReply(404, refusal)))) {
+      var error = assertThrows(BordermineException.class, () -> insertEmptyBatch(client));
+      assertEquals(ErrorCode.NOT_FOUND, error.getCode());
+    }
+    assertEquals(1, requests.size());
+  }
+
+  @Test
   void repeatsWriteWithUnknownOutcome() throws IOException {
     URI url =
         startServer(

@@ -270,6 +270,8 @@ public final class HttpServer implements AutoCloseable {
     });
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
     http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
+    // The Location of a redirect repeats the URL.
+    http.setMaxResponseHeaderSize(2 * MAX_REQUEST_HEADER_BYTES);
     var factory = new HttpConnectionFactory(http);
     factory.addEventListener(
         new Connection.Listener() {

@@ -61,6 +61,12 @@ final class HttpServerTest {
   }
 
   @Test
+  void redirectsTheLongestUrl() throws IOException {
+    String query = "include=" + "b".repeat(32_000);
+    assertResponse(sendGet("/redirect?" + query), "HTTP/1.1 302", "/echo/a?" + query);
+  }
+
+  @Test
   void permitsCrossOriginCallsOnlyFromTrustedOrigins() throws IOException {
     String allowed = "Access-Control-Allow-Origin: " + TRUSTED_ORIGIN;
     for (String request : List.of("OPTIONS /unavailable", "GET /unavailable")) {
@@ -229,6 +235,10 @@ final class HttpServerTest {
   }
 
   private void addRoutes(Routes routes) {
+    routes.get(
+        "/redirect",
+        Access.PUBLIC,
+        context -> context.redirect("/echo/a?" + context.queryString()));
     routes.get(
         "/echo/{name}",
         Access.ANALYST,

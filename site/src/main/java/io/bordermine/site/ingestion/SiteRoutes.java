@@ -310,6 +310,7 @@ public final class SiteRoutes {
   private IngestionService findSite(String name) {
     IngestionService site = sites.get(name);
     if (site == null) {
+      // The clients recognize this message, and try their other nodes.
       throw new BordermineException(ErrorCode.NOT_FOUND, "this node holds no copy of site " + name);
     }
     return site;
