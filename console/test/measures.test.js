@@ -64,3 +64,21 @@ test("marks values that lack a site, and starts again at page 1 when they change
   await waitForText("#page-summary", /^1–50/);
   await waitForText("#result-table tbody", /^[^≈]+$/);
 });
+
+test(
+  "fits the rules with values and the adjusted lift at 1280 px",
+  { todo: "known bug O720: the edge of the table cuts a number" },
+  async () => {
+    await page.setViewportSize({ width: 1280, height: 800 });
+    await openExactAnswer("threshold=5%&view=rules", "administrator");
+    await page.getByRole("checkbox", { name: "Adjusted lift" }).check();
+    await waitForText("#result-table thead", "Lift Adjusted lift");
+    await getField("Values").check();
+    await waitForText("#result-table thead", "Value");
+    const hiddenWidth = await page.locator("#result-table table").evaluate((table) => {
+      const viewport = table.closest(".scroll") ?? table;
+      return viewport.scrollWidth - viewport.clientWidth;
+    });
+    assert.equal(hiddenWidth, 0);
+  },
+);

@@ -317,6 +317,14 @@ final class ValuesTest {
         () -> downloadRows(analyst, resultId, Map.of("values", true, "minLength", 3)));
   }
 
+  @Test
+  void savedResultGainsValuesFromItsRetainedSource() throws Exception {
+    String resultId = runQuery(Map.of("allowLag", "none")).resultId();
+    administrator.saveResult("extended", resultId, false, Map.of());
+    administrator.saveResult("extended", resultId, false, Map.of("values", true));
+    assertValues(readRows("query|--saved=extended|--values"));
+  }
+
   private static void assertRefused(ErrorCode expected, Executable request) {
     BordermineException error = assertThrows(BordermineException.class, request);
     assertEquals(expected, error.getCode(), error::toString);
@@ -397,6 +405,14 @@ final class ValuesTest {
           south,
           item -> item,
           "partial");
+      assertValues(
+          readRows("query|--min-count=20|--values|--stop-when-converged|--allow-lag=unreachable"),
+          south,
+          item -> item,
+          "partial");
+      QueryAnswer partial =
+          runQuery(Map.of("values", true, "allowLag", "unreachable", "stopWhenConverged", true));
+      assertFalse(partial.itemsets().isEmpty());
       assertRefused(
           ErrorCode.SITE_UNREACHABLE,
           () -> downloadRows(administrator, exactId, Map.of("values", true, "exactOnly", true)));

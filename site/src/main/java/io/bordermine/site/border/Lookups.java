@@ -15,6 +15,7 @@ import io.bordermine.counting.SizeCounter;
 import io.bordermine.counting.ValueCounter;
 import io.bordermine.protocol.ScopeCodec;
 import io.bordermine.protocol.wire.LookupTask;
+import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.SiteRange;
 import io.bordermine.site.border.baskets.BatchSet;
@@ -24,6 +25,7 @@ import io.bordermine.site.border.plans.LocalCounts;
 import io.bordermine.site.border.plans.PlanRegistry;
 import io.bordermine.site.border.plans.PlanSlot;
 import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.RefusalException;
 import io.bordermine.site.border.resources.WorkClass;
 import io.bordermine.site.log.format.RecordHeader;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -58,7 +60,10 @@ final class Lookups {
       List<List<String>> itemsets, ScopeFilter filter, @Nullable PlanSlot source, int[] indexes) {}
 
   private record SharedScan(
-      Job job, Map<List<String>, Integer> indexes, CompletableFuture<Counts> result) {}
+      Job job,
+      SitePosition position,
+      Map<List<String>, Integer> indexes,
+      CompletableFuture<Counts> result) {}
 
   Lookups(CopyContext copy, PlanRegistry registry) {
     this.copy = copy;
@@ -209,13 +214,23 @@ final class Lookups {
         .thenApply(counts ->
             new Counts(
                 counts.position,
-                Arrays.stream(indexes).mapToLong(index -> counts.values[index]).toArray()));
+                Arrays.stream(indexes).mapToLong(index -> counts.values[index]).toArray()))
+        .exceptionallyCompose(error ->
+            // Another lookup has chosen the scan's position, whose batches may be reclaimed.
+            !scan.position.equals(position)
+                    && error.getCause() instanceof RefusalException refusal
+                    && refusal.getReason() == RefusalReason.HISTORY_RECLAIMED
+                ? job.submitScan(
+                        0, context -> scanWindow(lookup.itemsets, lookup.filter, position, context))
+                    .thenApply(values -> new Counts(position, values))
+                : CompletableFuture.failedFuture(error));
   }
 
   private SharedScan queueScan(ScopeFilter filter, SitePosition position) {
     Job job = copy.createJob(WorkClass.BACKGROUND);
     return new SharedScan(
         job,
+        position,
         new LinkedHashMap<>(),
         job.submitScan(
                 0, context -> scanWindow(closeScan(filter.getScope()), filter, position, context))

@@ -53,6 +53,30 @@ class TierLifecycleTest {
   }
 
   @Test
+  void sharedScanAtAReclaimedPositionRefusesOnlyItsOwnLookup() {
+    Request.Builder outdated = createLookup("i0", "i1");
+    log.expireBatch(1);
+    log.reclaimExpiredBatches();
+    Request.Builder current = createLookup("i0", "i2");
+    coordinator.holdScans();
+    for (Request.Builder lookup : List.of(outdated, current)) {
+      coordinator.sendRequest(lookup);
+      coordinator.simulation.runFor(Duration.ofSeconds(1));
+    }
+    coordinator.releaseScans();
+    coordinator.simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(
+        List.of(RefusalReason.HISTORY_RECLAIMED),
+        coordinator.outcomes.stream()
+            .filter(UpstreamMessage::hasRefusal)
+            .map(outcome -> outcome.getRefusal().getReason())
+            .toList());
+    assertEquals(
+        countItemset("i0", "i2"),
+        coordinator.outcomes.getLast().getReply().getRanges(0).getLookupCounts(0));
+  }
+
+  @Test
   void quotaAboveTheBoundsIsLoweredWithoutAScan() {
     log.insertBatch(nCopies(90, Set.of("i0", "i1")));
     assertAdvance(Plan.EMPTY, ORIGIN, items);

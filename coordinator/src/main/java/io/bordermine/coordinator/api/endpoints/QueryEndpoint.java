@@ -434,7 +434,8 @@ public final class QueryEndpoint {
     }
 
     /**
-     * Adds the fields that describe the values to {@code line}. An exact answer needs every site.
+     * Adds the fields that describe the values to {@code line}. An exact answer needs every site,
+     * unless {@code allowLag} permits unreachable ones.
      */
     private ResultColumns readValues(
         ResultStore.Lease lease, ResultWorkspace.Session session, Map<String, Object> line) {
@@ -450,7 +451,10 @@ public final class QueryEndpoint {
           new MeasureRequest(new ExtraMeasures(true, false, null, SortOrder.DESC), source)
               .readPage(session, lease.getResult(), request.inlinePage());
       List<String> uncountedSites = page.values().uncountedSites();
-      MeasureRequest.checkComplete(lease.getResult().rows().exact() ? uncountedSites : List.of());
+      if (lease.getResult().rows().exact()
+          && request.allowLag() != QueryEngine.AllowLag.UNREACHABLE) {
+        MeasureRequest.checkComplete(uncountedSites);
+      }
       line.putAll(MeasureRequest.describeMeasures(page.values(), uncountedSites));
       return page.columns();
     }
