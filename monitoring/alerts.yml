@@ -46,11 +46,11 @@ groups:
           summary: "{{ $labels.site }} refuses writes until both copies are connected."
       # Lower the 3 days to suit the feeds. A site that has never been fed has the time 0.
       - alert: FeedStale
-        expr: time() - max by (site) (bordermine_last_insert_timestamp_seconds) > 3 * 86400
+        expr: time() - max by (site) (bordermine_last_insert_timestamp_seconds) > 3 * 86400 or max by (site) (bordermine_feed_stale) == 1
         for: 60m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.site }} has received no basket for 3 days."
+          summary: "{{ $labels.site }} has received no basket for 3 days, or is 3 dates behind the median site."
       - alert: CorruptBatches
         expr: bordermine_log_corrupt_batches > 0
         for: 5m

@@ -11,9 +11,11 @@ import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class ClusterMetrics {
   private final EventLoop loop;
   private final MeterRegistry registry;
   private final MultiGauge lastInserts;
+  private final MultiGauge staleFeeds;
   private volatile @Nullable EngineStatus latest;
 
   ClusterMetrics(QueryEngine engine, EventLoop loop, MeterRegistry registry) {
@@ -35,6 +38,7 @@ final class ClusterMetrics {
     this.loop = loop;
     this.registry = registry;
     lastInserts = MultiGauge.builder("bordermine.last.insert.timestamp.seconds").register(registry);
+    staleFeeds = MultiGauge.builder("bordermine.feed.stale").register(registry);
   }
 
   void start(CoordinatorStore store) {
@@ -90,17 +94,32 @@ final class ClusterMetrics {
     loop.whenComplete(engine.getStatus(), this::recordStatus, _ -> recordStatus(null));
   }
 
+  /** Returns 1 for each site whose status has a {@code feedProblem}, and 0 for the others. */
+  static List<MultiGauge.Row<?>> listStaleFeeds(List<EngineStatus.SiteStatus> sites, Instant now) {
+    Optional<LocalDate> usualDate = SiteFeed.findUsualDate(sites);
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    for (EngineStatus.SiteStatus site : sites) {
+      SiteFeed.of(site)
+          .map(feed -> feed.describeProblem(now, usualDate).isEmpty() ? 0 : 1)
+          .ifPresent(stale -> rows.add(MultiGauge.Row.of(Tags.of("site", site.site()), stale)));
+    }
+    return rows;
+  }
+
   private void recordStatus(@Nullable EngineStatus status) {
     latest = status;
     // Prometheus may not reach a site behind NAT.
     List<MultiGauge.Row<?>> rows = new ArrayList<>();
-    for (EngineStatus.SiteStatus site :
-        status == null ? List.<EngineStatus.SiteStatus>of() : status.sites()) {
+    List<EngineStatus.SiteStatus> sites = status == null ? List.of() : status.sites();
+    for (EngineStatus.SiteStatus site : sites) {
       SiteFeed.of(site)
           .map(feed -> feed.lastInsertTime().orElse(Instant.EPOCH).toEpochMilli() / 1e3)
           .ifPresent(seconds -> rows.add(MultiGauge.Row.of(Tags.of("site", site.site()), seconds)));
     }
     lastInserts.register(rows, /* overwrite= */ true);
+    staleFeeds.register(
+        listStaleFeeds(sites, Instant.ofEpochMilli(loop.currentTimeMillis())),
+        /* overwrite= */ true);
     long sitesNanos = status == null ? 0 : POLL_INTERVAL_NANOS_PER_SITE * status.sites().size();
     loop.schedule(
         Duration.ofNanos(Math.max(POLL_INTERVAL.toNanos(), sitesNanos)), this::pollStatus);

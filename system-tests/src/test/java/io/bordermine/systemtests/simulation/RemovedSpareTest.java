@@ -46,6 +46,16 @@ class RemovedSpareTest extends MembershipScenario {
   }
 
   @Test
+  void deadCopyIsRemovedIfItsSuccessorIsNamed() {
+    startCluster(FLAT, true);
+    cutPower(PRIMARY);
+    runSeconds(30);
+    assertEquals(replaceNode(PRIMARY, SPARE), replaceNode(PRIMARY, SPARE));
+    assertFalse(readNodeIds().contains(PRIMARY));
+    assertNextWriteCounts();
+  }
+
+  @Test
   void spareThatDoesNotReturnFromAPowerCutIsAwaitedUntilItIsRemoved() {
     startCluster(FLAT, true);
     cutPower(SPARE);

@@ -145,7 +145,8 @@ public record NodeReplacement(
   }
 
   private Step planSpareChange() {
-    if (requested != null) {
+    // A listed replacement of another id takes no place in the list, so the node only leaves it.
+    if (requested != null && (requested.getId().equals(nodeId) || !isListed(requested))) {
       return listRequestedNode().orElseGet(() -> planMachineChange(requested));
     }
     NodeEndpoint node = site.getNodes().findNode(nodeId).orElseThrow();
@@ -166,9 +167,6 @@ public record NodeReplacement(
 
   /** Until the pair drops the former machine of a spare, a survey would wait for it. */
   private Step planMachineChange(NodeEndpoint node) {
-    if (!node.getId().equals(nodeId)) {
-      return new Done();
-    }
     if (!site.isLeaderNew()) {
       var _ = requireRunning(node);
     }
