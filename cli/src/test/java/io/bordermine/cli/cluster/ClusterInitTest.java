@@ -2,8 +2,10 @@ package io.bordermine.cli.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -32,6 +34,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,6 +55,32 @@ final class ClusterInitTest {
   private static final String HOST_LIST = "coordinator hq.invalid\nsite a a1.invalid a2.invalid\n";
 
   @TempDir Path directory;
+
+  @Test
+  void knownBugAuthorityIsValidOnlyForTheHostsOfTheCluster() throws Exception {
+    runInit(HOST_LIST);
+    try (var input = Files.newInputStream(directory.resolve("credentials/ca.pem"))) {
+      var authority =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      String nameConstraintsId = "2.5.29.30";
+      assertNull(authority.getExtensionValue(nameConstraintsId), "S708 no longer shows");
+    }
+    abort("known bug S708: the authority has no name constraints");
+  }
+
+  @Test
+  void knownBugNodeStartsWithATruncatedRevocationList() throws Exception {
+    runInit(HOST_LIST);
+    Path file = directory.resolve("hosts/a1.invalid/credentials/revoked.pem");
+    Files.writeString(file, Files.readString(file).substring(0, 100));
+    var failure =
+        assertThrows(
+            GeneralSecurityException.class,
+            () -> new Credentials(file.resolveSibling(""), "a-primary"),
+            "O723 no longer shows");
+    assertTrue(failure.toString().contains("revoked.pem"), failure::toString);
+    abort("known bug O723: the node does not start to fetch an intact list");
+  }
 
   @Test
   void bundleHoldsOnlyItsOwnKey() throws Exception {

@@ -1,0 +1,158 @@
+package io.bordermine.systemtests;
+
+import static io.bordermine.systemtests.ClusterFixture.waitUntil;
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.bordermine.client.BordermineClient;
+import io.bordermine.client.RequestBody;
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Expected to fail: the known issues that need a deployment with tokens. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(300)
+@Tag("slow")
+final class DeploymentKnownBugsTest {
+  private static final String HOST_LIST =
+      """
+      coordinator 127.0.0.1
+      site north 127.0.0.1 127.0.0.1
+      site south 127.0.0.1 127.0.0.1
+      site closed 127.0.0.1 127.0.0.1
+      """;
+
+  private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
+  private final Path directory;
+
+  @SuppressWarnings("UnusedVariable")
+  @AutoClose
+  private final ClusterFixture cluster;
+
+  @AutoClose private final BordermineClient administrator;
+
+  DeploymentKnownBugsTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    cluster = ClusterFixture.startDeployment(directory, HOST_LIST);
+    administrator = SecurityTest.createAdministratorClient(directory);
+  }
+
+  private Commands.Result runCommand(String arguments) throws Exception {
+    return Commands.runWithAdministratorToken(directory, arguments);
+  }
+
+  private void insertBaskets(String site, LocalDate date, int count) {
+    administrator.insertBatch(
+        site, "of-" + date, date, RequestBody.ofText("tea\n".repeat(count).getBytes(UTF_8)));
+  }
+
+  private static boolean isDenied(Runnable request) {
+    try {
+      request.run();
+      return false;
+    } catch (BordermineException e) {
+      assertEquals(ErrorCode.PERMISSION_DENIED, e.getCode(), e::toString);
+      return true;
+    }
+  }
+
+  @Test
+  void raisedMinDisclosedCountHidesASavedScope() throws Exception {
+    LocalDate date = today.minusDays(3);
+    insertBaskets("north", date, 50);
+    insertBaskets("south", date, 50);
+    insertBaskets("south", date.plusDays(1), 6);
+    Map<String, ?> query =
+        Map.of("minCount", 20, "allowLag", "none", "scope", Map.of("toDate", date.toString()));
+    administrator.saveResult("day", administrator.runQuery(query, _ -> {}).resultId(), false);
+    runCommand("cluster|settings|--min-disclosed-count=20").assertSuccess();
+    try (var analyst = SecurityTest.createClient(directory, "analyst")) {
+      assertTrue(isDenied(() -> analyst.runQuery(query, _ -> {})));
+      boolean denied = isDenied(() -> analyst.getSavedResults().getEntry("day"));
+      expectFailure("S701", () -> assertTrue(denied, "the saved result is readable"));
+    }
+  }
+
+  @Test
+  void tokenOfOneSiteSufficesForItsRetainedBatches() throws Exception {
+    runCommand("retained|reinsert|--site=north").assertSuccess();
+    Commands.Result result =
+        Commands.runBordermine(
+            "retained",
+            "reinsert",
+            "--site=north",
+            "--cluster=" + directory,
+            "--token-file=" + directory.resolve("tokens/ingestion-north.token"));
+    assertTrue(
+        result.exitStatus() == 0 || result.stderr().contains("PERMISSION_DENIED"), result::stderr);
+    expectFailure("S707", result::assertSuccess);
+  }
+
+  @Test
+  void retirementRevokesTheCredentialsOfTheSite() throws Exception {
+    Path revocations = directory.resolve("credentials/revoked.pem");
+    String earlierList = Files.readString(revocations);
+    runCommand("cluster|retire-site|closed").assertSuccess();
+    String laterList = Files.readString(revocations);
+    expectFailure("S709", () -> assertFalse(earlierList.equals(laterList), "nothing is revoked"));
+  }
+
+  @Test
+  void ingestionTokenPurgesNoRetainedBatch() throws Exception {
+    LocalDate date = today.minusDays(100);
+    insertBaskets("north", date, 50);
+    runCommand("cluster|settings|--window-days=30").assertSuccess();
+    waitUntil("the batch is retained", () -> listRetainedDates().contains(date.toString()));
+    try (var loader = SecurityTest.createClient(directory, "ingestion-north")) {
+      var _ =
+          isDenied(() ->
+              loader.getLoader("north").expirePartitions(Map.of("fromDate", date, "toDate", date)));
+    }
+    String listing = listRetainedDates();
+    expectFailure("S710", () -> assertTrue(listing.contains(date.toString()), listing));
+  }
+
+  private String listRetainedDates() throws Exception {
+    return runCommand("retained|list|--site=north").assertSuccess();
+  }
+
+  @Test
+  void limitOfTagValuesRefusesALoadBeforeAnyWrite() throws Exception {
+    LocalDate date = today.minusDays(10);
+    loadTags(createRows("south", date, 0, 100)).assertSuccess();
+    LocalDate next = date.plusDays(1);
+    loadTags(createRows("north", next, 100, 150) + createRows("south", next, 100, 150))
+        .assertFailure(2, "cashier");
+    List<?> batches = administrator.listBatches("north", Map.of("fromDate", next, "toDate", next));
+    expectFailure("O714", () -> assertEquals(0, batches.size(), "batches at north"));
+  }
+
+  private static String createRows(String site, LocalDate date, int firstId, int endId) {
+    return IntStream.range(firstId, endId)
+        .mapToObj(id -> "%s,%s,%d,tea,c%<d\n".formatted(site, date, id))
+        .collect(Collectors.joining());
+  }
+
+  private Commands.Result loadTags(String rows) throws Exception {
+    Path file = Files.createTempFile(directory, "sales", ".csv");
+    Files.writeString(file, "store,date,receipt,item,cashier\n" + rows);
+    return runCommand("ingest|" + file + "|--tag-column=cashier");
+  }
+}
