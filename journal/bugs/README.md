@@ -85,6 +85,10 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L558 | [A followed file grew after its move](loading/l555-follow-order.md) | Fixed for pauses of up to a day | `FeedFilesTest.fileThatGrowsAfterItsMoveIsLoadedAgain` |
 | L580, L581 | [After an accepted loss, a restored backup or a second spare's log was archived](membership/l580-restored-backup-abandoned.md) | Fixed | `RestoreSimulationTest` |
 | L597, W598 | [A coordinator knew of a lost write, and the leader learned it too late](membership/l597-late-knowledge-of-a-lost-write.md) | L597 narrowed to a second or two; W598 open | `LostHistoryTest` |
+| L570 to L572 | [The feed loaded another feed's file, and skipped corrections](loading/l570-follow-guesses.md) | Fixed; regressions that no release had | `FeedFilesTest`, `FeedOrderTest`, `FollowModelTest` |
+| L573, C574 | [Fences missed repeats, and a till starved an upsert](loading/l573-fence-repeats.md) | Fixed; no release had fences | `FenceTest`, `LateRequestModelTest` |
+| L575 | [An export that was repaired after a week undid a correction](loading/l570-follow-guesses.md) | Fixed | `FeedOrderTest.repairAfterAWeekUndoesNoCorrection` |
+| L576 | [A paused producer voided a receipt](loading/l570-follow-guesses.md) | Fixed | `FeedFilesTest.pauseInsideAQuantityVoidsNothing` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
@@ -149,7 +153,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W640 to O644 | [Single analyses differed from their definitions](results/w640-w644-single-analyses.md) | Fixed | `AdjustedLiftModelTest`, `TagsTest`, `RuleGeneratorTest.maxPValueIncludesAnEqualValue` |
 | W645 to W647 | [Bounds were dropped on the way to the user](results/w645-w647-dropped-bounds.md) | Fixed | `TagsTest.absentSiteWidensEveryCountAndRefutesNoValue`, `trend.test.js` |
 | W654 to O658 | [A dropped change, two wide expiries, a changed zone and a failover](clients/w654-o658-clients-and-upgraded-sites.md) | Fixed | `BordermineClientTest`, `LoadContractTest` |
-| W662 to W669 | [Checks missed a second notation or a second file](readers/w662-w669-second-notations.md) | Fixed; W664 not in Python | `cell-cases.txt`, `InputOptionsTest.comparesCellsAcrossFilesOfOneTable` |
+| W662 to W669 | [Checks missed a second notation or a second file](readers/w662-w669-second-notations.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.comparesCellsAcrossFilesOfOneTable` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |
 | L274 | [`erase` could not spare the other receipts with a reused number](loading/l274-erasure-of-reused-numbers.md) | Fixed by date options | `ErasureTest.keepsTheReceiptsOfOtherDatesThanTheNamedOnes` |
 | O140, O186 | [`replace-node` of a spare and `restore-site` succeeded without their effect](tests/t10-weaker-after-site-epochs.md) | Fixed | `LostNodeTest`, `SpareRecoveryTest` |
@@ -270,6 +274,13 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S569 | [The feed logged whole receipts](loading/c563-ingest-blames-the-file.md) | Fixed | `DirectoryFeedTest.refusalInTheLogHasNoBasket` |
 | S651 to S653 | [The audit log missed requests, and `status` showed masked sizes](security/s651-s653-audit-log-and-status.md) | Fixed | `AuditLogTest`, `ScopeDisclosureTest.statusOmitsTheSizesBelowTheMask` |
 | S661 | [A node with an expired certificate kept its connections](security/s661-expired-certificate.md) | Fixed | `MutualTlsTest.closesAnOpenConnectionWhenItsCertificateExpires` |
+| S700 | [An absent site gives away the baskets of its pool](security/s700-absent-sites-and-saved-scopes.md) | Open | `AbsentSiteDisclosureTest.knownBugAbsentSiteRevealsNoCountOfItsPool` |
+| S701 | [Saved scopes outlive a rise of `minDisclosedCount`](security/s700-absent-sites-and-saved-scopes.md) | Open | `DeploymentKnownBugsTest.raisedMinDisclosedCountHidesASavedScope` |
+| S702, S703 | [An absent site unmasked a grouped count, or escaped the check of tags](security/s700-absent-sites-and-saved-scopes.md) | Fixed | `AbsentSiteDisclosureTest` |
+| S704, S705 | [A returning node is ready with erased items](security/s704-files-that-erase-misses.md) | Open | `ErasureTest.knownBugReturningNodeWithAnArchiveIsNotReady`, `ErasureTest.knownBugResumedSpareIsNotReadyWithTheItems` |
+| S706 | [`erase` missed what a killed `restore` had left](security/s704-files-that-erase-misses.md) | Fixed | `EraseCommandTest.itemsLeaveAnswersFilesAndLaterBackups` |
+| S707, S709, S710 | [Tokens have too much authority, or keep it](security/s707-excess-authority.md) | Open | `DeploymentKnownBugsTest` |
+| S708 | [The authority has no name constraints](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugAuthorityIsValidOnlyForTheHostsOfTheCluster` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
@@ -426,6 +437,16 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O567 | [A name that is not UTF-8 was rejected](loading/c563-ingest-blames-the-file.md) | Fixed | `FeedFilesTest.namesThatAreNotUtf8KeepTheirBytesAndAreDifferentSources` |
 | O584, O585, L586, O587 | [A site's backup was not exactly a committed, intact state](sites/o584-backups-and-the-committed-state.md) | Fixed | `LogStoreTest.backupEndsAtTheCommittedRecord`, `LogStoreTest.corruptPayloadOfAReplacedDateIsRefusedUnlessAccepted`, `BackupTest.backupOfAStoppedSiteNeedsItsOption` |
 | O623 to O630 | [Ordinary files were refused, or the advice failed](readers/o623-refused-files-and-advice.md) | Fixed | `cell-cases.txt`, `OutputOptionsTest`, `MineCommandTest.adviceForCatalogNamesNoOption` |
+| O577 | [The feed rejected files while a reinsertion was pending](loading/l570-follow-guesses.md) | Fixed | `DirectoryFeedTest.fileWaitsWhileItsSiteAwaitsAReinsertion` |
+| O711 | [A former host ended a client's failover](clients/o711-clients-and-absent-nodes.md) | Fixed | `BordermineClientTest.leavesANodeThatNoLongerHasTheSite`, `test_absent_nodes.py` |
+| O712, O713 | [An absent site stops or delays Python's other loads](clients/o711-clients-and-absent-nodes.md) | Open | `test_absent_nodes.py` |
+| O714 | [The limit of tag values refuses a load after other writes](clients/o711-clients-and-absent-nodes.md) | Open | `DeploymentKnownBugsTest.limitOfTagValuesRefusesALoadBeforeAnyWrite` |
+| O715, O716 | [2 GiB of item text, and the redirect of a long URL, failed](clients/o711-clients-and-absent-nodes.md) | Fixed | `test_large_tables.py`, `HttpServerTest.redirectsTheLongestUrl` |
+| O717, O718 | [Values were refused to a saved view, and with `allowLag: unreachable`](results/o717-values-and-shared-scans.md) | Fixed | `ValuesTest` |
+| O719 | [A shared scan passed its refusal to current results](results/o717-values-and-shared-scans.md) | Fixed | `TierLifecycleTest.sharedScanAtAReclaimedPositionRefusesOnlyItsOwnLookup` |
+| O720 | [The console cuts a number at the table's edge](results/o717-values-and-shared-scans.md) | Open | `measures.test.js` |
+| O721, O722 | [`FeedStale` ignored old dates; `replace-node --with` kept a dead node](membership/o721-feed-alert-and-named-spare.md) | Fixed | `ClusterMetricsTest`, `RemovedSpareTest.deadCopyIsRemovedIfItsSuccessorIsNamed` |
+| O723, O724 | [A truncated `revoked.pem` stops a start, and a lost result a backup](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugNodeStartsWithATruncatedRevocationList`, `LostDocumentBackupTest` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |

@@ -7,7 +7,7 @@ W662 to W668 were in 0.5.0 too. W669 lists refusals that the fixes had introduce
 |---|---|---|---|
 | W662 | `--time-column Date,Time` stored a night sale under a date that neither cell stated | Any date in the time cell was taken for a spreadsheet's placeholder | A date next to that of the date cell is refused |
 | W663 | Voided rows in a file of their own counted; `Loyal` and `loyal` in two files were two tags | The first status and the spellings belonged to one file | The table's factory owns both |
-| W664 | An id that was used at 08:00 and at 19:00 was one basket if the time had a column of its own | Only the date column gave the span | A column without a role that is named like a time gives it too |
+| W664 | An id that was used at 08:00 and at 19:00 was one basket if the time had a column of its own | Only the date column gave the span | A column without a role that is named like a time gives it too, in Python as well |
 | W665 | `--where Date!=2026-03-02` skipped nothing on serials, Unix times and other precisions; `Voided!=True` missed -1 | The check knew fewer notations than the date parser | It uses the parser's dates and compares the time of day |
 | W666 | Python's `where` had no check of dates | The rule was only in Java | The same rule for ISO 8601 |
 | W667 | A discount whose item was `NONE` was dropped from the basket's value | Every null value that was no built-in marker was taken for a total | Only the label of a total is |
@@ -18,6 +18,5 @@ Tests: the rows of `cell-cases.txt`, which Java and Python share, and `InputOpti
 
 Not changed:
 
-- Python's reader does not look for a time in a column without a role (W664).
 - A single file whose rows all have `Voided` 1 counts beside `--where Type=SALE`: no cell differs, so nothing tells 1 from a sale's code.
 - A till 0 whose rows alone are interleaved is refused, and the refusal names the option that reads it.

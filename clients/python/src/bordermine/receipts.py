@@ -40,6 +40,7 @@ from bordermine.receipt_checks import (
     get_sales_sign,
 )
 from bordermine.tags import HOUR_TAG, TagColumns, Tags, check_agreement, map_tag_columns, read_tags
+from bordermine.unassigned_times import list_unassigned_times
 from bordermine.values import check_omitted_amounts, sum_values
 
 _NO_COLUMN = "none"
@@ -130,7 +131,8 @@ def read_receipts(
     frame = _select_rows(frame, key_columns, item_column, options.get("where", {}))
     rows = _read_items(frame, item_column, options)
     named = [*id_columns.values(), item_column, *roles.values()]
-    _check_other_columns(frame.loc[list(map(bool, rows))], named, options, has_single_date)
+    item_frame = frame.loc[list(map(bool, rows))]
+    unassigned = _check_other_columns(item_frame, named, options, has_single_date)
     sites = _read_sites(frame, roles.get("site_column"), options, cluster_sites)
     fields, ids = read_ids(frame, id_columns, options.get("allow_float_codes", False))
     _check_not_labels(ids)
@@ -158,6 +160,9 @@ def read_receipts(
     check_zero_id(list(compress(keys, rows)))
     max_hours = options.get("max_basket_hours", DEFAULT_MAX_BASKET_HOURS)
     check_time_spans(compress(zip(keys, times or written_times, strict=False), rows), max_hours)
+    if "date_column" in roles:
+        item_keys = list(compress(keys, rows))
+        check_time_spans(list_unassigned_times(item_frame, unassigned, item_keys), max_hours)
     tags = _group_tags(frame, keys, rows, times, options)
     value_column = options.get("value_column")
     refuses_returns = options.get("quantity_column") is None
@@ -257,8 +262,8 @@ def _get_roles(frame: pd.DataFrame, named: list[str], options: ReceiptOptions) -
 
 def _check_other_columns(
     frame: pd.DataFrame, named: list[str], options: ReceiptOptions, has_single_date: bool
-) -> None:
-    """Refuse a column that needs a role."""
+) -> list[Any]:
+    """Refuse a column that needs a role, and return the names of those without one."""
     ignored = options.get("ignore_columns", ())
     assigned = {
         *named,
@@ -279,6 +284,7 @@ def _check_other_columns(
         decided_kinds += ["quantity", "amount"]
     has_status = "row_type" in map(classify_name, options.get("where", {}))
     check_unassigned_columns(frame, names, decided_kinds, has_status)
+    return names
 
 
 def _drop_labels(

@@ -1,4 +1,4 @@
-# C670: a copy whose disk blocked in `write` was never replaced
+# C699: a copy whose disk blocked in `write` was never replaced
 
 **Found by** the independent test of the core.
 
