@@ -119,6 +119,8 @@ async function saveResult(name, { session, selection }, signal) {
 /** @param {() => Promise<import("./controls.js").CommittedView>} commitView */
 export function initializeSavedResults(commitView) {
   getElement("open-saved-results").addEventListener("click", () => {
+    // A click on a button of the earlier list would be lost when the new list replaces it.
+    getElement("saved-list").replaceChildren();
     dialog.showModal();
     runTask(renderList);
   });

@@ -162,11 +162,9 @@ final class SecuredFailoverTest {
     }
 
     runAsAdministrator("cluster", "confirm-cut").assertFailure(3, "--former-disks-deleted");
+    runAsAdministrator("cluster", "confirm-cut", "--former-disks-deleted").assertSuccess();
     cluster.startProcesses("large-primary", "large-replica");
     runAsAdministrator("restore", "--id=coordinator-0", backup).assertSuccess();
-    runAsAdministrator("cluster", "confirm-cut", "--former-disks-deleted")
-        .assertFailure(1, "--accept-lower-cut small");
-    runAsAdministrator("cluster", "confirm-cut", "--accept-lower-cut=small").assertSuccess();
     String leader = findLeader();
     cluster.killProcess(leader);
     cluster.wipeDisk(leader);

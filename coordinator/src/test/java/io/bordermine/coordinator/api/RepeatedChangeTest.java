@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
-import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.core.Cut;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
-import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.coordinator.state.raft.RaftSettings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.DocumentStore.Document;
-import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.log.LocalStateLog;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.Disk;

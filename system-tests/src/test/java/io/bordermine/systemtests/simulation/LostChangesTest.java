@@ -10,8 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.state.MembershipService;
-import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.leadership.StatePart;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;

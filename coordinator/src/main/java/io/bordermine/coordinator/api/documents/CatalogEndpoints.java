@@ -4,7 +4,7 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.http.JsonReplies;
 import io.bordermine.coordinator.api.http.RequestParameters;
-import io.bordermine.coordinator.state.documents.LossNotice;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.core.Validation;
 import io.bordermine.core.WeakCache;
 import io.bordermine.core.analysis.CatalogSearch;

@@ -8,6 +8,7 @@ import io.bordermine.coordinator.state.leadership.LeaderTerm;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
 import io.bordermine.coordinator.state.model.DocumentSet;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.coordinator.state.wire.DocumentChange;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.coordinator.state.wire.StoredDocument;

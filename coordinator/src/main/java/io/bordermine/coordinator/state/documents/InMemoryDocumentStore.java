@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state.documents;
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.DocumentStore.Document;
+import io.bordermine.coordinator.state.model.LossNotice;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.bordermine.coordinator.state.leadership;
 
 import io.bordermine.coordinator.DocumentStore;
-import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.ChangeHistory;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.StateChange;
 import io.bordermine.coordinator.state.wire.StoredDocument;

@@ -1,10 +1,10 @@
 package io.bordermine.coordinator.state.leadership;
 
 import io.bordermine.coordinator.ClusterStateStore;
-import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.coordinator.state.log.StateLog;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.coordinator.state.wire.LogProof;
 import io.bordermine.coordinator.state.wire.MembershipEvent;
 import io.bordermine.coordinator.state.wire.StateChange;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
-import io.bordermine.coordinator.state.documents.LossNotice;
 import io.bordermine.coordinator.state.model.ClusterState;
+import io.bordermine.coordinator.state.model.LossNotice;
 import io.bordermine.core.Validation;
 import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.StateChecksums;

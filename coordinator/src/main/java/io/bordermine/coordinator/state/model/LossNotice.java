@@ -1,7 +1,6 @@
-package io.bordermine.coordinator.state.documents;
+package io.bordermine.coordinator.state.model;
 
 import io.bordermine.coordinator.DocumentStore;
-import io.bordermine.coordinator.state.model.ClusterState;
 import java.util.Optional;
 
 /**
