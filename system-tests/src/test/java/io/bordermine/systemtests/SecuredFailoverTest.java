@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
@@ -14,6 +15,7 @@ import io.bordermine.core.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +91,28 @@ final class SecuredFailoverTest {
         ErrorCode.PERMISSION_DENIED,
         () -> analyst.getSavedResults().deleteEntry("by administrator"));
     analyst.getSavedResults().deleteEntry("by analyst");
+  }
+
+  /** Expected to fail. Every audit log fails, so the outcome does not depend on the leader. */
+  @Test
+  void leaderThatCannotWriteItsAuditLogIsNotReady() throws Exception {
+    cluster = ClusterFixture.startDeployment(directory, HOST_LIST.replaceAll("site small.*\n", ""));
+    for (String coordinator : COORDINATORS) {
+      Files.deleteIfExists(getAuditFile(coordinator));
+      Files.createDirectory(getAuditFile(coordinator));
+    }
+    analyst = SecurityTest.createClient(directory, "analyst", Duration.ofSeconds(3));
+    ClusterFixture.waitUntil(
+        "a query fails at the audit log",
+        () ->
+            assertThrows(
+                    BordermineException.class,
+                    () -> analyst.runQuery(createQuery(Map.of()), _ -> {}))
+                .toString()
+                .contains("cannot write its audit log"));
+    // Waits until the running processes are ready.
+    cluster.startProcesses();
+    abort("known bug C745: all coordinators are ready, while every query fails");
   }
 
   /** The successor has the vector of the absent site, but has never received its dates. */

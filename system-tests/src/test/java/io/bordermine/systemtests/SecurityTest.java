@@ -315,6 +315,12 @@ final class SecurityTest {
   }
 
   static BordermineClient createClient(Path deployment, String tokenName) throws IOException {
+    return createClient(
+        deployment, tokenName, Duration.ofSeconds(ClientSettings.DEFAULT_RETRY_SECONDS));
+  }
+
+  static BordermineClient createClient(Path deployment, String tokenName, Duration retryTimeout)
+      throws IOException {
     var settings =
         ClientSettings.fromClusterFile(ClusterFile.read(deployment.resolve("cluster.json")));
     return new BordermineClient(
@@ -323,7 +329,7 @@ final class SecurityTest {
             settings.siteUrls(),
             Files.readString(deployment.resolve("tokens/" + tokenName + ".token")).strip(),
             settings.caFile(),
-            settings.retryTimeout()));
+            retryTimeout));
   }
 
   private void runCredentialCommand(String name, List<String> arguments) throws Exception {

@@ -4,6 +4,7 @@ import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
 import io.bordermine.core.Cut;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.LogWorkerStall;
 import org.junit.jupiter.api.Tag;
@@ -63,6 +66,28 @@ class LeaderDiskTest {
       group.publishNextCut();
       assertNotEquals(leader, group.waitForLeader());
       group.waitUntilReady();
+    }
+  }
+
+  /** Expected to fail: the probe of the disk reads nothing. */
+  @Test
+  void leaderWhoseReadsFailLeaves() throws Exception {
+    try (var group = new RaftGroupFixture(directory, 3)) {
+      group.waitUntilReady();
+      Member leader = group.waitForLeader();
+      var hasFailedRead = new AtomicBoolean();
+      leader.faults.isUnreadable =
+          _ -> {
+            hasFailedRead.set(true);
+            return true;
+          };
+      var save = StoreFixtures.saveResult(leader.getStore(), "result", new byte[100]);
+      waitUntil(() -> hasFailedRead.get() || save.isDone());
+      // The disk is probed several times meanwhile.
+      Thread.sleep(3000);
+      assertNotEquals(Future.State.SUCCESS, save.state());
+      waitUntil(leader::isReady);
+      abort("known bug C744: the leader stays ready, and no follower can copy a saved result");
     }
   }
 

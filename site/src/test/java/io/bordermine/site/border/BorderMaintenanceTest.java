@@ -3,6 +3,7 @@ package io.bordermine.site.border;
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
@@ -297,6 +298,14 @@ class BorderMaintenanceTest {
     assertEquals(
         List.of("border-%016x".formatted(grown.getTierId())),
         coordinator.siteNode.getDisk().mount().listFiles());
+  }
+
+  /** Expected to fail: a sync cannot yield, so a stalled disk takes one scan thread per copy. */
+  @Test
+  void checkpointBlocksNoScanThread() {
+    writeCheckpoint();
+    assertTrue(coordinator.scanPoolSyncCount > 0);
+    abort("known bug C743: a scan task syncs the checkpoint");
   }
 
   private Plan writeCheckpoint() {

@@ -61,6 +61,9 @@ public final class TestCoordinator implements Connection.Handler {
   MeterRegistry meters = new SimpleMeterRegistry();
   int ignoredFetchCount;
 
+  /** The syncs that have blocked a thread of the scan pool. */
+  long scanPoolSyncCount;
+
   private final long budgetBytes;
   private final BorderTuning tuning;
   private final ProcessMemory memory;
@@ -133,7 +136,7 @@ public final class TestCoordinator implements Connection.Handler {
     NodeRuntime node = siteNode.start();
     Executor scanPool =
         task -> {
-          var _ = scanGate.thenRunAsync(task, node.backgroundWorkers());
+          var _ = scanGate.thenRunAsync(() -> runScanTask(task), node.backgroundWorkers());
         };
     NodeRuntime runtime =
         new NodeRuntime(
@@ -147,6 +150,12 @@ public final class TestCoordinator implements Connection.Handler {
             node.random());
     new BorderService(runtime, settings, log, meters).start();
     simulation.waitUntil(() -> !Objects.equals(connection, previous), TIMEOUT);
+  }
+
+  private void runScanTask(Runnable task) {
+    long syncCount = siteNode.getDisk().getSyncCount();
+    task.run();
+    scanPoolSyncCount += siteNode.getDisk().getSyncCount() - syncCount;
   }
 
   Step extendPlan(Plan base, PlanDelta delta) {
@@ -283,6 +292,11 @@ public final class TestCoordinator implements Connection.Handler {
 
   int getHighestItemCode() {
     return shared.dictionary.size();
+  }
+
+  /** Returns the bytes that count toward the limit of distinct items. */
+  long getItemNameBytes() {
+    return shared.dictionary.estimateReusableBytes();
   }
 
   long getScanCount() {

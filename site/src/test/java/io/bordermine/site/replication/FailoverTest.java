@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -209,6 +210,47 @@ class FailoverTest {
     writeWithin(Duration.ofSeconds(2));
   }
 
+  /** Expected to fail: the pair keeps a spare whose syncs block, and then fails over to it. */
+  @Test
+  void copyRestartsBesideAStalledSpare() {
+    third.machine.setSyncDuration(Duration.ofHours(1));
+    for (int index = 0; index < 30; index++) {
+      writeWithin(Duration.ofSeconds(1));
+      site.runSeconds(1);
+    }
+    second.restartWith(_ -> {});
+    assertFalse(tryWrite(Duration.ofSeconds(45)));
+    abort("known bug C740: two copies with intact disks accept no write");
+  }
+
+  /** Expected to fail: no node probes an idle disk, and an epoch change has no timeout. */
+  @ParameterizedTest
+  @CsvSource({"0,2", "1,2", "2,1"})
+  void nodeRestartsBesideAnIdleFailedDisk(int failedIndex, int restartedIndex) {
+    site.runSeconds(5);
+    failEveryOperation(nodes.get(failedIndex));
+    site.runSeconds(30);
+    nodes.get(restartedIndex).restartWith(_ -> {});
+    site.runSeconds(2);
+    assertFalse(tryWrite(Duration.ofSeconds(15)));
+    abort("known bug C741: two nodes with intact disks accept no write");
+  }
+
+  /** Expected to fail, for the same reason. */
+  @Test
+  void handoverBesideAnIdleFailedSpareKeepsTheSiteWritable() {
+    site.runSeconds(5);
+    failEveryOperation(third);
+    site.runSeconds(30);
+    site.sendDirective(
+        site.getDirective().toBuilder()
+            .setKnownEpoch(second.getLog().getEpoch())
+            .setHandoverMemberId(second.getMember().getId()));
+    site.runSeconds(2);
+    assertFalse(tryWrite(Duration.ofSeconds(15)));
+    abort("known bug C741: two copies with intact disks accept no write");
+  }
+
   private static void failEveryOperation(Node node) {
     node.disk.scheduleFault(
         0,
@@ -297,8 +339,12 @@ class FailoverTest {
     site.waitUntil(nodes.get(index).getLog()::isSpare);
   }
 
-  /** Submits a new batch to each node every 50 ms, as a client that repeats its requests. */
   private void writeWithin(Duration timeout) {
+    assertTrue(tryWrite(timeout), () -> "no write within " + timeout + ": " + nodes);
+  }
+
+  /** Submits a new batch to each node every 50 ms, as a client that repeats its requests. */
+  private boolean tryWrite(Duration timeout) {
     String batchId = "write-" + batchCount++;
     var acknowledged = new CompletableFuture<WriteResult>();
     long deadline = site.simulation.getNanoTime() + timeout.toNanos();
@@ -310,6 +356,6 @@ class FailoverTest {
           });
       site.simulation.runUntil(acknowledged::isDone, Duration.ofMillis(50));
     }
-    assertTrue(acknowledged.isDone(), () -> "no write within " + timeout + ": " + nodes);
+    return acknowledged.isDone();
   }
 }

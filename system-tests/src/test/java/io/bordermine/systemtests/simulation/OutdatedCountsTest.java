@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
@@ -320,6 +321,36 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     runSeconds(4);
     faults.healAll();
     assertEquals(Map.of("tea", expires ? 150L : 240L), awaitEnd(stream).getCounts());
+  }
+
+  /** Expected to fail: unlike other queries, it does not wait for the slow site. */
+  @Test
+  void uncountedExpiryRefusesNoTopKStep() {
+    startSites(3);
+    insertAtEverySite("10000x tea / 10000x jam");
+    runQuery(60, ALL).getExactAnswer();
+    String batchId = client.insertBatch(1, "70x " + createBundle(12));
+    assertError(ErrorCode.RESULT_TOO_LARGE, runQuery(60, ALL));
+    var faults = new FaultInjector(cluster);
+    faults.dropCounts(cluster.sites.get(1));
+    client.expireBatch(1, batchId);
+    AnswerStream stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                new Threshold.MinCount(60),
+                AllowLag.SLOW,
+                TIMEOUT,
+                true,
+                false,
+                ALL,
+                QueryEngine.Restriction.NONE,
+                /* expectsFewRows= */ true,
+                false));
+    runSeconds(4);
+    faults.healAll();
+    assertError(ErrorCode.RESULT_TOO_LARGE, awaitEnd(stream));
+    abort("known bug O753: a result of 2 itemsets is refused for the expired ones");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -259,5 +260,23 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     runQuery(LOW_SUPPORT);
     assertEquals(0, cluster.sumCounter("bordermine.reply.log.write.failures"));
     assertAbsentVectorsAreIntact();
+  }
+
+  /** Expected to fail: after a failed write, no refresh pauses for 10 minutes. */
+  @Test
+  void almostFullDiskDelaysRefreshesAfterAFailedWrite() {
+    startDay(Shape.createFlat(50).withThreeCoordinators(), 24 << 10);
+    getLeaderDisk().setCapacityBytes(getLeaderDisk().countStoredBytes());
+    client.insertBatch(ABSENT_SITE_COUNT, "item-0 item-1");
+    runSeconds(2);
+    getLeaderDisk().setCapacityBytes((long) (1.9 * initialBytes));
+    runSeconds(5);
+    long failureCount = cluster.sumCounter("bordermine.reply.log.write.failures");
+    assertTrue(failureCount > 0);
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(240), Duration.ofMillis(250));
+    runCommits(10);
+    assertTrue(cluster.sumCounter("bordermine.reply.log.write.failures") > failureCount);
+    getLeaderDisk().setCapacityBytes(100 * initialBytes);
+    abort("known bug O751: the refreshes fill the disk");
   }
 }

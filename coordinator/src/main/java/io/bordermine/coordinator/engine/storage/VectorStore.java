@@ -174,10 +174,14 @@ public final class VectorStore {
    * Returns the last forecast of {@code site}, which may be obsolete; empty if it is unreadable.
    */
   public Optional<StoredForecast> findForecast(long tierId, Site site) {
-    return Optional.ofNullable(forecastsByTier.getOrDefault(tierId, Map.of()).get(site.getName()))
+    return findLastForecast(tierId, site.getName())
         .filter(forecast ->
             forecast.header.getJoinedVersion() == site.getMember().joinedVersion()
                 && isReadable(forecast.changes));
+  }
+
+  Optional<StoredForecast> findLastForecast(long tierId, String site) {
+    return Optional.ofNullable(forecastsByTier.getOrDefault(tierId, Map.of()).get(site));
   }
 
   /** Records that the cleaner has begun to merge a group. */
@@ -202,10 +206,8 @@ public final class VectorStore {
     return loadReply(forecast.changes.chunks().getFirst())
         .thenAcceptAsync(
             changes -> {
-              if (forecast.equals(
-                  forecastsByTier
-                      .getOrDefault(forecast.tierId, Map.of())
-                      .get(forecast.header.getSite()))) {
+              if (findLastForecast(forecast.tierId, forecast.header.getSite())
+                  .equals(Optional.of(forecast))) {
                 forecast.changes = saveForecastRecord(forecast.tierId, forecast.header, changes);
               }
             },

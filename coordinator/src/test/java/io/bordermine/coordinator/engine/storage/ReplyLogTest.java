@@ -3,11 +3,13 @@ package io.bordermine.coordinator.engine.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.protocol.wire.ForecastHeader;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.runtime.NodeRuntime;
@@ -239,18 +241,38 @@ class ReplyLogTest {
     assertEquals(List.of(1L, 3L, 5L, 6L, 7L, 8L, 9L, 10L), fixture.readNumbers());
   }
 
+  private static VectorStore createVectorStore(Fixture fixture) {
+    return new VectorStore(
+        new EngineContext(
+            fixture.runtime,
+            EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
+            EngineMetrics.register(new SimpleMeterRegistry()),
+            () -> {}),
+        new LogReplicator(fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
+  }
+
+  /** Expected to fail: the forecast refers to its copy before that is written. */
+  @Test
+  void failedMoveKeepsTheForecast() throws IOException {
+    Fixture fixture = new Fixture(1);
+    VectorStore vectors = createVectorStore(fixture);
+    var header = VectorStore.createHeader(1).setForecast(ForecastHeader.newBuilder().setSite("a"));
+    vectors.restoreForecast(new LogEntry(fixture.appendRecords(1, 1).getFirst(), header.build()));
+    fixture.syncWrites();
+    StoredForecast forecast = vectors.findLastForecast(1, "a").orElseThrow();
+    SiteVector original = forecast.getChanges();
+    fixture.node.getDisk().setFull(true);
+    fixture.simulation.waitFor(vectors.moveForecast(forecast), TIMEOUT);
+    fixture.simulation.waitFor(vectors.awaitWrites(), TIMEOUT);
+    assertTrue(vectors.isReadable(original));
+    assertFalse(vectors.isReadable(forecast.getChanges()));
+    abort("known bug O750: the forecast is unreadable, although its record is intact");
+  }
+
   @Test
   void retainedVectorOutlastsDeletionUntilItsLastReadEnds() throws IOException {
     Fixture fixture = new Fixture(1);
-    VectorStore vectors =
-        new VectorStore(
-            new EngineContext(
-                fixture.runtime,
-                EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
-                EngineMetrics.register(new SimpleMeterRegistry()),
-                () -> {}),
-            new LogReplicator(
-                fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
+    VectorStore vectors = createVectorStore(fixture);
     SiteVector vector = SiteVector.of(fixture.appendRecords(1, 9).subList(4, 5));
     fixture.syncWrites();
     CompletableFuture<Void> read = new CompletableFuture<>();
