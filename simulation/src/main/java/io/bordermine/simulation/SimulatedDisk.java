@@ -24,6 +24,7 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
   private boolean full;
+  private boolean hasWriteErrors;
   private boolean almostFull;
   private long capacityBytes = Long.MAX_VALUE;
   private long syncCount;
@@ -75,6 +76,11 @@ public final class SimulatedDisk {
   /** While the disk is full, a write that extends a file stores a random prefix and fails. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** Makes every later modification fail, also an overwrite that a full disk permits. */
+  public void failWrites() {
+    hasWriteErrors = true;
   }
 
   /** Sets the size from which {@link Disk} reports the free space. It limits no write. */
@@ -234,6 +240,9 @@ public final class SimulatedDisk {
       }
       if (!processRunning.getAsBoolean()) {
         throw new IOException("the simulated process has ended");
+      }
+      if (hasWriteErrors) {
+        throw new IOException("Input/output error");
       }
     }
   }

@@ -228,11 +228,11 @@ class FailoverTest {
   @CsvSource({"0,2", "1,2", "2,1"})
   void nodeRestartsBesideAnIdleFailedDisk(int failedIndex, int restartedIndex) {
     site.runSeconds(5);
-    failEveryOperation(nodes.get(failedIndex));
+    nodes.get(failedIndex).disk.failWrites();
     site.runSeconds(30);
     nodes.get(restartedIndex).restartWith(_ -> {});
     site.runSeconds(2);
-    assertFalse(tryWrite(Duration.ofSeconds(15)));
+    assertFalse(tryWrite(Duration.ofSeconds(45)));
     abort("known bug C741: two nodes with intact disks accept no write");
   }
 
@@ -240,14 +240,14 @@ class FailoverTest {
   @Test
   void handoverBesideAnIdleFailedSpareKeepsTheSiteWritable() {
     site.runSeconds(5);
-    failEveryOperation(third);
+    third.disk.failWrites();
     site.runSeconds(30);
     site.sendDirective(
         site.getDirective().toBuilder()
             .setKnownEpoch(second.getLog().getEpoch())
             .setHandoverMemberId(second.getMember().getId()));
     site.runSeconds(2);
-    assertFalse(tryWrite(Duration.ofSeconds(15)));
+    assertFalse(tryWrite(Duration.ofSeconds(45)));
     abort("known bug C741: two copies with intact disks accept no write");
   }
 
