@@ -13,5 +13,5 @@ The voters then leave their epoch, and `EpochState.continueSuccession` waits for
 **Fix.** None was attempted. Probing idle disks and dropping a stalled spare would only narrow the interval. A timeout of the succession changes the epoch protocol, and needs the model in `EpochSimulationTest`.
 
 **Tests**, in the site's `FailoverTest`, expected to fail: `copyRestartsBesideAStalledSpare`, `nodeRestartsBesideAnIdleFailedDisk` and `handoverBesideAnIdleFailedSpareKeepsTheSiteWritable`.
-A full disk does not show C741 in the simulation; every write must fail, as with `SimulatedDisk.failWrites`. With one write before the restart, the site stays writable.
-The first version threw an unchecked exception, which a site does not count as a disk error, so that control failed too.
+A full disk does not show C741 in the simulation; every write must fail, as with `SimulatedDisk.failWrites`. With one write 15 s before the restart, the site stays writable; with one 1 s before, it does not. That second case was not examined.
+The first version threw an unchecked exception, which a site does not count as a disk error, so it might not have noticed a fix.
