@@ -26,6 +26,8 @@ def load_cases() -> list[tuple[str, str, str]]:
 
 def parse_options(arguments: str) -> dict[str, Any]:
     options: dict[str, Any] = {"basket_column": "Bill", "item_column": "SKU"}
+    if arguments == "--allow-zero-id":
+        return {**options, "allow_zero_id": True}
     words = arguments.split(" ") if arguments else []
     for option, value in zip(words[::2], words[1::2], strict=True):
         name = option.removeprefix("--").replace("-", "_")

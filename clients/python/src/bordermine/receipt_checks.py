@@ -38,7 +38,7 @@ def check_zero_id(keys: Sequence[ReceiptKey]) -> None:
     if (scattered_ids and is_grouped) or (is_outlier and max(row_counts.values(), default=0) > 1):
         raise create_input_error(
             "the basket id 0 appears to mark rows without an id, which would form one receipt;"
-            " drop those rows, or give them another id if they are one"
+            " drop those rows, or pass allow_zero_id=True if they are one"
         )
 
 

@@ -84,6 +84,7 @@ class ReceiptOptions(TypedDict, total=False):
     null_value: NullValues
     max_basket_hours: int
     allow_float_codes: bool
+    allow_zero_id: bool
     item_formatting: ItemFormatting | None
 
 
@@ -157,10 +158,11 @@ def read_receipts(
         _check_not_joined(set().union(*receipts), 1 < len(receipts) == len(frame))
     sign = get_sales_sign(receipts, options.get("sales_sign"))
     keys = list(zip(zip(sites, dates, strict=True), ids, strict=True))
-    check_zero_id(list(compress(keys, rows)))
+    if not options.get("allow_zero_id"):
+        check_zero_id(list(compress(keys, rows)))
     max_hours = options.get("max_basket_hours", DEFAULT_MAX_BASKET_HOURS)
     check_time_spans(compress(zip(keys, times or written_times, strict=False), rows), max_hours)
-    if "date_column" in roles:
+    if "time_column" not in roles and options.get("date_column") != _NO_COLUMN:
         item_keys = list(compress(keys, rows))
         check_time_spans(list_unassigned_times(item_frame, unassigned, item_keys), max_hours)
     tags = _group_tags(frame, keys, rows, times, options)

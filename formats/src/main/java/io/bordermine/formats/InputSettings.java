@@ -36,6 +36,7 @@ public record InputSettings(
     @Nullable Character itemSeparator,
     List<String> nullValues,
     boolean exponentsAllowed,
+    boolean zeroIdAllowed,
     @Nullable ItemFormatting itemFormatting,
     Quantities quantities,
     Dates dates) {
@@ -58,6 +59,7 @@ public record InputSettings(
           null,
           null,
           List.of(),
+          false,
           false,
           ItemFormatting.REMOVE,
           new Quantities(null, null),
@@ -100,6 +102,7 @@ public record InputSettings(
         null,
         nullValues,
         exponentsAllowed,
+        false,
         itemFormatting,
         DEFAULT.quantities(),
         DEFAULT.dates());
@@ -124,6 +127,7 @@ public record InputSettings(
         null,
         List.of(""),
         true,
+        false,
         itemFormatting,
         DEFAULT.quantities(),
         dates);

@@ -70,6 +70,7 @@ public final class TestFiles {
         itemSeparator,
         List.of(),
         false,
+        false,
         InputSettings.ItemFormatting.REMOVE,
         InputSettings.DEFAULT.quantities(),
         new InputSettings.Dates(dateOrder, null, null, null));

@@ -171,6 +171,9 @@ public final class InputOptions {
       description = "Take codes such as 4011.0 and 4.01E+12 as text.")
   private boolean exponentsAllowed;
 
+  @Option(names = "--allow-zero-id", description = "Take the basket id 0 for a receipt.")
+  private boolean zeroIdAllowed;
+
   @Option(
       names = "--date-format",
       paramLabel = "PATTERN",
@@ -296,6 +299,7 @@ public final class InputOptions {
             : parseSeparator("--item-separator", itemSeparator),
         nullValues,
         exponentsAllowed,
+        zeroIdAllowed,
         itemFormatting,
         new InputSettings.Quantities(salesSign, quantityPosition),
         new InputSettings.Dates(dateOrder, datePattern, timeZone, dayStart, maxBasketHours));

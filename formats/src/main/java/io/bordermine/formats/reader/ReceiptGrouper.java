@@ -54,6 +54,10 @@ final class ReceiptGrouper implements Closeable {
   private static final int BASKET_BYTES = 200;
 
   private static final int MINUTES_PER_DAY = 24 * 60;
+
+  /** A basket's minutes from this one on are those of a column without a role. */
+  private static final int MIN_UNASSIGNED_MINUTE = 3 * MINUTES_PER_DAY;
+
   private static final int TAG_TEXT_BYTES = 40;
   private static final String TAG_SEPARATOR = "\u001F";
 
@@ -216,15 +220,8 @@ final class ReceiptGrouper implements Closeable {
       unassignedTime = DateParser.findTimeOfDay(text);
     }
     if (unassignedTime != null) {
-      Basket basket = Objects.requireNonNull(current);
-      int minute = MINUTES_PER_DAY + unassignedTime.toSecondOfDay() / 60;
-      // The column's zone is unknown, so its midnight may be inside a basket.
-      if (basket.firstMinute <= basket.lastMinute) {
-        minute -=
-            MINUTES_PER_DAY
-                * Math.floorDiv(minute - basket.firstMinute + MINUTES_PER_DAY / 2, MINUTES_PER_DAY);
-      }
-      basket.mergeMinutes(minute, minute);
+      int minute = 2 * MIN_UNASSIGNED_MINUTE + unassignedTime.toSecondOfDay() / 60;
+      Objects.requireNonNull(current).mergeMinutes(minute, minute);
     }
   }
 
@@ -575,7 +572,28 @@ final class ReceiptGrouper implements Closeable {
       this.itemCount = itemCount;
     }
 
+    /** The date column's times take precedence over those of a column without a role. */
     void mergeMinutes(int first, int last) {
+      if (first > last) {
+        return;
+      }
+      boolean isUnassigned = first >= MIN_UNASSIGNED_MINUTE;
+      boolean hasUnassigned = firstMinute >= MIN_UNASSIGNED_MINUTE;
+      if (firstMinute > lastMinute || (hasUnassigned && !isUnassigned)) {
+        firstMinute = (short) first;
+        lastMinute = (short) last;
+      } else if (!isUnassigned) {
+        extendMinutes(first, last);
+      } else if (hasUnassigned && lastMinute - firstMinute < MINUTES_PER_DAY / 2) {
+        // That column's zone is unknown, so its midnight may be inside a basket.
+        int shift =
+            MINUTES_PER_DAY
+                * Math.floorDiv(first - firstMinute + MINUTES_PER_DAY / 2, MINUTES_PER_DAY);
+        extendMinutes(first - shift, last - shift);
+      }
+    }
+
+    private void extendMinutes(int first, int last) {
       firstMinute = (short) Math.min(firstMinute, first);
       lastMinute = (short) Math.max(lastMinute, last);
     }

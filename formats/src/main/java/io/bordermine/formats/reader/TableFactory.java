@@ -132,7 +132,7 @@ final class TableFactory {
       AttachedQuantityCheck.checkItems(grouper.getItemNames(), hasBasketRows, settings);
     }
     new ItemCheck(settings, null).checkItems(grouper.getItemNames());
-    if (!settings.hasOnlyDataRows() && !settings.allowsMarkers()) {
+    if (!settings.zeroIdAllowed()) {
       grouper.getZeroIdCheck().checkIds(basketColumnNames);
     }
   }

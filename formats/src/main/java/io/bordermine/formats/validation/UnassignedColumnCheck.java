@@ -100,7 +100,7 @@ public final class UnassignedColumnCheck {
     checkedKinds = IntStream.of(checkedColumns).mapToObj(this::getKind).toArray(ColumnKind[]::new);
     timeColumn =
         hasIds()
-                && (layout.dateColumn() >= 0 || this.needsDate)
+                && (layout.dateColumn() >= 0 || !settings.isStated(ColumnRole.DATE))
                 && !settings.isStated(ColumnRole.TIME)
             ? findTimeColumn()
                 .or(() -> findColumn(TIMESTAMP_NAME))

@@ -57,7 +57,7 @@ public final class ZeroIdCheck {
     if ((isZeroScattered && isGrouped) || (hasZeroWithSeveralRows && isOutlier)) {
       throw new InputException(
           ("the basket id 0 in '%s' appears to mark rows without an id, which would form one basket; pass --where"
-                  + " '%s!=0' to skip them, or --null-value '' if it is an id")
+                  + " '%s!=0' to skip them, or --allow-zero-id if it is an id")
               .formatted(columnNames, columnNames.contains(",") ? "COLUMN" : columnNames));
     }
   }

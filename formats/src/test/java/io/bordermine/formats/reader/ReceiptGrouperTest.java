@@ -66,4 +66,21 @@ final class ReceiptGrouperTest {
           "240 minutes apart", () -> grouper.emitBaskets(new ChunkBuilder(_ -> {}), null));
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 30})
+  void unassignedTimesSpanMidnightAtAnyBufferSize(int bufferBytes) throws IOException {
+    InputSettings settings = InputSettings.DEFAULT;
+    try (var grouper =
+        new ReceiptGrouper(settings, LoadRules.of(settings.dates()), true, bufferBytes)) {
+      for (String time : List.of("23:00", "03:00", "00:01")) {
+        grouper.selectBasket(DateParser.NO_DATE, "", "7", RowFilter.ACCEPTED);
+        grouper.setTags(List.of(), DateParser.NO_SALE_TIME);
+        grouper.addUnassignedTime(time);
+        grouper.addItem("tea");
+      }
+      assertRejected(
+          "240 minutes apart", () -> grouper.emitBaskets(new ChunkBuilder(_ -> {}), null));
+    }
+  }
 }

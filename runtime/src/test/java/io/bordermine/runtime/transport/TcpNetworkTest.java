@@ -166,7 +166,7 @@ final class TcpNetworkTest {
     try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
       socket.getOutputStream().write(createFrame(FrameType.HELLO, new byte[] {0, 1}));
       assertContains(
-          "protocol version is 1 (release 0.1.0), expected 5; follow the upgrade order",
+          "protocol version is 1 (release 0.1.0), expected 5 to 6; follow the upgrade order",
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
   }
@@ -191,6 +191,9 @@ final class TcpNetworkTest {
     connecting.connection().send(new byte[1]);
     var accepted = fixture.takeAccepted();
     accepted.takeMessage();
+    // The sender has then read the peer's hello, which it would otherwise refuse.
+    accepted.connection().send(new byte[1]);
+    connecting.takeMessage();
     sender.setClusterVersion(Release.CURRENT.version() + 1);
     connecting.connection().send(new byte[2]);
     assertContains("cluster version", accepted.takeCloseReason());

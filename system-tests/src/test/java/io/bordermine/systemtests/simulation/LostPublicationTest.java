@@ -2,12 +2,14 @@ package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,12 @@ class LostPublicationTest extends SimulatedClusterTest {
 
     var _ = client.sendWrite(site, client.createBatch(site, List.of(List.of("tea"))), true);
     network.setDropFilter(message -> isSiteHeartbeat(message) || message.target().equals(primary));
+    // A query need not see an unacknowledged write, so it must start after the replica's commit.
+    var replicaLog = site.replica().getIngestion().getLog();
+    assertTrue(
+        cluster.simulation.runUntil(
+            () -> replicaLog.getIndex().getCommitted().sequence() == 2, Duration.ofMillis(100)));
+    assertEquals(1, site.primary().getIngestion().getLog().getIndex().getCommitted().sequence());
     assertEquals(Map.of("tea", 2L), client.queryCounts("0.5"));
 
     network.setDropFilter(
