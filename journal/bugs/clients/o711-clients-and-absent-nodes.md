@@ -12,3 +12,5 @@
 | O716 | The redirect of a URL above 16 KiB got 500 | Jetty's limit for response headers was below that for requests | It is twice the limit for requests | `HttpServerTest.redirectsTheLongestUrl` |
 
 **Cost.** A client whose other nodes are all down now waits for its retry time, instead of failing at once with the 404.
+
+The tests of O711, O716 and `to_arrow` were seen to fail without their fixes. That of frames only exercises the new path, because the overflow itself needs 2 GiB.

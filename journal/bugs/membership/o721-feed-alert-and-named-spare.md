@@ -8,3 +8,5 @@
 | O722 | `replace-node --with SPARE` succeeded after a failover, and the dead node stayed listed | A replacement that was already listed counted as done | The command goes on as without `--with` | `RemovedSpareTest.deadCopyIsRemovedIfItsSuccessorIsNamed` |
 
 **Cost.** One more series for each site.
+
+The test of O722 was seen to fail without its fix. That of O721 calls the new function, so it was not.

@@ -10,3 +10,6 @@
 | O720 | At 1280 px, the edge of a table of rules with values and the adjusted lift cut 0.994 to "0" | The table is wider than its scrolled area | Open, not tried | `measures.test.js` |
 
 **Cost.** After such a refusal, each waiting lookup scans by itself.
+
+The tests of the fixed bugs were seen to fail without their fixes.
+A first test of O720 passed: the table fits with short items, small amounts and no selected rule.

@@ -21,3 +21,5 @@ counts are taken out of the engine's bounds, which the API cannot do after the f
 
 **Why S701 is open.** No fix was tried. The check needs the dates at the result's cut, which are gone by the time of a read, so the save must store the highest value at which its scope passes. That changes the stored
 description, and results of earlier releases need a rule of their own.
+
+The tests of the fixed bugs were seen to fail without their fixes.

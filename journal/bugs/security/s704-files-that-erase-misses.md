@@ -14,3 +14,5 @@
 the archive does not record which erasures it has applied.
 
 **Why S705 is open.** No fix was tried. Readiness would need a lease from the primary that ends before `erase` gives up on the node.
+
+The tests of the fixed bugs were seen to fail without their fixes.
