@@ -115,6 +115,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Only a running clock lets time pass](decisions/running-clocks.md)
 - [A cell matches one grammar as a whole](decisions/whole-cell-grammars.md)
 - [Fences for late requests](decisions/write-fences.md)
+- [One memory account for a coordinator](decisions/memory-account.md)
 
 ## Measurements
 

@@ -89,6 +89,12 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L573, C574 | [Fences missed repeats, and a till starved an upsert](loading/l573-fence-repeats.md) | Fixed; no release had fences | `FenceTest`, `LateRequestModelTest` |
 | L575 | [An export that was repaired after a week undid a correction](loading/l570-follow-guesses.md) | Fixed | `FeedOrderTest.repairAfterAWeekUndoesNoCorrection` |
 | L576 | [A paused producer voided a receipt](loading/l570-follow-guesses.md) | Fixed | `FeedFilesTest.pauseInsideAQuantityVoidsNothing` |
+| L770 | [A touched done file undid a correction](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.touchedFileIsLoadedAgainOnlyOnceItGrows` |
+| L771 | [An appended correction was skipped in silence](loading/l770-follow-growth.md) | Fixed: the file is rejected with a count | `FeedFilesTest.appendedCorrectionOfANewerFileIsReportedAfterEachGrowth` |
+| L772 | [A pause inside an id replaces another receipt](loading/l770-follow-growth.md) | Open; reported with `--replace` | `FeedFilesTest.pauseInsideAnIdReplacesNoOtherReceipt` |
+| L776 | [A repaired file counts as new, and undoes a correction](loading/l770-follow-growth.md) | Open | `FeedOrderTest.repairOfEveryLineUndoesNoCorrection` |
+| L777 | [A slow clock orders two waiting files](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionOfASlowClockAppliesIfItWaitsWithItsExport` |
+| L778 | [A late upsert undoes a till's expiry](loading/l770-follow-growth.md) | Open | `FenceTest.lateUpsertUndoesNoExpiryOfATill` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
@@ -345,6 +351,15 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C648 to C650 | [Many distinct items ended a node at every start](sites/c648-c650-uncharged-items.md) | Fixed | `SiteRoutesTest`, `RareItemsHeapTest` |
 | C659 | [A packed process refused its own directory](membership/c659-packed-directory.md) | Fixed | `DirectoryIdentityTest.retiredSiteReturnsToItsDirectory` |
 | C660 | [An erasure wrote an unreadable record](sites/c660-oversized-erasure-record.md) | Fixed | `ErasureTest.removesMoreVersionsThanOneRecordCanName` |
+| C670 | [Queries that waited for an absent site exhausted the coordinator's heap](results/c670-c674-coordinator-heap.md) | Fixed | `WaitingQueryMemoryTest` |
+| C671 | [Stalled readers exhausted it](results/c670-c674-coordinator-heap.md) | Fixed | `AnswerMemoryTest.stalledStreamsRetainOneSnapshotAndStillGetAnExactAnswer` |
+| C672 | [Concurrent first pages exhausted it](results/c670-c674-coordinator-heap.md) | Fixed | `ResultStoreTest.concurrentFirstPagesWaitForTheMemoryOfTheirSnapshots` |
+| C673 | [NDJSON downloads of long names exhausted it](results/c670-c674-coordinator-heap.md) | Fixed | `ResultStoreTest.downloadOfLongNamesEncodesNoMoreAheadThanItReserves` |
+| C675 | [A comparison could need more than the heap](results/c670-c674-coordinator-heap.md) | Fixed | `AnswerMemoryTest.comparisonThatExceedsTheHeapIsTooLarge` |
+| C699 | [A copy whose disk blocked in `write` was never replaced](sites/c699-blocked-write.md) | Fixed | `TimedDiskTest.writeThatHasNotReturnedMakesTheDiskSlow` |
+| C740, C741 | [An epoch change waits for a bad disk without a timeout](sites/c740-c741-epoch-change-waits-for-a-bad-disk.md) | Open | The site's `FailoverTest.copyRestartsBesideAStalledSpare`, `nodeRestartsBesideAnIdleFailedDisk`, `handoverBesideAnIdleFailedSpareKeepsTheSiteWritable` (expected to fail) |
+| C743 | [Blocked checkpoint writes take every scan thread](sites/c743-checkpoint-blocks-a-scan-thread.md) | Open | The site's `BorderMaintenanceTest.checkpointBlocksNoScanThread` (expected to fail) |
+| C744, C745 | [A leader keeps leading with disk faults that its probe misses](coordinators/c744-c745-disk-faults-that-the-probe-misses.md) | Open | `LeaderDiskTest.leaderWhoseReadsFailLeaves`, `SecuredFailoverTest.leaderThatCannotWriteItsAuditLogIsNotReady` (expected to fail) |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -447,6 +462,13 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O720 | [The console cuts a number at the table's edge](results/o717-values-and-shared-scans.md) | Open | `measures.test.js` |
 | O721, O722 | [`FeedStale` ignored old dates; `replace-node --with` kept a dead node](membership/o721-feed-alert-and-named-spare.md) | Fixed | `ClusterMetricsTest`, `RemovedSpareTest.deadCopyIsRemovedIfItsSuccessorIsNamed` |
 | O723, O724 | [A truncated `revoked.pem` stops a start, and a lost result a backup](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugNodeStartsWithATruncatedRevocationList`, `LostDocumentBackupTest` |
+| O674 | [A large comparison refused itself](results/c670-c674-coordinator-heap.md) | Fixed | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasRefusedBesideTheOther` |
+| O746, C747, O748 | [Idle tiers and dropped plans keep a site's memory](sites/o746-o748-memory-of-idle-tiers.md) | Open | `IdleTierMemoryTest` (expected to fail) |
+| O749, O752, O753 | [`RESULT_TOO_LARGE` for results within the limit](queries/o749-o752-o753-false-size-refusals.md) | Open | `FalseRefusalTest`, `OutdatedCountsTest.uncountedExpiryRefusesNoTopKStep` (expected to fail) |
+| O750, O751 | [The reply log fills its disk, and a failed move loses a forecast](coordinators/o750-o751-reply-log-on-a-full-disk.md) | Open | `ReplyLogTest.failedMoveKeepsTheForecast`, `ReplyLogSizeTest.almostFullDiskDelaysRefreshesAfterAFailedWrite` (expected to fail) |
+| O773 | [A correction is rejected if two clocks are ahead](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionAppliesAfterAnExportWhoseClockIsFurtherAhead` |
+| O774 | [A title made a new file a repair](loading/l770-follow-growth.md) | Fixed for a title of one cell; no release had it | `FeedOrderTest.newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime` |
+| O775 | [A grown file was rejected for another file's void](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.grownFileIsDoneIfAnotherHasVoidedItsReceipt` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
@@ -478,6 +500,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | T9 | [Simulations were weaker than before the sites' own epochs](tests/t9-weaker-simulations.md) | Fixed | `MembershipFaultsTest`, `SiteSimulationTest` |
 | T190 | [The test's operator accepted a lost addition, and its history did not record that](tests/t190-accepted-retirement.md) | Fixed | `MembershipFaultsTest` |
 | T10 | [Tests of a site's copies were weaker than in 0.4.0](tests/t10-weaker-after-site-epochs.md) | Fixed | `SpareRecoveryTest`, `WeakenedRulesTest` |
+| T697, T698 | [Two tests raced in their setup](tests/t697-t698-races-in-setups.md) | Fixed | `LostPublicationTest`, `TcpNetworkTest` |
 | O200 | [A coordinator without votes restarted its Raft server](coordinators/o200-candidate-restarts-server.md) | Fixed | `FailoverTest.candidateWithoutVotesDoesNotRestartItsServer` |
 | O201 | [The first leader after a restart gave up its role](coordinators/o201-transfer-while-sites-connect.md) | Fixed | `LeadershipPolicyTest.leaderKeepsItsRoleWhileItsSitesConnect` |
 | O290 | [A converged result's ties had another order in NDJSON than in its tree](results/o290-order-of-ties.md) | Fixed | `ItemsetListingTest.treeAndTableOrderExtraRowsOfOneEstimateAlike` |
