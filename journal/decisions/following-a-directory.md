@@ -43,7 +43,7 @@ Modification times alone cannot order two files: a clock may be wrong, and a nam
 | The file with the earlier time | Its receipts that the other has |
 |---|---|
 | Was seen before the other was loaded | Stay as they are, and the file is done |
-| Came later, or has that time from a rejected file | Stay as they are, and if any differs, the file moves to the rejected directory after its load |
+| Came later, has that time from a rejected file, or [gained the receipt by growing](../bugs/loading/l770-follow-growth.md) | Stay as they are, and if any differs, the file moves to the rejected directory after its load |
 
 Refusing the whole file would keep its other receipts from counting until an operator acts.
 

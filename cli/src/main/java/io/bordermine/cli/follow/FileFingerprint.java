@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ record FileFingerprint(
     List<Integer> lineHashes) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int SAMPLE_LINE_COUNT = 32;
+
+  /** Two cells that are not empty, which a title lacks. */
+  private static final Pattern TWO_CELLS = Pattern.compile("[^,;|\\s] *[,;|\\t][,;|\\s]*[^,;|\\s]");
 
   /** {@code changedDirectory} shows whether the file system stores creation times. */
   static FileFingerprint readFingerprint(FileVersion version, Path changedDirectory)
@@ -76,12 +80,22 @@ record FileFingerprint(
 
   private static List<Integer> hashLines(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return new String(input.readNBytes(BUFFER_BYTES), ISO_8859_1)
-          .lines()
-          .skip(1)
-          .filter(line -> !line.isBlank())
-          .map(String::hashCode)
-          .toList();
+      List<String> lines =
+          new String(input.readNBytes(BUFFER_BYTES), ISO_8859_1)
+              .lines()
+              .filter(line -> !line.isBlank())
+              .toList();
+      return lines.stream().skip(findHeaderIndex(lines) + 1L).map(String::hashCode).toList();
     }
+  }
+
+  /** Returns the index of the first of two consecutive lines with several cells, or else 0. */
+  private static int findHeaderIndex(List<String> lines) {
+    for (int index = 0; index + 1 < lines.size(); index++) {
+      if (lines.subList(index, index + 2).stream().allMatch(TWO_CELLS.asPredicate())) {
+        return index;
+      }
+    }
+    return 0;
   }
 }

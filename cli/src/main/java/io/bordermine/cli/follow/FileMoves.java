@@ -16,6 +16,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  *
  * @param keepsOriginals whether a file that is copied to the done directory also keeps that hidden
  *     name, so that a producer which still has it open is noticed
+ * @param verifiedVersions by id, the moved files with another time whose bytes were found equal
  */
 record FileMoves(
     Path directory,
@@ -31,7 +33,8 @@ record FileMoves(
     Path rejectedDirectory,
     Path stateDirectory,
     ProgressFiles progressFiles,
-    boolean keepsOriginals) {
+    boolean keepsOriginals,
+    Map<String, FileVersion> verifiedVersions) {
   private static final String MESSAGE_SUFFIX = ".error.txt";
 
   /** Renames {@code file} within its file system. Returns false if it is gone. */
@@ -125,13 +128,26 @@ record FileMoves(
     return copied;
   }
 
-  /** Returns whether the path that a file has moved to has another size or time. */
+  /** Returns whether the path that a file has moved to has other content. */
   boolean hasChanged(String id, Progress progress) throws IOException {
-    return progress.isMoved()
-        && progress.state() != State.REMOVED
-        && FileVersion.readVersion(progress.resolveName(), getOriginalPath(id, progress))
-            .filter(current -> !current.computeId().equals(id))
-            .isPresent();
+    if (!progress.isMoved() || progress.state() == State.REMOVED) {
+      return false;
+    }
+    FileVersion current =
+        FileVersion.readVersion(progress.resolveName(), getOriginalPath(id, progress)).orElse(null);
+    if (current == null
+        || current.computeId().equals(id)
+        || current.equals(verifiedVersions.get(id))) {
+      return false;
+    }
+    FileFingerprint fingerprint = progress.fingerprint();
+    if (fingerprint != null
+        && current.size() == fingerprint.size()
+        && fingerprint.isPrefixOf(current.path())) {
+      verifiedVersions.put(id, current);
+      return false;
+    }
+    return true;
   }
 
   /** Returns whether a changed file is the moved one, to which its producer has appended. */
@@ -141,7 +157,7 @@ record FileMoves(
     // No other program uses the hidden name.
     return isStaged(id, progress)
         || (fingerprint != null
-            && (progress.refusal() == null || Files.size(original) > fingerprint.size())
+            && Files.size(original) > fingerprint.size()
             && fingerprint.isPrefixOf(original));
   }
 
@@ -201,6 +217,7 @@ record FileMoves(
     if (progress.state() == State.COPIED) {
       Files.deleteIfExists(getStagingPath(id, progress));
     }
+    verifiedVersions.remove(id);
     progressFiles.deleteProgress(id);
   }
 

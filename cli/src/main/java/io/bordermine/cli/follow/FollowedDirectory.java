@@ -93,7 +93,8 @@ public final class FollowedDirectory implements Closeable {
             this.rejectedDirectory,
             stateDirectory,
             progressFiles,
-            !minAge.isZero());
+            !minAge.isZero(),
+            new HashMap<>());
   }
 
   private boolean tryLock() throws IOException {

@@ -84,7 +84,10 @@ public final class ReceiptHistory {
 
   /** Records that some sites have loaded their parts of a file. */
   public <T> void addKeys(
-      FileOrder order, Map<String, T> partsBySite, Function<T, LongCollection> keyReader)
+      FileName name,
+      FileOrder order,
+      Map<String, T> partsBySite,
+      Function<T, LongCollection> keyReader)
       throws IOException {
     Path partial = directory.resolve("keys.tmp");
     try (var output =
@@ -99,11 +102,37 @@ public final class ReceiptHistory {
         }
       }
     }
-    var entry = new Entry(order, UUID.randomUUID().toString(), Instant.now());
+    var entry = new Entry(order, formatIdPrefix(name) + UUID.randomUUID(), Instant.now());
     FileDisk.syncPath(partial);
     Files.move(partial, directory.resolve(entry.formatFileName()), StandardCopyOption.ATOMIC_MOVE);
     FileDisk.syncPath(directory);
     entries.add(entry);
+  }
+
+  /** Tells files with equal times apart. */
+  private static String formatIdPrefix(FileName name) {
+    return "%08x.".formatted(name.bytes().hashCode());
+  }
+
+  private List<Entry> listOwnEntries(FileName name, FileOrder order) {
+    return entries.stream()
+        .filter(entry ->
+            entry.order.modifiedTime().equals(order.modifiedTime())
+                && entry.order.arrivalTime().equals(order.arrivalTime())
+                && entry.id.startsWith(formatIdPrefix(name)))
+        .toList();
+  }
+
+  public boolean hasOwnKeys(FileName name, FileOrder order) {
+    return !listOwnEntries(name, order).isEmpty();
+  }
+
+  /**
+   * Passes the keys that the versions of one file have recorded to the consumers of their sites.
+   */
+  public void readOwnKeys(FileName name, FileOrder order, Map<String, KeyConsumer> consumers)
+      throws IOException {
+    readKeys(listOwnEntries(name, order), order, consumers);
   }
 
   public boolean hasNewerFile(FileOrder order) {
@@ -118,7 +147,13 @@ public final class ReceiptHistory {
   /** Passes the keys of all files after {@code order} to the consumers of their sites. */
   public void readNewerKeys(FileOrder order, Map<String, KeyConsumer> consumers)
       throws IOException {
-    for (Entry entry : entries.stream().filter(other -> other.order.isAfter(order)).toList()) {
+    readKeys(
+        entries.stream().filter(other -> other.order.isAfter(order)).toList(), order, consumers);
+  }
+
+  private void readKeys(List<Entry> selected, FileOrder order, Map<String, KeyConsumer> consumers)
+      throws IOException {
+    for (Entry entry : selected) {
       boolean isOrderUncertain = order.mayFollowLoad(entry.loadTime);
       Path file = directory.resolve(entry.formatFileName());
       try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {

@@ -242,8 +242,10 @@ final class DirectoryFeed implements Closeable {
       Set<String> blockedSites)
       throws IOException {
     Set<String> awaited = new TreeSet<>(loads.keySet());
+    var order =
+        ReceiptOrder.of(
+            directory.getReceiptHistory(), entry.name(), position, loads, options.replace);
     loads.keySet().removeAll(blockedSites);
-    var order = ReceiptOrder.of(directory.getReceiptHistory(), position, loads, options.replace);
     order.markSupersededReceipts();
     ReceiptOrder.markReinstatedReceipts(
         loads, directory.addVoidKeys(entry, ReceiptOrder.listVoidKeys(loads)));

@@ -42,7 +42,11 @@ final class ReceiptLoad extends SiteLoad {
   /** The baskets whose receipts a shorter version of the file has voided. */
   private final BitSet reinstated = new BitSet();
 
+  /** The outcomes of the batches of those baskets. */
+  private final LoadCounts reinstatementCounts = new LoadCounts();
+
   private boolean refusesReplacements;
+  private boolean hasTruncatedKey;
 
   ReceiptLoad(SiteInput input) {
     super(input);
@@ -57,6 +61,19 @@ final class ReceiptLoad extends SiteLoad {
     }
   }
 
+  boolean isUncertain(int basket) {
+    return uncertain.get(basket);
+  }
+
+  /** Records that a shorter version of the file has loaded a key that this one lacks. */
+  void markTruncatedKey() {
+    hasTruncatedKey = true;
+  }
+
+  boolean hasTruncatedKey() {
+    return hasTruncatedKey;
+  }
+
   /** Returns the receipts that differ from the site's, and were skipped by an uncertain order. */
   long countUncertainReceipts() {
     return supersededReplies.stream()
@@ -65,10 +82,12 @@ final class ReceiptLoad extends SiteLoad {
         .sum();
   }
 
-  /** Returns the receipts that the site has skipped because of its own corrections and voids. */
+  /**
+   * Returns the receipts that a shorter version has voided, and that the site has not reinstated.
+   */
   long countVoidedReceipts() {
-    return LoadCounts.sumCounts(List.of(counts)).getOrDefault(LoadCounts.Outcome.SUPERSEDED, 0L)
-        - supersededReplies.stream().mapToLong(skipped -> skipped.getValue().replacedCount()).sum();
+    return LoadCounts.sumCounts(List.of(reinstatementCounts))
+        .getOrDefault(LoadCounts.Outcome.SUPERSEDED, 0L);
   }
 
   void markReinstated(int basket) {
@@ -137,15 +156,27 @@ final class ReceiptLoad extends SiteLoad {
       if (unchanged == null) {
         changed.add(batch);
       } else {
-        counts.addSkipped(batch.content.date(), unchanged);
+        selectCounts(batch).forEach(target -> target.addSkipped(batch.content.date(), unchanged));
       }
     }
     requests.sendRequests(
         changed,
         (client, batch) -> {
-          counts.addWrite(batch.content.date(), sendBatch(client, batch, dryRun));
+          WriteReply reply = sendBatch(client, batch, dryRun);
+          selectCounts(batch).forEach(target -> target.addWrite(batch.content.date(), reply));
           counts.addSentBaskets(batch.content.baskets().size());
         });
+  }
+
+  private List<LoadCounts> selectCounts(Batch batch) {
+    return reinstatesBasket(batch.content.baskets().getInt(0))
+        ? List.of(counts, reinstatementCounts)
+        : List.of(counts);
+  }
+
+  /** A newer file may have voided the receipt too. */
+  private boolean reinstatesBasket(int basket) {
+    return reinstated.get(basket) && !superseded.get(basket);
   }
 
   private List<Batch> planBatches(Load load, Partition whole, SiteRequests requests) {
@@ -207,8 +238,7 @@ final class ReceiptLoad extends SiteLoad {
   }
 
   private void addBatches(List<Batch> planned, Load load, Partition partition, boolean exchanges) {
-    // A newer file may have voided the receipt too.
-    IntPredicate reinstates = basket -> reinstated.get(basket) && !superseded.get(basket);
+    IntPredicate reinstates = this::reinstatesBasket;
     Partition others =
         reinstated.isEmpty() ? partition : filterBaskets(partition, reinstates.negate());
     for (Partition content : spool.splitBatches(others)) {

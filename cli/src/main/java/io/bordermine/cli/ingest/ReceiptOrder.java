@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.cli.follow.FileName;
 import io.bordermine.cli.follow.FileOrder;
 import io.bordermine.cli.follow.ReceiptHistory;
 import io.bordermine.core.BordermineException;
@@ -7,8 +8,11 @@ import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,20 +26,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param order that of the file
  */
-record ReceiptOrder(ReceiptHistory history, FileOrder order, Map<String, ReceiptLoad> loads) {
+record ReceiptOrder(
+    ReceiptHistory history, FileName name, FileOrder order, Map<String, ReceiptLoad> loads) {
   /** Spreads consecutive dates over all bits. */
   private static final long DATE_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** Before a site's name in the history, marks keys that were read but not loaded there. */
+  private static final String UNLOADED_PREFIX = "?";
+
   /** Takes those of {@code loads} that can replace receipts. */
   static ReceiptOrder of(
-      ReceiptHistory history, FileOrder order, Map<String, SiteLoad> loads, boolean replaces) {
+      ReceiptHistory history,
+      FileName name,
+      FileOrder order,
+      Map<String, SiteLoad> loads,
+      boolean replaces) {
     Map<String, ReceiptLoad> upserts = new HashMap<>();
     loads.forEach((site, load) -> {
       if (replaces && load instanceof ReceiptLoad upsert) {
         upserts.put(site, upsert);
       }
     });
-    return new ReceiptOrder(history, order, upserts);
+    return new ReceiptOrder(history, name, order, upserts);
   }
 
   /** Returns whether the history is too short for the file, which may then replace nothing. */
@@ -47,20 +59,47 @@ record ReceiptOrder(ReceiptHistory history, FileOrder order, Map<String, Receipt
     if (isTooOld()) {
       loads.values().forEach(ReceiptLoad::refuseReplacements);
     }
-    if (!loads.isEmpty() && history.hasNewerFile(order)) {
+    if (!loads.isEmpty() && (hasGrown() || history.hasNewerFile(order))) {
+      Map<String, ReceiptHistory.KeyConsumer> ownConsumers = new HashMap<>();
       Map<String, ReceiptHistory.KeyConsumer> consumers = new HashMap<>();
       loads.forEach((site, load) -> {
         Long2IntMap baskets = indexBaskets(load);
+        // The position of a grown file is that of only the receipts that it had before.
+        var earlierBaskets = new BitSet();
+        ReceiptHistory.KeyConsumer markEarlier =
+            (key, _) -> {
+              if (baskets.containsKey(key)) {
+                earlierBaskets.set(baskets.get(key));
+              }
+            };
+        ownConsumers.put(UNLOADED_PREFIX + site, markEarlier);
+        ownConsumers.put(
+            site,
+            (key, isOrderUncertain) -> {
+              markEarlier.acceptKey(key, isOrderUncertain);
+              if (!baskets.containsKey(key)) {
+                load.markTruncatedKey();
+              }
+            });
         consumers.put(
             site,
             (key, isOrderUncertain) -> {
               if (baskets.containsKey(key)) {
-                load.markSuperseded(baskets.get(key), isOrderUncertain);
+                int basket = baskets.get(key);
+                load.markSuperseded(
+                    basket, isOrderUncertain || (hasGrown() && !earlierBaskets.get(basket)));
               }
             });
       });
+      if (hasGrown()) {
+        history.readOwnKeys(name, order, ownConsumers);
+      }
       history.readNewerKeys(order, consumers);
     }
+  }
+
+  private boolean hasGrown() {
+    return order.origin() == FileOrder.Origin.BEFORE_GROWTH;
   }
 
   /** Returns the refusal if the completed {@code load} has skipped receipts that may be current. */
@@ -69,13 +108,16 @@ record ReceiptOrder(ReceiptHistory history, FileOrder order, Map<String, Receipt
       return null;
     }
     String reason;
-    if (receipts.countUncertainReceipts() > 0) {
+    if (receipts.hasTruncatedKey()) {
+      reason =
+          "an incomplete earlier version of this file ended inside an id, and has added or replaced a receipt"
+              + " that this version lacks; to restore it, load all files of its date with ingest --replace-dates";
+    } else if (receipts.countUncertainReceipts() > 0) {
       reason =
           ("%d receipts stay as a file with a later modification time has them, although this file may be the newer"
                   + " one; if it is, load it with ingest --replace")
               .formatted(receipts.countUncertainReceipts());
-    } else if (order.origin() == FileOrder.Origin.BEFORE_GROWTH
-        && receipts.countVoidedReceipts() > 0) {
+    } else if (hasGrown() && receipts.countVoidedReceipts() > 0) {
       reason =
           ("%d receipts are skipped as corrected or voided, possibly by an incomplete earlier version of this file;"
                   + " to restore them, load their whole dates with ingest --replace-dates")
@@ -123,11 +165,29 @@ record ReceiptOrder(ReceiptHistory history, FileOrder order, Map<String, Receipt
 
   /** Call it before the file's progress names {@code sites}. */
   void recordLoads(Collection<String> sites) throws IOException {
-    Map<String, ReceiptLoad> loaded = new HashMap<>(loads);
-    loaded.keySet().retainAll(sites);
-    if (!loaded.isEmpty()) {
-      history.addKeys(order, loaded, load -> indexBaskets(load).keySet());
+    boolean isFirstAttempt = !hasGrown() && !history.hasOwnKeys(name, order);
+    Map<String, ReceiptLoad> recorded = new HashMap<>();
+    loads.forEach((site, load) -> {
+      if (sites.contains(site)) {
+        recorded.put(site, load);
+      } else if (isFirstAttempt) {
+        recorded.put(UNLOADED_PREFIX + site, load);
+      }
+    });
+    if (!recorded.isEmpty()) {
+      history.addKeys(name, order, recorded, this::listRecordedKeys);
     }
+  }
+
+  /** A grown file omits its uncertain receipts, so that its next version reports them too. */
+  private LongSet listRecordedKeys(ReceiptLoad load) {
+    LongSet keys = new LongOpenHashSet();
+    for (Long2IntMap.Entry entry : indexBaskets(load).long2IntEntrySet()) {
+      if (!hasGrown() || !load.isUncertain(entry.getIntValue())) {
+        keys.add(entry.getLongKey());
+      }
+    }
+    return keys;
   }
 
   private static Long2IntMap indexBaskets(ReceiptLoad load) {

@@ -3,6 +3,7 @@ package io.bordermine.cli.ingest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
@@ -186,5 +188,87 @@ class FeedFilesTest extends FeedFixture {
     }
     assertEquals(List.of(), listFiles("rejected"));
     assertBaskets("tea\njam");
+  }
+
+  @Test
+  void touchedFileIsLoadedAgainOnlyOnceItGrows() throws IOException {
+    Path done = directory.resolve("in/done/sales.csv");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", ROWS);
+      loadFiles(feed);
+      writeFile("manual.csv", HEADER + "a,2024-03-01,1,jam\n");
+      runCommand("ingest manual.csv --replace");
+      Files.setLastModifiedTime(done, FileTime.fromMillis(5000));
+      assertEquals("", runPass(feed, 30) + loadFiles(feed) + loadFiles(feed));
+      assertBaskets("jam");
+      Files.writeString(done, "a,2024-03-01,2,oat\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.csv: done, 1 baskets inserted", loadFiles(feed));
+    }
+  }
+
+  @Test
+  void appendedCorrectionOfANewerFileIsReportedAfterEachGrowth() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("open.csv", HEADER + "a,2024-03-01,9,rye\n");
+      addFile("export.csv", ROWS);
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/open.csv"), "a,2024-03-01,1,jam\n", APPEND);
+      runPass(feed, 30);
+      assertContains("1 receipts stay as", loadFiles(feed));
+      Files.writeString(directory.resolve("rejected/open.csv"), "a,2024-03-01,8,oat\n", APPEND);
+      runPass(feed, 30);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("rye\ntea\noat");
+  }
+
+  @Test
+  void grownFileIsDoneIfAnotherHasVoidedItsReceipt() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", QUANTITY_HEADER + "a,2024-03-01,1,tea,1\n");
+      addFile("voids.csv", QUANTITY_HEADER + "a,2024-03-01,1,tea,0\n");
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/sales.csv"), "a,2024-03-01,2,oat,1\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.csv: done", loadFiles(feed));
+    }
+    assertBaskets("oat");
+  }
+
+  @Test
+  void pauseInsideAnIdIsReported() throws IOException {
+    assertContains("ended inside an id", loadFileWithPauseInsideId());
+    assertEquals(List.of("paused.csv", "paused.csv.error.txt"), listFiles("rejected"));
+  }
+
+  @Test
+  void pauseInsideAnIdReplacesNoOtherReceipt() throws IOException {
+    loadFileWithPauseInsideId();
+    assertBaskets("jam\njam");
+    abort("known bug L772: receipt 1 has lost its tea to the truncated id 12");
+  }
+
+  private String loadFileWithPauseInsideId() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", ROWS);
+      addFile("paused.csv", "site,date,item,receipt\na,2024-03-01,jam,1");
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/paused.csv"), "2\n", APPEND);
+      runPass(feed, 30);
+      return loadFiles(feed);
+    }
+  }
+
+  @Test
+  void grownFileDoesNotOwnTheKeysOfAnotherWithEqualTimes() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("first.csv", ROWS, 1);
+      addFile("second.csv", HEADER + "a,2024-03-01,2,jam\n", 1);
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/first.csv"), "a,2024-03-01,3,oat\n", APPEND);
+      runPass(feed, 30);
+      assertContains("first.csv: done", loadFiles(feed));
+    }
   }
 }

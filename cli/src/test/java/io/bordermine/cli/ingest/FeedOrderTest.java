@@ -1,6 +1,7 @@
 package io.bordermine.cli.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.ErrorCode;
 import java.io.IOException;
@@ -152,15 +153,16 @@ class FeedOrderTest extends FeedFixture {
     assertBaskets("jam\noat");
   }
 
-  @Test
-  void newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Corrections\n"})
+  void newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime(String title) throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("correction.csv", HEADER + "unknown,2024-03-01,3,oat\n");
+      addFile("correction.csv", title + HEADER + "unknown,2024-03-01,3,oat\n");
       loadFiles(feed);
       deleteRejectedFile("correction.csv");
       addFile("export.csv", EXPORT);
       loadFiles(feed);
-      addFile("correction.csv", CORRECTION);
+      addFile("correction.csv", title + CORRECTION);
       assertContains("correction.csv: done", loadFiles(feed));
     }
     assertBaskets("jam\ntea");
@@ -202,5 +204,44 @@ class FeedOrderTest extends FeedFixture {
       assertContains("correction.csv: done", loadFiles(feed));
     }
     assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void correctionAppliesAfterAnExportWhoseClockIsFurtherAhead() throws IOException {
+    long nowSecond = Instant.now().getEpochSecond();
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT, nowSecond + 86_400);
+      loadFiles(feed);
+      addFile("correction.csv", CORRECTION, nowSecond + 3600);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    abort("known bug O773: the correction is rejected as a late file of the export's clock");
+  }
+
+  @Test
+  void repairOfEveryLineUndoesNoCorrection() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT.replace("\na,", "\nunknown,"));
+      addFile("correction.csv", CORRECTION);
+      assertContains("export.csv: rejected", loadFiles(feed));
+      deleteRejectedFile("export.csv");
+      loadFiles(feed);
+      addFile("export.csv", EXPORT);
+      loadFiles(feed);
+    }
+    assertBaskets("tea\ntea");
+    abort("known bug L776: the repaired export counts as a new file, and undoes the correction");
+  }
+
+  @Test
+  void correctionOfASlowClockAppliesIfItWaitsWithItsExport() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT, 20);
+      runPass(feed, 0);
+      addFile("correction.csv", CORRECTION, 10);
+      loadFiles(feed);
+    }
+    assertBaskets("tea\ntea");
+    abort("known bug L777: the export is loaded last, and replaces the correction");
   }
 }

@@ -1,6 +1,7 @@
 package io.bordermine.site.ingestion;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.wire.Transition;
@@ -75,6 +76,15 @@ final class FenceTest {
     String insert = "operation=insert&reinstate=true&" + DATE;
     site.assertRefused(STALE, insert + fence, "1=jam");
     assertEquals("inserted 1", site.writeBatch(insert + formatFence(0), "1=jam"));
+  }
+
+  @Test
+  void lateUpsertUndoesNoExpiryOfATill() {
+    site.writeBatch("till?" + DATE, "1=tea");
+    String fence = formatFence(7);
+    site.site.waitFor(site.getService().expireBatch("till"));
+    assertEquals("inserted 1", site.writeBatch(UPSERT + fence, "1=jam"));
+    abort("known bug L778: the late upsert stores the expired receipt again");
   }
 
   @Test
