@@ -14,6 +14,7 @@
 
 Each mark has a CRC32C of six parts of the state. While the loss notice exists, each new mark also carries the checksums of the latest lost mark, and those that that one carried. So the comparison survives restarts, failovers and a
 second loss, without a new field in the coordinators' log. Release 0.5.0 stores the fields without reading them.
+If two lost marks are provably of different forks, both are compared ([L800](../bugs/coordinators/l800-forked-marks.md)).
 
 ## Options
 

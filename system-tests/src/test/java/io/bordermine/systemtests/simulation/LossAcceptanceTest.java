@@ -146,6 +146,67 @@ class LossAcceptanceTest extends MembershipScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"none", "higher", "lower"})
+  void higherMarkOfAnEarlierForkHidesNoLostChange(String delayedMark) {
+    List<Copy> higherNodes = List.copyOf(getLastSite().nodes());
+    List<Copy> lowerNodes =
+        cluster.sites.subList(0, 2).stream().flatMap(other -> other.nodes().stream()).toList();
+    saveDocument("site-groups/a", "first");
+    runSeconds(5);
+    lowerNodes.forEach(node -> node.machine.crash());
+    for (int index = 0; index < 12; index++) {
+      saveDocument("site-groups/a", index % 2 == 0 ? "other" : "first");
+    }
+    higherNodes.forEach(node -> node.machine.crash());
+    cutPower(COORDINATOR);
+    lowerNodes.forEach(node -> cluster.startIfStopped(node.machine));
+    getMachine(COORDINATOR).getDisk().wipe();
+    startHosts(COORDINATOR);
+    runSeconds(30);
+    saveDocument("site-groups/a", "first");
+    waitFor(getService().confirmCut(true, Set.of(getLastSite().id())));
+    confirmState();
+    saveDocument("site-groups/a", "second");
+    runSeconds(5);
+
+    cutPower(COORDINATOR);
+    getMachine(COORDINATOR).getDisk().wipe();
+    if (delayedMark.equals("lower")) {
+      lowerNodes.forEach(node -> node.machine.crash());
+    }
+    if (!delayedMark.equals("higher")) {
+      higherNodes.forEach(node -> cluster.startIfStopped(node.machine));
+    }
+    startHosts(COORDINATOR);
+    runSeconds(30);
+    lowerNodes.forEach(node -> cluster.startIfStopped(node.machine));
+    higherNodes.forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(30);
+    saveDocument("site-groups/a", "first");
+    assertRefused("--accept-loss-of site-groups ", this::confirmState);
+    assertNoAnswer();
+    confirmState(StatePart.SITE_GROUPS);
+    assertTeaCount(2);
+  }
+
+  @Test
+  void olderMarkOfTheSameHistoryNamesNoLoss() {
+    saveDocument("catalog", "first");
+    runSeconds(5);
+    getLastSite().nodes().forEach(node -> node.machine.crash());
+    getMachine(COORDINATOR).crash();
+    startHosts(COORDINATOR);
+    runSeconds(20);
+    saveDocument("catalog", "second");
+    wipeCoordinator();
+    getLastSite().nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(30);
+    saveDocument("catalog", "second");
+    confirmState();
+    assertTeaCount(2);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostAdditionIsNamedWhetherItsSiteRunsOrNot(boolean siteRuns) {
     waitFor(getService().retireSite(getLastSite().id()));

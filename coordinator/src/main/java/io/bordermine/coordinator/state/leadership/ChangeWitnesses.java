@@ -12,6 +12,7 @@ import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.ChangeSet;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
+import io.bordermine.protocol.wire.StateChecksums;
 import io.bordermine.runtime.Release;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -132,7 +133,7 @@ public final class ChangeWitnesses {
     mark.setConfirmedNumber(
         Math.max(last.getConfirmedNumber(), hasNotice ? 0 : last.getLostNumber()));
     if (hasNotice) {
-      addLostChecksums(mark, last, losses);
+      addLostChecksums(mark, history, losses);
     }
     change
         .addAllChangeMarks(losses)
@@ -140,19 +141,50 @@ public final class ChangeWitnesses {
         .setOutdated(hasNotice && (history.outdated() || !stoppingLosses.isEmpty()));
   }
 
-  /** Lets {@link LossAcceptance} compare the state with the latest one that is known to be lost. */
+  /** Lets {@link LossAcceptance} compare the state with the latest lost one of each known fork. */
   private static void addLostChecksums(
-      ChangeMark.Builder mark, ChangeMark last, List<ChangeMark> losses) {
+      ChangeMark.Builder mark, ChangeHistory history, List<ChangeMark> losses) {
+    ChangeMark last = history.getLastChange();
+    Set<StateChecksums> checksums = new LinkedHashSet<>();
     if (losses.isEmpty() || losses.getLast().getNumber() <= last.getLostNumber()) {
-      mark.setLostNumber(last.getLostNumber()).addAllLostChecksums(last.getLostChecksumsList());
+      mark.setLostNumber(last.getLostNumber());
+      checksums.addAll(last.getLostChecksumsList());
     } else {
-      ChangeMark lost = losses.getLast();
-      mark.setLostNumber(lost.getNumber())
-          .addAllLostChecksums(
-              Stream.concat(Stream.of(lost.getChecksums()), lost.getLostChecksumsList().stream())
-                  .distinct()
-                  .toList());
+      mark.setLostNumber(losses.getLast().getNumber());
+      streamChecksums(losses.getLast()).forEach(checksums::add);
     }
+    if (!losses.isEmpty()) {
+      List<ChangeMark> lostMarks =
+          Stream.concat(streamComparedMarks(history), losses.stream()).toList();
+      lostMarks.stream()
+          .filter(lost -> lostMarks.stream().anyMatch(other -> isLaterFork(lost, other)))
+          .flatMap(ChangeWitnesses::streamChecksums)
+          .forEach(checksums::add);
+    }
+    mark.addAllLostChecksums(checksums);
+  }
+
+  static Stream<StateChecksums> streamChecksums(ChangeMark lost) {
+    return Stream.concat(Stream.of(lost.getChecksums()), lost.getLostChecksumsList().stream());
+  }
+
+  /** Returns the logged marks whose checksums the last change lists as lost. */
+  private static Stream<ChangeMark> streamComparedMarks(ChangeHistory history) {
+    ChangeMark last = history.getLastChange();
+    return history.marksByLeadership().values().stream()
+        .filter(logged ->
+            logged.getNumber() <= last.getLostNumber()
+                && last.getLostChecksumsList().contains(logged.getChecksums()));
+  }
+
+  /** A successor knows each loss that {@code mark} knows, so {@code other} cannot be one. */
+  private static boolean isLaterFork(ChangeMark mark, ChangeMark other) {
+    return mark.getNumber() <= other.getNumber()
+        && getKnownLossNumber(mark) > getKnownLossNumber(other);
+  }
+
+  private static long getKnownLossNumber(ChangeMark mark) {
+    return Math.max(mark.getLostNumber(), mark.getConfirmedNumber());
   }
 
   /** Without such a statement, a replaced machine that returns passes for a site's last copy. */

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Refuses an operator's statement about {@code state} that would accept a loss without naming it.
@@ -53,7 +52,7 @@ public record LossAcceptance(ClusterState state, CopyReports reports) {
 
   /** Returns whether {@code lost} shows a lost {@code replace-node} that no pair makes up for. */
   boolean mayTrustReplacedMachine(ChangeMark lost) {
-    return Stream.concat(Stream.of(lost.getChecksums()), lost.getLostChecksumsList().stream())
+    return ChangeWitnesses.streamChecksums(lost)
             .anyMatch(checksums ->
                 checksums.getValuesCount() > 0
                     && StatePart.REPLACED_MACHINES.mayDiffer(state, checksums))

@@ -1,0 +1,21 @@
+# L800: `confirm-state` ignored the lost changes of a fork with lower mark numbers
+
+**Found by** the independent test of the coordinator's fixes.
+
+**How it showed.** North had the highest mark, and was off during a loss of the coordinator's disk. The operator restored a backup, ran `confirm-cut --accept-lower-cut north` and `confirm-state`, and changed a site group.
+The disk was lost again, north returned, and the same backup was restored. `confirm-state` named no loss, and a query of the group was exact for its former sites.
+
+**Cause.** The emptied log had continued from south's lower number, so the sites held marks of two forks. Only the checksums of the mark with the highest number were compared, which was north's older one.
+
+**Fix.** Along one history, the larger of `lost_number` and `confirmed_number` never decreases. A mark that knows a later loss than a mark with a higher number is therefore no predecessor of it, and its checksums are compared too,
+in whichever order the sites report. No format changes: `lost_checksums` was a list already.
+
+**Rejected.** Comparing every reported mark would name a loss after a complete restore whenever one site was off during the last change.
+
+**Cost.** After such a fork, a part in which the two forks differ is always named, even if the operator has restored the later one.
+
+**Limit, by reading.** Numbers can prove a fork, but not its absence. If the absent site's mark knows an earlier loss with an equal or higher number than the other fork does, it still passes for a successor.
+That takes three disk losses, with one site off during the first and another during the second. Closing it needs each mark's ancestry.
+
+**Tests.** `LossAcceptanceTest.higherMarkOfAnEarlierForkHidesNoLostChange` fails without the fix in all three orders of the reports. `olderMarkOfTheSameHistoryNamesNoLoss` guards against the rejected option.
+The independent script passes.
