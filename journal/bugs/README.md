@@ -95,6 +95,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L776 | [A repaired file counts as new, and undoes a correction](loading/l770-follow-growth.md) | Open | `FeedOrderTest.repairOfEveryLineUndoesNoCorrection` |
 | L777 | [A slow clock orders two waiting files](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionOfASlowClockAppliesIfItWaitsWithItsExport` |
 | L778 | [A late upsert undoes a till's expiry](loading/l770-follow-growth.md) | Open | `FenceTest.lateUpsertUndoesNoExpiryOfATill` |
+| L800 | [`confirm-state` ignored the lost changes of a fork with lower mark numbers](coordinators/l800-forked-marks.md) | Fixed; by reading, a case with three disk losses remains | `LossAcceptanceTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
@@ -457,7 +458,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O712, O713 | [An absent site stops or delays Python's other loads](clients/o711-clients-and-absent-nodes.md) | Open | `test_absent_nodes.py` |
 | O714 | [The limit of tag values refuses a load after other writes](clients/o711-clients-and-absent-nodes.md) | Open | `DeploymentKnownBugsTest.limitOfTagValuesRefusesALoadBeforeAnyWrite` |
 | O715, O716 | [2 GiB of item text, and the redirect of a long URL, failed](clients/o711-clients-and-absent-nodes.md) | Fixed | `test_large_tables.py`, `HttpServerTest.redirectsTheLongestUrl` |
-| O717, O718 | [Values were refused to a saved view, and with `allowLag: unreachable`](results/o717-values-and-shared-scans.md) | Fixed | `ValuesTest` |
+| O717, O718 | [Values were refused to a saved view, and with `allowLag: unreachable`](results/o717-values-and-shared-scans.md) | O718 fixed; O717 open, its fix undone | `ValuesTest` |
 | O719 | [A shared scan passed its refusal to current results](results/o717-values-and-shared-scans.md) | Fixed | `TierLifecycleTest.sharedScanAtAReclaimedPositionRefusesOnlyItsOwnLookup` |
 | O720 | [The console cuts a number at the table's edge](results/o717-values-and-shared-scans.md) | Open | `measures.test.js` |
 | O721, O722 | [`FeedStale` ignored old dates; `replace-node --with` kept a dead node](membership/o721-feed-alert-and-named-spare.md) | Fixed | `ClusterMetricsTest`, `RemovedSpareTest.deadCopyIsRemovedIfItsSuccessorIsNamed` |
@@ -469,6 +470,9 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O773 | [A correction is rejected if two clocks are ahead](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionAppliesAfterAnExportWhoseClockIsFurtherAhead` |
 | O774 | [A title made a new file a repair](loading/l770-follow-growth.md) | Fixed for a title of one cell; no release had it | `FeedOrderTest.newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime` |
 | O775 | [A grown file was rejected for another file's void](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.grownFileIsDoneIfAnotherHasVoidedItsReceipt` |
+| O790 | [Comparisons that waited for a slow site got `OVERLOADED`](results/o790-o792-false-refusals.md) | Fixed | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasDroppedWhileTheOtherWaited` |
+| O791 | [Waiting `topK` searches made further ones fail](results/o790-o792-false-refusals.md) | Fixed | `WaitingQueryMemoryTest.waitingTopKSearchesDoNotRefuseLaterOnes` |
+| O792 | [An approximate baseline made a comparison too large](results/o790-o792-false-refusals.md) | Fixed | `AnswerMemoryTest.rowsOfAnExactScopeAreNotChargedForTheBoundsOfItsBaseline` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |

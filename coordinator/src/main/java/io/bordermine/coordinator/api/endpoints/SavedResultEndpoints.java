@@ -208,7 +208,7 @@ public final class SavedResultEndpoints {
     }
   }
 
-  /** Uses the source of {@code document} only for subsets or measures that are not stored. */
+  /** Uses the source of {@code document} only for rules whose subsets are not stored. */
   private DocumentStore.Document changeView(
       Context context,
       DocumentStore.Document document,
@@ -221,9 +221,7 @@ public final class SavedResultEndpoints {
       return saveResult(
           context, document.name(), SavedResults.getResultId(document), sourceId, savedAt, view);
     } catch (BordermineException e) {
-      // The source refuses an invalid view in the same way.
-      if ((e.getCode() != ErrorCode.RESULT_EXPIRED && e.getCode() != ErrorCode.INVALID_ARGUMENT)
-          || !isRetained(sourceId)) {
+      if (e.getCode() != ErrorCode.RESULT_EXPIRED || !isRetained(sourceId)) {
         throw e;
       }
       return saveResult(context, document.name(), sourceId, sourceId, savedAt, view);
