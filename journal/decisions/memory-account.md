@@ -28,7 +28,7 @@ The next answer is intersected with it, so that no interval widens at one cut. A
 | Drop it once the tier has passed its cut, and send no approximate answer at a cut whose content is gone (chosen) | With writes almost nothing is retained. Without writes the queries share one snapshot. |
 
 Content is kept until the query has converged or is 3.6 s old, because a prepared lagging answer may still use that cut. If the budget is full, an interim answer is omitted, since without
-its content it would block the converged one. A converged answer is always sent, and its content dropped.
+its content it would block the converged one. A converged answer is always sent, and its content dropped. A step of a `topK` search first [evicts the contents of waiting searches](../bugs/results/o790-o792-false-refusals.md).
 
 ## The account and the live heap
 

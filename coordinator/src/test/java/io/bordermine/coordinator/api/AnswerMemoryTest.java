@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.result.CountSnapshot;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -98,6 +101,45 @@ class AnswerMemoryTest {
         };
     assertComparisonIsExact();
     assertEquals(4, api.queries.size());
+  }
+
+  @Test
+  void comparisonRepeatsAScopeThatWasDroppedWhileTheOtherWaited() throws Exception {
+    var baseline = new CompletableFuture<QueryEngine.Listener>();
+    api.onSubmit =
+        listener -> {
+          if (api.queries.size() == 2) {
+            baseline.complete(listener);
+          } else {
+            listener.onAnswer(createAnswer(LARGE_ROW_COUNT, true));
+          }
+        };
+    var comparison =
+        new FutureTask<>(() -> {
+          assertComparisonIsExact();
+          return true;
+        });
+    Thread.ofVirtual().start(comparison);
+    QueryEngine.Listener baseListener = baseline.get();
+    // The answers of a second comparison displace that of the first one's scope.
+    assertComparisonIsExact();
+    baseListener.onAnswer(createAnswer(LARGE_ROW_COUNT, true));
+    assertTrue(comparison.get());
+    assertEquals(5, api.queries.size());
+  }
+
+  @Test
+  void rowsOfAnExactScopeAreNotChargedForTheBoundsOfItsBaseline() throws Exception {
+    api.onSubmit =
+        listener ->
+            listener.onAnswer(
+                api.queries.size() == 1
+                    ? createAnswer(2 * LARGE_ROW_COUNT, true)
+                    : createAnswer(createAnswer(1, false).listing(), 1_000_000, true));
+    // No row matches, so the engine of the fixture need not count any.
+    String body = "{'minCount': 1, 'minLength': 2, 'scope': {'sites': ['site-000']}}";
+    JsonNode line = parseLines(api.sendRequest("POST", "/v1/comparisons", body)).getLast();
+    assertEquals("approximate", line.path("status").asString(), line::toString);
   }
 
   @Test

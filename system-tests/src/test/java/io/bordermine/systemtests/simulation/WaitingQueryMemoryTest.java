@@ -1,6 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
@@ -95,6 +96,38 @@ class WaitingQueryMemoryTest extends SimulatedClusterTest {
 
     startSite(1);
     assertConvergedWithout(1);
+    assertExactAfterOutage();
+  }
+
+  private static QueryEngine.Query createTopKStep(int minCount, boolean stopWhenConverged) {
+    return new QueryEngine.Query(
+        new Threshold.MinCount(minCount),
+        QueryEngine.AllowLag.SLOW,
+        Duration.ofMinutes(10),
+        false,
+        stopWhenConverged,
+        QueryEngine.Scope.ALL,
+        QueryEngine.Restriction.NONE,
+        true,
+        false);
+  }
+
+  @Test
+  void waitingTopKSearchesDoNotRefuseLaterOnes() {
+    startOutage();
+    cluster.getLeader().getEngine().getMemoryAccount().createBudget(0).setUsedBytes(1L << 30);
+    for (int minCount = 20; minCount > 12; minCount -= 2) {
+      AnswerStream first =
+          client.sendQuery(cluster.getLeader().getEngine(), createTopKStep(minCount, true));
+      runSeconds(10);
+      assertTrue(first.hasEnded());
+      AnswerStream next = client.continueQuery(first, createTopKStep(minCount - 1, false));
+      runSeconds(10);
+      assertNull(next.error);
+      streams.add(next);
+    }
+    assertConvergedWithout(2);
+    startSite(1);
     assertExactAfterOutage();
   }
 

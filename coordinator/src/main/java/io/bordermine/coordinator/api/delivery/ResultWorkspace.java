@@ -415,11 +415,21 @@ public final class ResultWorkspace {
      */
     public <T> T analyzeResult(
         Result result, int otherRowCount, Function<ItemsetSelection, T> analysis) {
+      return analyzeResult(result, otherRowCount, 0, analysis);
+    }
+
+    /** Also reserves {@code exactRowCount} rows that have no bounds, even if {@code result} has. */
+    public <T> T analyzeResult(
+        Result result,
+        int otherRowCount,
+        int exactRowCount,
+        Function<ItemsetSelection, T> analysis) {
       reserveBytes(
-          estimateBytes(
-              result.rows().getRowCount() + otherRowCount,
-              result.rows().exact(),
-              BYTES_PER_ANALYZED_ROW));
+          BYTES_PER_ANALYZED_ROW * exactRowCount
+              + estimateBytes(
+                  result.rows().getRowCount() + otherRowCount,
+                  result.rows().exact(),
+                  BYTES_PER_ANALYZED_ROW));
       // The analysis would store missing rows on one thread.
       var _ = result.rows().getPage(0, Integer.MAX_VALUE, getExecutor());
       return analysisScheduler.runInTurn(

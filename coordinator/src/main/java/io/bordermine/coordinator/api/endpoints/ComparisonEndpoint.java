@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,18 +57,33 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       Permit basePermit = checkBaseline();
       try (var query = new ScopeQuery(request.scope());
           var baseQuery = new ScopeQuery(request.baseScope())) {
-        // A scope may be refused because of the other's tier, so it is repeated after that is done.
-        Stream.of(query, baseQuery)
-            .filter(scopeQuery -> scopeQuery.awaitOutcome() != null)
-            .toList()
-            .forEach(ScopeQuery::repeatQuery);
-        Answer answer = query.answers.awaitAnswer(stream);
-        Answer base = baseQuery.answers.awaitAnswer(stream);
+        List<Answer> answers = awaitAnswers(List.of(query, baseQuery));
+        Answer answer = answers.getFirst();
+        Answer base = answers.getLast();
         services.scopes().checkNoRepeatedChange(request.scope());
         services.scopes().checkNoRepeatedChange(request.baseScope());
         permit.checkAnswer(answer);
         basePermit.checkAnswer(base);
         return joinAnswers(answer, base);
+      }
+    }
+
+    /**
+     * A scope may be refused because of the other's tier, or its answer dropped while the other
+     * waits. It is repeated once both have an outcome, until both answers are present at once.
+     */
+    private List<Answer> awaitAnswers(List<ScopeQuery> queries) {
+      queries.forEach(ScopeQuery::awaitOutcome);
+      while (true) {
+        List<ScopeQuery> refused;
+        // Each query has an outcome, so nothing blocks, and this lock prevents further drops.
+        synchronized (services.pendingAnswers()) {
+          refused = queries.stream().filter(query -> query.awaitOutcome() != null).toList();
+          if (refused.isEmpty() || getRemainingTime().compareTo(ScopeQuery.REPEAT_INTERVAL) <= 0) {
+            return queries.stream().map(query -> query.answers.awaitAnswer(stream)).toList();
+          }
+        }
+        refused.forEach(ScopeQuery::repeatQuery);
       }
     }
 
@@ -156,12 +170,13 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
       checkHasBaskets("baseline", base, request.baseScope());
 
       try (var session = services.workspace().openSession(connection)) {
-        ItemsetSelection matches = selectMatches(answer, request.scope(), 0, session);
+        ItemsetSelection matches = selectMatches(answer, request.scope(), 0, 0, session);
         int rowCount = matches.getSource().getTable().getRowCount();
         // The reservation also covers the first table, the union and its counts.
+        int exactRowCount = answer.isExact() ? 2 * rowCount : 0;
+        int otherRowCount = 2 * rowCount - exactRowCount + base.listing().countRows();
         ItemsetSelection baseMatches =
-            selectMatches(
-                base, request.baseScope(), 2 * rowCount + base.listing().countRows(), session);
+            selectMatches(base, request.baseScope(), otherRowCount, exactRowCount, session);
         ItemsetTable itemsets =
             ItemsetComparison.unionItemsets(matches.toTable(), baseMatches.toTable());
         ItemsetTable table = fillCounts(itemsets, matches, answer, request.scope());
@@ -223,14 +238,21 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
 
     private ItemsetSelection selectMatches(
-        Answer answer, ResolvedScope scope, int otherRowCount, ResultWorkspace.Session session) {
+        Answer answer,
+        ResolvedScope scope,
+        int otherRowCount,
+        int exactRowCount,
+        ResultWorkspace.Session session) {
       stream.keepAlive();
       try (var lease =
           services
               .results()
               .addAnswer(null, "{}", answer, scope.engineScope(), view, session.getOwner())) {
         return session.analyzeResult(
-            lease.getResult().applyDisclosure(disclosure), otherRowCount, matches -> matches);
+            lease.getResult().applyDisclosure(disclosure),
+            otherRowCount,
+            exactRowCount,
+            matches -> matches);
       }
     }
 

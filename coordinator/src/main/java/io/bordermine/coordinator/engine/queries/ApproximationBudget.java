@@ -4,8 +4,11 @@ import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.runtime.MemoryAccount;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public final class ApproximationBudget {
   private final Map<ClientRequest, Long> copyBytesByRequest = new HashMap<>();
   private final Map<ClientRequest, List<MemoryAccount.Reservation>> contentsByRequest =
       new HashMap<>();
+
+  /** The requests whose content may be evicted while they are idle, oldest first. */
+  private final Map<ClientRequest, BooleanSupplier> idleChecksByRequest = new LinkedHashMap<>();
 
   public ApproximationBudget(EngineTuning tuning, MemoryAccount account) {
     copyMemory = account.createBudget(tuning.memoryBytes() / 4);
@@ -72,9 +78,29 @@ public final class ApproximationBudget {
     }
   }
 
+  /** Makes the current content of {@code request} evictable whenever {@code isIdle} holds. */
+  void allowEviction(ClientRequest request, BooleanSupplier isIdle) {
+    idleChecksByRequest.put(request, isIdle);
+  }
+
+  /** Drops the oldest evictable content, and returns whether there was any. */
+  boolean evictOldestContent() {
+    Optional<ClientRequest> oldest =
+        idleChecksByRequest.entrySet().stream()
+            .filter(entry -> entry.getValue().getAsBoolean())
+            .map(Map.Entry::getKey)
+            .findFirst();
+    oldest.ifPresent(request -> {
+      SentApproximation last = request.lastApproximation;
+      retainContent(request, last == null ? null : last.withoutContent());
+    });
+    return oldest.isPresent();
+  }
+
   /** Ends the charge for the content of {@code request}, which a later execution may renew. */
   void releaseContent(ClientRequest request) {
     contentsByRequest.getOrDefault(request, List.of()).forEach(MemoryAccount.Reservation::close);
     contentsByRequest.remove(request);
+    idleChecksByRequest.remove(request);
   }
 }

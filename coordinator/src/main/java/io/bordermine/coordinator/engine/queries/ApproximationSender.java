@@ -55,6 +55,7 @@ final class ApproximationSender {
   private final boolean isTopKStep;
   private final boolean needsConvergedAnswer;
   private boolean approximating;
+  private boolean hasConverged;
   private long nextCheckNanos;
   private @Nullable Source lastSource;
 
@@ -147,7 +148,10 @@ final class ApproximationSender {
    */
   boolean admitConvergedAnswer(Cut cut) {
     boolean isAdmitted = canSendAt(cut);
-    if (!isAdmitted && needsConvergedAnswer && !Execution.hasLaterCommit(execution.sites, cut)) {
+    if (!isAdmitted
+        && needsConvergedAnswer
+        && !hasConverged
+        && !Execution.hasLaterCommit(execution.sites, cut)) {
       request.fail(
           new BordermineException(
               ErrorCode.OVERLOADED,
@@ -330,6 +334,24 @@ final class ApproximationSender {
         + (sharesPlan ? 0 : BYTES_PER_COPIED_ITEMSET * counts.getPlan().size());
   }
 
+  /**
+   * The next step of a topK search needs this content. It takes precedence over that of searches
+   * which have converged and only wait for a site.
+   */
+  private void retainConvergedContent(SentApproximation sent) {
+    hasConverged = true;
+    ApproximationBudget budget = sources.approximations();
+    while (!budget.tryRetainContent(request, sent)) {
+      if (!isTopKStep || !budget.evictOldestContent()) {
+        budget.retainContent(request, sent.withoutContent());
+        return;
+      }
+    }
+    if (isTopKStep) {
+      budget.allowEviction(request, () -> execution.isIdle() && !request.isFinished());
+    }
+  }
+
   private void sendApproximation(
       AnswerBasis selected, double support, Lag lag, float[] estimates, Kind kind, Runnable onEnd) {
     int answerNumber = ++answerCount;
@@ -368,12 +390,11 @@ final class ApproximationSender {
                     estimateContentBytes(approximation, basis),
                     unlistedUpperBound,
                     unmasked);
-            if (!sources.approximations().tryRetainContent(request, sent)) {
+            if (kind == Kind.CONVERGED) {
+              retainConvergedContent(sent);
+            } else if (!sources.approximations().tryRetainContent(request, sent)) {
               // An interim answer without its content would block the converged one at its cut.
-              if (kind != Kind.CONVERGED) {
-                return;
-              }
-              sources.approximations().retainContent(request, sent.withoutContent());
+              return;
             }
             if (kind == Kind.PREVIEW) {
               // Refining the same content by itself would change nothing.
