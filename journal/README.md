@@ -147,5 +147,6 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Real power losses at 600 sites](measurements/power-loss.md)
 - [Why the system needs several machines](measurements/why-a-cluster.md)
 - [What the fixes of 0.6.0 cost in loading and acknowledgements](measurements/cost-of-fixes-0.6.0.md)
+- [The independent checks of 0.6.0](measurements/fault-check-0.6.0.md)
 
 [measurements/data](measurements/data) holds the reports of the runs.
