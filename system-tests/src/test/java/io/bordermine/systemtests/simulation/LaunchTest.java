@@ -31,6 +31,8 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tier grows for items that are new in the arriving baskets. */
 @Tag("slow")
@@ -65,6 +67,41 @@ class LaunchTest extends SimulatedClusterTest {
     assertEquals(
         List.of(true, true, true, false, false, false),
         steps.stream().map(AdvanceTask::getPrepareOnly).toList());
+  }
+
+  /** The successor finds the item tracked. Its pairs reach the threshold at different times. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorPredictsTheSupersetsOfANewItem(boolean restartsAll) {
+    startCluster(SimulatedCluster.Shape.createFlat(4).withThreeCoordinators());
+    for (int site = 0; site < 3; site++) {
+      client.insertBatch(site, "4000x tea / 2000x jam / 1000x rye");
+    }
+    client.insertBatch(3, "10x tea");
+    client.queryCounts("2%");
+    client.insertBatch(0, "450x oil");
+    client.queryCounts("2%");
+    runSeconds(5);
+    cluster.sites.get(3).nodes().forEach(node -> node.machine.losePower());
+    var stopped = restartsAll ? cluster.coordinators : List.of(cluster.getLeader());
+    stopped.forEach(coordinator -> coordinator.machine.losePower());
+    if (restartsAll) {
+      stopped.forEach(coordinator -> cluster.startIfStopped(coordinator.machine));
+    }
+    runSeconds(15);
+    long stepCount = cluster.sumCounter(STEPS);
+    long pollCount = cluster.sumCounter(POLLS);
+
+    for (int second = 0; second < 80; second++) {
+      for (int site = 0; site < 3; site++) {
+        client.insertBatch(site, "8x oil tea / 4x oil jam / 2x oil rye");
+      }
+      sendTimedQuery("2%");
+      runSeconds(1);
+    }
+
+    assertEquals(stepCount + 1, cluster.sumCounter(STEPS));
+    assertEquals(pollCount + 3, cluster.sumCounter(POLLS));
   }
 
   /** The item would reach the margin's trigger two seconds later, and the threshold with it. */
@@ -217,7 +254,7 @@ class LaunchTest extends SimulatedClusterTest {
           var _ =
               client.sendWrite(site, client.createBatch(site, generateBaskets(chain, key)), true);
         }
-        sendTimedQuery();
+        sendTimedQuery(SUPPORT);
         cluster.simulation.runFor(COMMIT_PERIOD.dividedBy(SITE_COUNT));
       }
     }
@@ -319,10 +356,10 @@ class LaunchTest extends SimulatedClusterTest {
   }
 
   /** Bypasses the history, whose check would mine the window again for each query. */
-  private void sendTimedQuery() {
+  private void sendTimedQuery(String support) {
     var query =
         new QueryEngine.Query(
-            Threshold.parseSupport(SUPPORT),
+            Threshold.parseSupport(support),
             QueryEngine.AllowLag.SLOW,
             SimulatedCluster.TIMEOUT,
             true,

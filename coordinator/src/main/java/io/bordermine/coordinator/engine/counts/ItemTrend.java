@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How fast the supports of a tier's single items rise, from samples of its counts. Immutable. */
 public final class ItemTrend {
-  public static final ItemTrend UNKNOWN = new ItemTrend(null, null, null, null, 0);
+  public static final ItemTrend UNKNOWN = new ItemTrend(null, null, null, null);
 
   /** A rate is measured over one to two such periods, which smooths the arrival of batches. */
   private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(5);
@@ -31,13 +31,11 @@ public final class ItemTrend {
   private final @Nullable Sample current;
   private final @Nullable Arrivals arrivals;
 
-  /** The tracked items in the first sample. */
-  private final int firstItemCount;
-
   /**
    * The supports at one time.
    *
    * @param siteCount the sites whose baskets are counted
+   * @param initialItemCount see {@link PlanVersion}
    * @param tracked by item id
    * @param named the caps of the untracked items that some site names
    * @param quota the cap of all other items
@@ -47,6 +45,7 @@ public final class ItemTrend {
       double basketCount,
       long insertedCount,
       long siteCount,
+      int initialItemCount,
       double[] tracked,
       Map<String, Double> named,
       double quota) {
@@ -70,9 +69,7 @@ public final class ItemTrend {
       @Nullable Sample baseline,
       @Nullable Sample nextBaseline,
       @Nullable Sample current,
-      @Nullable Arrivals arrivals,
-      int firstItemCount) {
-    this.firstItemCount = firstItemCount;
+      @Nullable Arrivals arrivals) {
     this.arrivals = arrivals;
     this.baseline = baseline;
     this.nextBaseline = nextBaseline;
@@ -84,10 +81,7 @@ public final class ItemTrend {
     TierLayout layout = snapshot.getLayout();
     double basketCount = Math.max(1, layout.basketCount());
     Plan plan = layout.plan();
-    int itemCount = 0;
-    while (layout.settled().isTracked(plan, Plan.ROOT, itemCount)) {
-      itemCount++;
-    }
+    int itemCount = layout.settled().itemCount();
     double[] tracked = new double[itemCount];
     for (int item = 0; item < itemCount; item++) {
       tracked[item] = snapshot.getLowerBound(plan.findChild(Plan.ROOT, item)) / basketCount;
@@ -105,20 +99,19 @@ public final class ItemTrend {
             layout.cut().positions().values().stream()
                 .filter(position -> position.sequence() > 0)
                 .count(),
+            layout.settled().initialItemCount(),
             tracked,
             named,
             layout.quotaSum() / basketCount);
-    int firstCount = current == null ? itemCount : firstItemCount;
     Arrivals latest = measureArrivals(sample, plan.getItemNames());
     if (current != null && current.siteCount() != sample.siteCount()) {
       // The earlier baselines give no rate, and a launch cannot wait until they are replaced.
-      return new ItemTrend(null, sample, sample, latest, firstCount);
+      return new ItemTrend(null, sample, sample, latest);
     }
     if (nextBaseline == null || timeNanos - nextBaseline.timeNanos() > SAMPLE_PERIOD.toNanos()) {
-      return new ItemTrend(nextBaseline, sample, sample, latest, firstCount);
+      return new ItemTrend(nextBaseline, sample, sample, latest);
     }
-    return new ItemTrend(
-        baseline == null ? nextBaseline : baseline, nextBaseline, sample, latest, firstCount);
+    return new ItemTrend(baseline == null ? nextBaseline : baseline, nextBaseline, sample, latest);
   }
 
   private Arrivals measureArrivals(Sample to, List<String> itemNames) {
@@ -177,11 +170,13 @@ public final class ItemTrend {
 
   /**
    * Returns whether the item with id {@code item}, in the plan or in its next step, rises and was
-   * not tracked in the first sample. Few of the window's older baskets have such an item, unlike
-   * one on sale.
+   * rare when the tier was built. Few of the window's older baskets have such an item, unlike one
+   * on sale. The plan records that, so every leader finds the same items.
    */
   public boolean isNewItem(int item, String name) {
-    return item >= firstItemCount && computeRate(item, name) >= EarlyPolls.MIN_RATE;
+    return current != null
+        && item >= current.initialItemCount()
+        && computeRate(item, name) >= EarlyPolls.MIN_RATE;
   }
 
   /** Returns the number of items whose counts the last sample has. */

@@ -12,18 +12,36 @@ import java.util.Set;
  * version, so the newest {@link Plan} provides the tree for all of them.
  *
  * @param ordinal the number of deltas from the empty plan
+ * @param itemCount the number of tracked items
+ * @param initialItemCount the items that were tracked after the first itemsets had been added under
+ *     this quota, or {@link #ALL_ITEMS} until then. Every later item was rare at that time.
  */
 public record PlanVersion(
-    long id, int ordinal, int size, double quotaSupport, int minQuota, BitSet expanded) {
-  public static final PlanVersion EMPTY = new PlanVersion(0, 0, 1, 0, 0, new BitSet());
+    long id,
+    int ordinal,
+    int size,
+    int itemCount,
+    int initialItemCount,
+    double quotaSupport,
+    int minQuota,
+    BitSet expanded) {
+  private static final int ALL_ITEMS = Integer.MAX_VALUE;
+
+  public static final PlanVersion EMPTY =
+      new PlanVersion(0, 0, 1, 0, ALL_ITEMS, 0, 0, new BitSet());
 
   PlanVersion extend(long newId, PlanDelta delta) {
     BitSet newExpanded = (BitSet) expanded.clone();
     Arrays.stream(delta.expandedIndexes()).forEach(newExpanded::set);
+    int addedCount = delta.itemNames().size() + delta.candidateKeys().length;
+    int newItemCount = itemCount + delta.itemNames().size();
+    int earlierCount = delta.quotaSupport() == quotaSupport ? initialItemCount : ALL_ITEMS;
     return new PlanVersion(
         newId,
         ordinal + 1,
-        size + delta.itemNames().size() + delta.candidateKeys().length,
+        size + addedCount,
+        newItemCount,
+        addedCount == 0 ? earlierCount : Math.min(earlierCount, newItemCount),
         delta.quotaSupport(),
         delta.minQuota(),
         BitSet.valueOf(newExpanded.toLongArray()));
@@ -68,11 +86,7 @@ public record PlanVersion(
   }
 
   Set<String> listTrackedItems(Plan tree) {
-    Set<String> names = new HashSet<>();
-    for (int item = 0; isTracked(tree, Plan.ROOT, item); item++) {
-      names.add(tree.getItemNames().get(item));
-    }
-    return names;
+    return new HashSet<>(tree.getItemNames().subList(0, itemCount));
   }
 
   boolean isExpanded(int index) {
