@@ -46,7 +46,7 @@ final class ScenarioOptions {
       names = "--workload",
       paramLabel = "NAME",
       description =
-          "ordinary (default), sale, growth, rollout or faults; or, on the local data model, day, steady, expiry, launch, lowering, peak, failover or scopes.")
+          "ordinary (default), sale, growth, rollout or faults; or, on the local data model, day, steady, expiry, launch, lowering, peak, failover, scopes, tags or limits.")
   private Scenario.Workload workload = Scenario.Workload.ORDINARY;
 
   @Option(
@@ -74,14 +74,14 @@ final class ScenarioOptions {
       names = "--compression",
       paramLabel = "FACTOR",
       description =
-          "Speed of the basket traffic. Default by scale: 600, 60 or 10; 150 for day and launch.")
+          "Speed of the basket traffic. Default by scale: 600, 60 or 10; 150 for day, launch and limits.")
   private @Nullable Double compression;
 
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
       description =
-          "Length of the timed part. Default: 60 at small scale, else 120; 576 for day, 105 for expiry, 30 for lowering.")
+          "Length of the timed part. Default: 60 at small scale, else 120; 576 for day and limits, 105 for expiry, 30 for lowering.")
   private @Nullable Double durationSeconds;
 
   @Option(
@@ -143,7 +143,7 @@ final class ScenarioOptions {
 
   @Option(
       names = "--no-faults",
-      description = "Stop no process and add no site in day or failover.")
+      description = "Stop no process and add no site in day, failover or limits.")
   private boolean noFaults;
 
   @Option(
@@ -159,11 +159,14 @@ final class ScenarioOptions {
   private boolean automaticExpiry;
 
   Scenario createScenario() {
-    boolean ownFaults = workload == Scenario.Workload.DAY || workload == Scenario.Workload.FAILOVER;
+    boolean ownFaults = workload.hasOwnFaults();
     Validation.checkArgument(
         !outage || (workload.hasTargets() && !ownFaults),
         "--outage needs the workload steady, expiry, launch, lowering, peak or scopes");
-    boolean launch = workload == Scenario.Workload.DAY || workload == Scenario.Workload.LAUNCH;
+    boolean launch =
+        workload == Scenario.Workload.DAY
+            || workload == Scenario.Workload.LAUNCH
+            || workload == Scenario.Workload.LIMITS;
     AllowLag defaultLag =
         workload.hasTargets() || workload == Scenario.Workload.FAULTS
             ? AllowLag.SLOW
@@ -199,7 +202,7 @@ final class ScenarioOptions {
 
   private double getDefaultSeconds() {
     return switch (workload) {
-      case DAY -> Duration.ofDays(1).toSeconds() / LAUNCH_COMPRESSION;
+      case DAY, LIMITS -> Duration.ofDays(1).toSeconds() / LAUNCH_COMPRESSION;
       case EXPIRY -> 105;
       case LOWERING -> 30;
       default -> scale.durationSeconds;

@@ -159,17 +159,8 @@ final class BatchGenerator {
   private void addEventItems(SplittableRandom random) {
     switch (key.kind()) {
       case REGULAR, FILE, TILL -> {}
-      case RELEASE -> {
-        if (random.nextDouble() < RELEASE_ITEM_PROBABILITY) {
-          addItem(Chain.MAX_ITEM_CODE);
-        }
-        // With skewed demand, the items and their pairs reach a threshold one after another.
-        for (int draw = 0; draw < RELEASE_DRAWS; draw++) {
-          double uniform = random.nextDouble();
-          addItem(
-              Chain.FIRST_NEW_ITEM_CODE + (int) (RELEASE_ITEM_COUNT * uniform * uniform * uniform));
-        }
-      }
+      case RELEASE -> addReleaseItems(Chain.FIRST_NEW_ITEM_CODE, random);
+      case SECOND_RELEASE -> addReleaseItems(Chain.FIRST_NEW_ITEM_CODE + LAUNCH_ITEM_COUNT, random);
       case SALE -> {
         for (int index = 0; index < SALE_ITEM_COUNT; index++) {
           if (random.nextDouble() < SALE_ITEM_PROBABILITY) {
@@ -182,6 +173,17 @@ final class BatchGenerator {
           addItem(Catalog.ITEM_COUNT + 1 + random.nextInt(LAUNCH_ITEM_COUNT));
         }
       }
+    }
+  }
+
+  private void addReleaseItems(int firstCode, SplittableRandom random) {
+    if (random.nextDouble() < RELEASE_ITEM_PROBABILITY) {
+      addItem(firstCode + LAUNCH_ITEM_COUNT - 1);
+    }
+    // With skewed demand, the items and their pairs reach a threshold one after another.
+    for (int draw = 0; draw < RELEASE_DRAWS; draw++) {
+      double uniform = random.nextDouble();
+      addItem(firstCode + (int) (RELEASE_ITEM_COUNT * uniform * uniform * uniform));
     }
   }
 

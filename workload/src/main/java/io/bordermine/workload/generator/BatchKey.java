@@ -24,6 +24,8 @@ public record BatchKey(Kind kind, int siteIndex, int firstInterval, int interval
     ROLLOUT,
     /** Replaces a regular batch: one new item is in 60% of its baskets, beside 1,500 others. */
     RELEASE,
+    /** The same with other new items, for a cluster that has already seen {@link #RELEASE}. */
+    SECOND_RELEASE,
     /** Further regular baskets, which arrive as one file. */
     FILE,
     /** One second of regular baskets at five times the average rate, and at least one basket. */
@@ -33,7 +35,7 @@ public record BatchKey(Kind kind, int siteIndex, int firstInterval, int interval
      * Returns whether a site inserts one batch of this or another periodic kind in each interval.
      */
     public boolean isPeriodic() {
-      return this == REGULAR || this == RELEASE;
+      return this == REGULAR || this == RELEASE || this == SECOND_RELEASE;
     }
   }
 }

@@ -12,7 +12,7 @@ public final class Chain {
   public static final int DAY_INTERVALS = 144;
   public static final int WINDOW_INTERVALS = 90 * DAY_INTERVALS;
   public static final int FIRST_NEW_ITEM_CODE = Catalog.ITEM_COUNT + 1;
-  public static final int MAX_ITEM_CODE = Catalog.ITEM_COUNT + BatchGenerator.LAUNCH_ITEM_COUNT;
+  public static final int MAX_ITEM_CODE = Catalog.ITEM_COUNT + 2 * BatchGenerator.LAUNCH_ITEM_COUNT;
 
   private static final int SIZE_RATIO = 20;
   private static final int TILL_RATE_FACTOR = 5;
@@ -138,7 +138,7 @@ public final class Chain {
     long size = siteSizes[key.siteIndex()];
     int divisor =
         switch (key.kind()) {
-          case REGULAR, ROLLOUT, RELEASE, FILE -> WINDOW_INTERVALS;
+          case REGULAR, ROLLOUT, RELEASE, SECOND_RELEASE, FILE -> WINDOW_INTERVALS;
           case TILL -> WINDOW_INTERVALS * INTERVAL_SECONDS / TILL_RATE_FACTOR;
           case SALE -> 100 * BatchKey.EVENT_INTERVALS;
           case LAUNCH -> 25 * BatchKey.EVENT_INTERVALS;

@@ -44,6 +44,15 @@ final class Analyst implements AutoCloseable {
     PROBE
   }
 
+  /** The answer at which a query ends. */
+  enum Goal {
+    /** Without the unreachable sites. */
+    CONVERGED,
+    EXACT,
+    /** Exact without a lagging site, and with the default timeout. */
+    CURRENT
+  }
+
   Analyst(
       Scenario scenario,
       boolean usesTrees,
@@ -67,14 +76,17 @@ final class Analyst implements AutoCloseable {
   /**
    * Times a query up to the last byte of its whole final result. The results of earlier answers are
    * downloaded after the timed part, unless they would expire before it ends.
-   *
-   * @param outage whether the query ends without the unreachable sites
    */
-  QuerySample runQuery(Request request, boolean cold, boolean outage, Retention retention) {
-    String allowLag = scenario.allowLag();
+  QuerySample runQuery(Request request, boolean cold, Goal goal, Retention retention) {
+    boolean outage = goal == Goal.CONVERGED;
+    String allowLag = goal == Goal.CURRENT ? "none" : scenario.allowLag();
+    int timeoutSeconds =
+        goal == Goal.CURRENT
+            ? Scenario.DEFAULT_QUERY_TIMEOUT_SECONDS
+            : scenario.queryTimeoutSeconds();
     Map<String, Object> fields = request.toFields();
     fields.put("allowLag", allowLag);
-    fields.put("timeoutMs", scenario.queryTimeoutSeconds() * 1000L);
+    fields.put("timeoutMs", timeoutSeconds * 1000L);
     if (outage) {
       fields.put("stopWhenConverged", true);
     }

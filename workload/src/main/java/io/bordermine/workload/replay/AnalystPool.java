@@ -38,6 +38,7 @@ public final class AnalystPool implements AutoCloseable {
   private List<Request> scopedRequests;
   private volatile double thinkTimeFactor = 1;
   private volatile boolean isReconnecting;
+  private volatile Analyst.Goal goal;
 
   public AnalystPool(
       Scenario scenario,
@@ -47,6 +48,7 @@ public final class AnalystPool implements AutoCloseable {
       int retentionInterval) {
     this.scenario = scenario;
     this.retentionInterval = retentionInterval;
+    goal = selectGoal(scenario.hasOutage());
     scopedRequests = scenario.workload().hasTargets() ? Request.createScoped(scenario) : List.of();
     ResultSpool spool = new ResultSpool();
     randoms =
@@ -78,12 +80,26 @@ public final class AnalystPool implements AutoCloseable {
   }
 
   void runProbe(Request request) {
-    runQuery(0, request, scenario.hasOutage());
+    runQuery(0, request, goal);
   }
 
   /** Runs a probe that waits for unreachable sites. */
   QuerySample awaitExactAnswer(BigDecimal support) {
-    return runQuery(0, Request.createPlain(support), false);
+    return runQuery(0, Request.createPlain(support), Analyst.Goal.EXACT);
+  }
+
+  /** Runs a probe that also lets no slow site lag. */
+  public QuerySample awaitCurrentAnswer(BigDecimal support) {
+    return runQuery(0, Request.createPlain(support), Analyst.Goal.CURRENT);
+  }
+
+  /** Sets whether later queries end at the converged answer while a site is unreachable. */
+  public void setOutage(boolean hasOutage) {
+    goal = selectGoal(hasOutage);
+  }
+
+  private static Analyst.Goal selectGoal(boolean hasOutage) {
+    return hasOutage ? Analyst.Goal.CONVERGED : Analyst.Goal.EXACT;
   }
 
   /** Keeps a site that is not always a member out of the scopes of later {@link #startQueries}. */
@@ -109,14 +125,14 @@ public final class AnalystPool implements AutoCloseable {
           Supplier<Request> mix = createMix(random);
           long previousNanos = System.nanoTime();
           while (Tasks.waitUntil(previousNanos + drawThinkNanos(random), stop)) {
-            previousNanos = runQuery(index, mix.get(), scenario.hasOutage()).completedNanos();
+            previousNanos = runQuery(index, mix.get(), goal).completedNanos();
           }
         });
   }
 
   /** Except in the day, analysts stay at or above the lowest threshold that has been answered. */
   private Supplier<Request> createMix(SplittableRandom random) {
-    return scenario.workload() == Scenario.Workload.DAY
+    return scenario.workload().hasDayMix()
         ? new DayMix(random, scenario.lowestSupport(), scopedRequests)
         : () ->
             Request.createPlain(
@@ -147,7 +163,7 @@ public final class AnalystPool implements AutoCloseable {
                 index,
                 Request.createPlain(
                     ThresholdMix.drawSupport(randoms.get(index), scenario.lowestSupport())),
-                false))
+                Analyst.Goal.EXACT))
         .join();
   }
 
@@ -165,7 +181,7 @@ public final class AnalystPool implements AutoCloseable {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private QuerySample runQuery(int analystIndex, Request request, boolean outage) {
+  private QuerySample runQuery(int analystIndex, Request request, Analyst.Goal queryGoal) {
     boolean cold = request.isPlain() && request.support().compareTo(lowestAnswered.get()) < 0;
     boolean sampled = cold || warmQueryCount.getAndIncrement() % retentionInterval == 0;
     Analyst.Retention retention = sampled ? Analyst.Retention.RESULTS : Analyst.Retention.HEADERS;
@@ -174,7 +190,10 @@ public final class AnalystPool implements AutoCloseable {
       sample =
           Objects.requireNonNullElse(temporary, analysts.get(analystIndex))
               .runQuery(
-                  request, cold, outage, analystIndex == 0 ? Analyst.Retention.PROBE : retention);
+                  request,
+                  cold,
+                  queryGoal,
+                  analystIndex == 0 ? Analyst.Retention.PROBE : retention);
     }
     if (request.isPlain() && sample.error() == null) {
       markAnswered(request.support());

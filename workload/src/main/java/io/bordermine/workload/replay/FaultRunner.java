@@ -74,7 +74,7 @@ final class FaultRunner {
         } while (Tasks.waitUntil(System.nanoTime() + SLOW_SITE_RUN_NANOS, repair)
             && System.nanoTime() < endNanos);
       }
-      case OUTAGE, DEAD_COPY -> {
+      case OUTAGE, DEAD_COPY, COORDINATOR_RESTART -> {
         processes.killProcesses(victims);
         Tasks.waitUntil(endNanos, repair);
         processes.startProcesses(victims);
@@ -97,6 +97,7 @@ final class FaultRunner {
               .filter(member -> fault.sites().contains(member.path("site").asString()))
               .map(member -> member.path("primary").path("id").asString())
               .toList();
+      case COORDINATOR_RESTART -> processes.listLocalCoordinators();
       case SITE_POWER_LOSS -> selectMachines(fetchMembers());
       case LEADER_POWER_LOSS ->
           processes.listLocalCoordinators().isEmpty()

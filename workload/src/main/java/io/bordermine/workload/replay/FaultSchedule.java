@@ -2,6 +2,7 @@ package io.bordermine.workload.replay;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The faults of a scenario. Every process of a replay derives the same schedule. */
 final class FaultSchedule {
@@ -24,7 +25,9 @@ final class FaultSchedule {
     DEAD_COPY,
     /** A quarter of the site machines go silent; each site keeps a copy. */
     SITE_POWER_LOSS,
-    LEADER_POWER_LOSS
+    LEADER_POWER_LOSS,
+    /** All coordinators are killed, and started at once. */
+    COORDINATOR_RESTART
   }
 
   /** The times are offsets from the start of the timed part. */
@@ -48,6 +51,25 @@ final class FaultSchedule {
               List.of(),
               Timeline.LEADER_POWER_LOSS,
               Timeline.LEADER_POWER_LOSS + POWER_LOSS_LENGTH));
+    }
+    if (scenario.workload() == Scenario.Workload.LIMITS) {
+      return Stream.concat(
+              Stream.of(Timeline.LIMITS_FIRST_LEADER_FAILURE, Timeline.LIMITS_FROZEN_LEADER)
+                  .map(start ->
+                      createEntry(
+                          scenario,
+                          Kind.LEADER_POWER_LOSS,
+                          List.of(),
+                          start,
+                          start + Timeline.LIMITS_LEADER_FAILURE_LENGTH)),
+              Stream.of(
+                  createEntry(
+                      scenario,
+                      Kind.COORDINATOR_RESTART,
+                      List.of(),
+                      Timeline.LIMITS_RESTART,
+                      Timeline.LIMITS_RESTART)))
+          .toList();
     }
     FaultSites sites = FaultSites.selectSites(scenario.siteCount());
     long outageStart = -Scenario.OUTAGE_LEAD.toNanos();

@@ -4,6 +4,7 @@ import io.bordermine.workload.history.Query;
 import io.bordermine.workload.history.ReceivedAnswer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,14 @@ public record QuerySample(
         : (answers.getLast().receivedNanos() - sentNanos) / 1e6;
   }
 
+  /** Returns the wait for the first converged or exact line, without a download. */
+  public double getConvergedMillis() {
+    return streamSettledAnswers()
+        .mapToDouble(answer -> (answer.receivedNanos() - sentNanos) / 1e6)
+        .findFirst()
+        .orElseGet(this::getExactMillis);
+  }
+
   public double getFirstAnswerMillis() {
     return answers.isEmpty()
         ? getExactMillis()
@@ -49,14 +58,15 @@ public record QuerySample(
     return answers.isEmpty() ? Map.of() : answers.getLast().line().stageMillis();
   }
 
-  /** Returns whether the last answer has a lagging site that is reachable. */
+  /** Returns whether a converged or exact answer has a lagging site that is reachable. */
   boolean hasReachableLag() {
-    return !answers.isEmpty()
-        && !answers
-            .getLast()
-            .line()
-            .unreachableSites()
-            .containsAll(answers.getLast().line().laggingSites());
+    return streamSettledAnswers()
+        .map(ReceivedAnswer::line)
+        .anyMatch(line -> !line.unreachableSites().containsAll(line.laggingSites()));
+  }
+
+  private Stream<ReceivedAnswer> streamSettledAnswers() {
+    return answers.stream().filter(answer -> answer.line().converged() || answer.line().isExact());
   }
 
   Query toQuery(Scenario scenario) {

@@ -186,7 +186,7 @@ public record ReplayReport(
     if (!sample.request().isPlain()) {
       return List.of(sample.request().label());
     }
-    if (scenario.workload() == Scenario.Workload.DAY && !sample.probe()) {
+    if (scenario.workload().hasDayMix() && !sample.probe()) {
       // Analysts reach dozens of new thresholds in a day.
       if (sample.request().support().compareTo(scenario.lowestSupport()) < 0) {
         return List.of("below " + formatSupport(scenario.lowestSupport()));

@@ -60,11 +60,22 @@ public record Scenario(
     PEAK,
     FAILOVER,
     SCOPES,
-    TAGS;
+    TAGS,
+    LIMITS;
 
-    /** Returns whether it measures one of R1 to R12, on a window that expires day by day. */
+    /** Returns whether it measures a target, on a window that expires day by day. */
     public boolean hasTargets() {
       return compareTo(DAY) >= 0;
+    }
+
+    /** Returns whether it has its own {@link FaultSchedule}. */
+    public boolean hasOwnFaults() {
+      return this == DAY || this == FAILOVER || this == LIMITS;
+    }
+
+    /** Returns whether it has the {@link DayMix} and the {@link SideRequests}. */
+    boolean hasDayMix() {
+      return this == DAY || this == LIMITS;
     }
   }
 
@@ -109,7 +120,7 @@ public record Scenario(
 
   /** Returns whether a site is unreachable throughout the timed part. */
   boolean hasOutage() {
-    return faults && workload != Workload.FAILOVER;
+    return faults && (workload == Workload.DAY || !workload.hasOwnFaults());
   }
 
   /** Returns the time from the first streamed batch to the timed part. */

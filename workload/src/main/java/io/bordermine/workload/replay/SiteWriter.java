@@ -106,14 +106,14 @@ public final class SiteWriter {
     List<BatchKey> initialWindow = List.copyOf(window);
     CompletableFuture<Void> events =
         Tasks.startTask(() -> {
-          expireOldestDays(initialWindow, originNanos, stop);
-          streamEvents(originNanos, stop);
+          streamExpiries(initialWindow, originNanos, stop);
+          streamEvents(initialWindow, originNanos, stop);
         });
     long periodNanos = (long) (Chain.INTERVAL_SECONDS * 1e9 / scenario.compression());
     for (long due = startNanos + (long) (random.nextDouble() * periodNanos);
         Tasks.waitUntil(due, stop);
         due += periodNanos) {
-      insertNextBatch(selectKind(due - originNanos), 1);
+      insertNextBatch(selectKind(due - originNanos), selectIntervalCount(due - originNanos));
       if (scenario.workload() == Scenario.Workload.ROLLOUT
           && due - startNanos >= scenario.computeOffsetNanos(Timeline.ROLLOUT_START)) {
         sendOperation(new BatchKey(BatchKey.Kind.ROLLOUT, siteIndex, nextInterval, 1), true);
@@ -141,16 +141,24 @@ public final class SiteWriter {
 
   /** Expires the oldest day now. Do not call it while {@link #streamBatches} runs. */
   public void expireOldestDay() {
-    List<BatchKey> day = groupByDate(window).next();
-    expireBatches(day);
-    day.forEach(window::remove);
+    expireOldestDays(1);
   }
 
-  private Iterator<List<BatchKey>> groupByDate(Collection<BatchKey> keys) {
+  /** The same for {@code dayCount} days at once. */
+  public void expireOldestDays(int dayCount) {
+    List<BatchKey> keys = listOldestDays(window, dayCount);
+    expireBatches(keys);
+    keys.forEach(window::remove);
+  }
+
+  private List<BatchKey> listOldestDays(Collection<BatchKey> keys, int dayCount) {
+    return groupByDate(keys).stream().limit(dayCount).flatMap(List::stream).toList();
+  }
+
+  private Collection<List<BatchKey>> groupByDate(Collection<BatchKey> keys) {
     return keys.stream()
         .collect(Collectors.groupingBy(batches::getDate, TreeMap::new, Collectors.toList()))
-        .values()
-        .iterator();
+        .values();
   }
 
   private void expireBatches(List<BatchKey> keys) {
@@ -158,21 +166,38 @@ public final class SiteWriter {
   }
 
   private BatchKey.Kind selectKind(long offsetNanos) {
-    boolean released =
-        switch (scenario.workload()) {
-          case LAUNCH -> offsetNanos >= 0;
-          case DAY -> offsetNanos >= scenario.computeOffsetNanos(Timeline.LAUNCH_START);
-          default -> false;
-        };
-    return released ? BatchKey.Kind.RELEASE : BatchKey.Kind.REGULAR;
+    return switch (scenario.workload()) {
+      case LAUNCH -> offsetNanos >= 0 ? BatchKey.Kind.RELEASE : BatchKey.Kind.REGULAR;
+      case DAY ->
+          offsetNanos >= scenario.computeOffsetNanos(Timeline.LAUNCH_START)
+              ? BatchKey.Kind.RELEASE
+              : BatchKey.Kind.REGULAR;
+      case LIMITS ->
+          isInLimitsLaunch(offsetNanos) ? BatchKey.Kind.SECOND_RELEASE : BatchKey.Kind.REGULAR;
+      default -> BatchKey.Kind.REGULAR;
+    };
+  }
+
+  /** The outage and the launch of {@code limits} have twice the rate of baskets. */
+  private int selectIntervalCount(long offsetNanos) {
+    boolean isDoubled =
+        scenario.workload() == Scenario.Workload.LIMITS
+            && (offsetNanos < scenario.computeOffsetNanos(Timeline.LIMITS_OUTAGE_END)
+                || isInLimitsLaunch(offsetNanos));
+    return isDoubled ? 2 : 1;
+  }
+
+  private boolean isInLimitsLaunch(long offsetNanos) {
+    return offsetNanos >= scenario.computeOffsetNanos(Timeline.LIMITS_LAUNCH)
+        && offsetNanos < scenario.computeOffsetNanos(Timeline.LIMITS_LAUNCH_END);
   }
 
   /** Does what the automatic window does at midnight, which compressed time does not reach. */
-  private void expireOldestDays(List<BatchKey> keys, long originNanos, CountDownLatch stop) {
+  private void streamExpiries(List<BatchKey> keys, long originNanos, CountDownLatch stop) {
     if (scenario.automaticExpiry()) {
       return;
     }
-    Iterator<List<BatchKey>> days = groupByDate(keys);
+    Iterator<List<BatchKey>> days = groupByDate(keys).iterator();
     long spreadNanos = Math.min(EXPIRY_SPREAD_NANOS, scenario.computeOffsetNanos(0.2));
     for (double fraction : Timeline.listExpiries(scenario)) {
       long dueNanos =
@@ -185,7 +210,7 @@ public final class SiteWriter {
     }
   }
 
-  private void streamEvents(long originNanos, CountDownLatch stop) {
+  private void streamEvents(List<BatchKey> initialWindow, long originNanos, CountDownLatch stop) {
     DoubleToLongFunction getTime = fraction -> originNanos + scenario.computeOffsetNanos(fraction);
     switch (scenario.workload()) {
       case SALE -> {
@@ -203,6 +228,11 @@ public final class SiteWriter {
               true);
         }
         streamSale(true, getTime.applyAsLong(Timeline.LAUNCH_START), stop);
+      }
+      case LIMITS -> {
+        if (Tasks.waitUntil(getTime.applyAsLong(Timeline.LIMITS_EXPIRY), stop)) {
+          expireBatches(listOldestDays(initialWindow, Timeline.LIMITS_EXPIRED_DAY_COUNT));
+        }
       }
       default -> {}
     }

@@ -4,12 +4,14 @@ import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.core.BordermineException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.IntPredicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -91,13 +93,29 @@ public final class StatusMonitor implements AutoCloseable {
     long absentNanos = System.nanoTime();
     while (!query.isDone()) {
       long sentNanos = System.nanoTime();
-      if (!fetchStatus(client).path("sites").findValuesAsString("health").contains("unreachable")) {
+      if (countUnreachableSites() == 0) {
         break;
       }
       absentNanos = sentNanos;
       Tasks.sleepUntil(sentNanos + RETURN_POLL_NANOS);
     }
     return absentNanos;
+  }
+
+  /** Returns whether the number of unreachable sites met {@code condition} before the deadline. */
+  boolean awaitUnreachableCount(IntPredicate condition, long deadlineNanos) {
+    while (!condition.test(countUnreachableSites())) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      Tasks.sleepUntil(System.nanoTime() + RETURN_POLL_NANOS);
+    }
+    return true;
+  }
+
+  private int countUnreachableSites() {
+    return Collections.frequency(
+        fetchStatus(client).path("sites").findValuesAsString("health"), "unreachable");
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Derives the measures of the targets R1 to R12 from a finished replay. For a single use. */
+/** Derives the measures of the targets from a finished replay. For a single use. */
 final class TargetMeasures {
   private final Scenario scenario;
   private final List<QuerySample> samples;
@@ -36,10 +36,15 @@ final class TargetMeasures {
         addWaits("", "other queries", timed);
       }
       case FAILOVER -> {
-        for (String phase : List.of(TargetScript.SITE_LOSS_PHASE, TargetScript.LEADER_LOSS_PHASE)) {
-          addWaits(
-              "R10", phase, timed.stream().filter(sample -> sample.phase().equals(phase)).toList());
-        }
+        addPhaseWaits("R10", TargetScript.SITE_LOSS_PHASE, timed);
+        addPhaseWaits("R10", TargetScript.LEADER_LOSS_PHASE, timed);
+      }
+      case LIMITS -> {
+        addPhaseWaits("X1", LimitsScript.OUTAGE_PHASE, timed);
+        addPhaseWaits("X1", LimitsScript.RETURN_PHASE, timed);
+        addPhaseWaits("X2", LimitsScript.EXPIRY_PHASE, timed);
+        addPhaseWaits("X3", LimitsScript.FROZEN_LEADER_PHASE, timed);
+        addPhaseWaits("X4", LimitsScript.RESTART_PHASE, timed);
       }
       case SCOPES, TAGS -> {
         listProbes(TargetScript.FIRST_SCOPE_PHASE)
@@ -169,6 +174,11 @@ final class TargetMeasures {
 
   private void addWait(String target, String name, QuerySample sample) {
     measures.add(new Measure(target, name, sample.getExactMillis() / 1e3, "s", 1));
+  }
+
+  private void addPhaseWaits(String target, String phase, List<QuerySample> queries) {
+    addWaits(
+        target, phase, queries.stream().filter(sample -> sample.phase().equals(phase)).toList());
   }
 
   private void addWaits(String target, String name, List<QuerySample> queries) {

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** The phases of the workloads that measure the targets R1 to R12, after the load. */
+/** The phases of the workloads that measure the targets, after the load. */
 final class TargetScript {
   static final String COLD_PHASE = "cold query";
   static final String STEP_PHASE = "lower by 20%";
@@ -63,10 +63,10 @@ final class TargetScript {
       startStreaming();
       status.startMonitoring();
       analysts.startQueries();
-      if (scenario.workload() == Scenario.Workload.DAY) {
+      if (scenario.workload().hasDayMix()) {
         sideRequests.startRequests();
       }
-      runTimedPhases(addSite);
+      runTimedPhases(addSite, status);
       Tasks.sleepUntil(originNanos + scenario.computeOffsetNanos(1));
       analysts.stopQueries(scenario.minQueryCount());
       measures.add(
@@ -161,7 +161,7 @@ final class TargetScript {
     Tasks.sleepUntil(System.nanoTime() + delay.toNanos());
   }
 
-  private void runTimedPhases(Runnable addSite) {
+  private void runTimedPhases(Runnable addSite, StatusMonitor status) {
     switch (scenario.workload()) {
       case LOWERING -> {
         beginPhaseAt(0.25, COLD_PHASE);
@@ -195,6 +195,11 @@ final class TargetScript {
         beginPhaseAt(Timeline.DAY_LEADER_FAILURE, LEADER_LOSS_PHASE);
         beginPhaseAt(Timeline.DAY_PEAK_END, "after the peak");
         analysts.setThinkTimeFactor(1);
+      }
+      case LIMITS -> {
+        var script = new LimitsScript(scenario, analysts, status, phases, originNanos);
+        measures.addAll(script.runPhases());
+        errors.addAll(script.getErrors());
       }
       default -> {}
     }

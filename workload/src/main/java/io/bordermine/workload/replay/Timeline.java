@@ -30,6 +30,24 @@ public final class Timeline {
   static final double LEADER_PHASE = 0.5;
   static final double LEADER_POWER_LOSS = 0.52;
 
+  static final double LIMITS_FIRST_LEADER_FAILURE = 0.14;
+  static final double LIMITS_LEADER_FAILURE_LENGTH = 0.04;
+
+  /** The sites that were disconnected must have returned by then. */
+  static final double LIMITS_OUTAGE_END = 0.32;
+
+  static final double LIMITS_EXPIRY = 0.4;
+  static final int LIMITS_EXPIRED_DAY_COUNT = 14;
+  static final double LIMITS_LAUNCH = 0.57;
+
+  /** The phase begins before the fault, so that it has the queries in progress. */
+  static final double LIMITS_FROZEN_LEADER_PHASE = 0.66;
+
+  static final double LIMITS_FROZEN_LEADER = 0.67;
+  static final double LIMITS_LAUNCH_END = 0.76;
+  static final double LIMITS_RESTART_PHASE = 0.81;
+  static final double LIMITS_RESTART = 0.82;
+
   private static final double EXPIRY_PERIOD_SECONDS = 35;
   private static final double SECONDS_BEFORE_EXPIRY = 5;
 

@@ -28,7 +28,7 @@ public final class WaitTable {
   public static String formatSamples(List<QuerySample> samples, BigDecimal lowestSupport) {
     StringBuilder text =
         new StringBuilder(
-            "  %-18s %7s %7s %7s %7s %7s %9s %6s %7s\n"
+            "  %-18s %7s %7s %7s %7s %7s %9s %6s %7s %13s %7s\n"
                 .formatted(
                     "wait (s)",
                     "queries",
@@ -38,7 +38,9 @@ public final class WaitTable {
                     "max",
                     "first p99",
                     "failed",
-                    "lagging"));
+                    "lagging",
+                    "converged p99",
+                    "max"));
     text.append(formatRow("all", samples));
     samples.stream()
         .collect(
@@ -159,7 +161,9 @@ public final class WaitTable {
 
   private static String formatRow(String name, List<QuerySample> samples) {
     Distribution millis = Distribution.summarizeValues(samples, QuerySample::getExactMillis);
-    return "  %-18s %7d %7.2f %7.2f %7.2f %7.2f %9.2f %6d %6.1f%%\n"
+    Distribution convergedMillis =
+        Distribution.summarizeValues(samples, QuerySample::getConvergedMillis);
+    return "  %-18s %7d %7.2f %7.2f %7.2f %7.2f %9.2f %6d %6.1f%% %13.2f %7.2f\n"
         .formatted(
             name,
             millis.count(),
@@ -171,7 +175,9 @@ public final class WaitTable {
             samples.stream().filter(sample -> sample.error() != null).count(),
             100.0
                 * samples.stream().filter(QuerySample::hasReachableLag).count()
-                / Math.max(1, samples.size()))
+                / Math.max(1, samples.size()),
+            convergedMillis.p99() / 1e3,
+            convergedMillis.max() / 1e3)
         .replace("Infinity", "    inf");
   }
 }

@@ -54,12 +54,40 @@ class WaitTableTest {
   }
 
   @Test
+  void convergedAnswerForLateSiteIsReportedApartFromTheExactOne() {
+    QuerySample exact = createSample("steady", 8, 2);
+    QueryAnswer converged =
+        QueryAnswer.parseJson(
+            JsonMapper.shared()
+                .readTree(
+                    """
+                    {"status": "approximate", "converged": true,
+                     "laggingSites": ["site-001"], "unreachableSites": []}
+                    """));
+    var sample =
+        new QuerySample(
+            "steady",
+            exact.request(),
+            "slow",
+            false,
+            false,
+            false,
+            0,
+            exact.completedNanos(),
+            List.of(new ReceivedAnswer(2 * SECOND, converged, null), exact.answers().getFirst()),
+            null);
+    assertEquals(2_000, sample.getConvergedMillis());
+    assertEquals(10_000, sample.getExactMillis());
+    assertTrue(sample.hasReachableLag());
+  }
+
+  @Test
   void phasesAreInTheOrderOfTimeAndCountSlowQueriesByLongestStage() {
     List<String> lines =
         WaitTable.formatPhases(List.of(createSample("expiry", 5, 4), createSample("steady", 0, 1)))
             .lines()
             .toList();
-    assertTrue(lines.getFirst().matches("  in steady .*%"), lines.getFirst());
-    assertTrue(lines.getLast().endsWith("% {download=1}"), lines.getLast());
+    assertTrue(lines.getFirst().matches("  in steady .*% +1.00 +1.00"), lines.getFirst());
+    assertTrue(lines.getLast().matches(".* 4.00 .*% +1.00 +1.00 \\{download=1}"), lines.getLast());
   }
 }
