@@ -46,7 +46,7 @@ public final class GeneratedBatches implements BatchSource {
             + "-"
             + scenario.basketCount()
             + "-";
-    batchIdPattern = Pattern.compile(prefix + "([A-Z]+)-(\\d+)-(\\d+)");
+    batchIdPattern = Pattern.compile(prefix + "([A-Z_]+)-(\\d+)-(\\d+)");
   }
 
   /** Returns the category of each item. */
