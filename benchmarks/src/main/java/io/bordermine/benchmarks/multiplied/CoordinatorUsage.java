@@ -12,7 +12,6 @@ import java.util.regex.Pattern;
 
 /** The CPU time, disk space and counters of each coordinator, from its metrics. */
 final class CoordinatorUsage implements AutoCloseable {
-  private static final Pattern FREE_BYTES = Pattern.compile("(?m)^disk_free_bytes\\S* (\\S+)$");
   private static final List<String> LEADER_COUNTERS =
       List.of(
           "site_refreshes",
@@ -24,12 +23,15 @@ final class CoordinatorUsage implements AutoCloseable {
 
   private final Map<ProcessEntry, ClusterCounters> counters = new LinkedHashMap<>();
   private final Map<ProcessEntry, Double> freeBytes = new LinkedHashMap<>();
+  private final Map<ProcessEntry, ReplyLogSampler> logSamplers = new LinkedHashMap<>();
   private long startNanos = System.nanoTime();
 
   CoordinatorUsage(ClusterFile cluster, ClientSettings settings) {
     cluster.processes().stream()
         .filter(process -> process.role().equals("coordinator"))
         .forEach(process -> counters.put(process, new ClusterCounters(List.of(process), settings)));
+    counters.forEach((process, scraper) ->
+        logSamplers.put(process, new ReplyLogSampler(() -> scraper.fetchMetrics(process))));
   }
 
   /** Describes the time since the previous call. */
@@ -57,19 +59,26 @@ final class CoordinatorUsage implements AutoCloseable {
       }
       text.append('\n');
     });
+    text.append("  reply logs (GB at start, peak, end; peak/live) ")
+        .append(logSamplers.values().stream().map(ReplyLogSampler::drainSummary).toList())
+        .append('\n');
     return text.toString();
+  }
+
+  /** Returns the first value of the metric {@code name}, or NaN. */
+  static double parseGauge(String metrics, String name) {
+    return Pattern.compile("(?m)^" + name + "(?:\\{.*})? (\\S+)$")
+        .matcher(metrics)
+        .results()
+        .mapToDouble(match -> Double.parseDouble(match.group(1)))
+        .findFirst()
+        .orElse(Double.NaN);
   }
 
   /** Returns the bytes by which the free space of the file system has shrunk, or NaN. */
   private double measureDiskGrowth(ProcessEntry process, ClusterCounters scraper) {
     try {
-      double current =
-          FREE_BYTES
-              .matcher(scraper.fetchMetrics(process))
-              .results()
-              .mapToDouble(match -> Double.parseDouble(match.group(1)))
-              .findFirst()
-              .orElse(Double.NaN);
+      double current = parseGauge(scraper.fetchMetrics(process), "disk_free_bytes");
       double growth = freeBytes.getOrDefault(process, current) - current;
       freeBytes.put(process, current);
       return growth;
@@ -80,6 +89,7 @@ final class CoordinatorUsage implements AutoCloseable {
 
   @Override
   public void close() {
+    logSamplers.values().forEach(ReplyLogSampler::close);
     counters.values().forEach(ClusterCounters::close);
   }
 }

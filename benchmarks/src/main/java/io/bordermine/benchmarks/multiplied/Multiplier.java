@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
@@ -76,6 +77,15 @@ final class Multiplier implements Callable<Integer> {
             applyConditions(JsonMapper.shared().readValue(json, Conditions.class));
           }
           return conditions;
+        });
+    AtomicInteger pauseCount = new AtomicInteger();
+    addRoute(
+        server,
+        Conditions.PAUSES_PATH,
+        body -> {
+          byte[] json = body.readAllBytes();
+          return pauseCount.addAndGet(
+              json.length == 0 ? 0 : JsonMapper.shared().readTree(json).asInt());
         });
     server.start();
     Thread.currentThread().join();
@@ -140,11 +150,7 @@ final class Multiplier implements Callable<Integer> {
   private void applyConditions(Conditions next) {
     conditions = next;
     for (RealSite real : realSites) {
-      real.loop.execute(() -> {
-        for (Clone clone : real.clones) {
-          clone.applyConditions(next);
-        }
-      });
+      real.loop.execute(() -> real.applyConditions(next));
     }
   }
 

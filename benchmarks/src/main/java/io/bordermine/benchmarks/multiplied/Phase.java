@@ -32,7 +32,17 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
     /** The sites that are off fall a day behind, and return in the fifth second. */
     BACKLOG,
     /** Each query has a new client, and thus new connections with a full TLS handshake. */
-    RECONNECT
+    RECONNECT,
+    /** A commit has 20 minutes of baskets instead of 10. */
+    DOUBLE_BATCHES,
+    /** A third of the sites are disconnected for the first three quarters of the phase. */
+    MASS_RETURN,
+    /** All sites expire their 14 oldest days in the fifth second. */
+    MASS_EXPIRY,
+    /** The leader is paused after the first third of the phase. */
+    FAILOVER,
+    /** All coordinators are killed in the fifth second, and restarted. */
+    RESTART
   }
 
   private static final Set<Trait> DAY = EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE);
@@ -64,7 +74,21 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
               60,
               0,
               40,
-              EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.FROZEN_LEADER)));
+              EnumSet.of(Trait.DAY_MIX, Trait.OUTAGE, Trait.FROZEN_LEADER)),
+          new Phase(
+              "mass-return",
+              160,
+              150,
+              40,
+              EnumSet.of(Trait.DAY_MIX, Trait.DOUBLE_BATCHES, Trait.MASS_RETURN)),
+          new Phase("mass-expiry", 45, 24, 40, EnumSet.of(Trait.DAY_MIX, Trait.MASS_EXPIRY)),
+          new Phase(
+              "launch-failover",
+              54,
+              150,
+              40,
+              EnumSet.of(Trait.DAY_MIX, Trait.DOUBLE_BATCHES, Trait.LAUNCH, Trait.FAILOVER)),
+          new Phase("restart", 50, 24, 40, EnumSet.of(Trait.DAY_MIX, Trait.RESTART)));
 
   /** Parses {@code PRESET[:MODIFIER]...}, such as {@code launch:seconds=30:-outage}. */
   static Phase parseText(String text) {
@@ -104,6 +128,11 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
 
   boolean hasTrait(Trait trait) {
     return traits.contains(trait);
+  }
+
+  /** Returns whether the analysts accept a converged answer. */
+  boolean hasAbsentSites() {
+    return hasTrait(Trait.OUTAGE) || hasTrait(Trait.MASS_RETURN);
   }
 
   /** Returns a fraction of the duration. */

@@ -14,16 +14,16 @@ import io.bordermine.workload.replay.Scenario;
 import io.bordermine.workload.replay.SideRequests;
 import io.bordermine.workload.replay.StatusMonitor;
 import io.bordermine.workload.replay.Tasks;
-import io.bordermine.workload.replay.ThresholdMix;
 import io.bordermine.workload.replay.WaitTable;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Runs phases, and prints the report of each. A phase ends when its last query has ended. */
 final class PhaseRunner implements AutoCloseable {
@@ -32,6 +32,11 @@ final class PhaseRunner implements AutoCloseable {
 
   /** A site's automatic window notices midnight within this time. */
   private static final Duration WINDOW_CHECK_DELAY = Duration.ofSeconds(5);
+
+  private static final int MASS_EXPIRY_DAYS = 14;
+  private static final Duration MASS_EXPIRY_SPREAD = Duration.ofMillis(500);
+  private static final double MASS_RETURN_FRACTION = 0.75;
+  private static final double FAILOVER_FRACTION = 1.0 / 3;
 
   private static final Duration MAX_MIDNIGHT_WAIT = Duration.ofMinutes(30);
 
@@ -55,6 +60,11 @@ final class PhaseRunner implements AutoCloseable {
   private long spreadEndNanos = System.nanoTime();
 
   private volatile long phaseStartNanos;
+
+  /** The time of the phase's fault or return, once it has happened. */
+  private volatile OptionalLong eventNanos = OptionalLong.empty();
+
+  private final List<QuerySample> recoverySamples = new ArrayList<>();
 
   PhaseRunner(
       Scenarios scenarios,
@@ -82,7 +92,7 @@ final class PhaseRunner implements AutoCloseable {
     try (var analysts =
             new AnalystPool(scenarios.createForWarmUp(), usesTrees, settings, () -> "warm-up", 1);
         var status = new StatusMonitor(client)) {
-      analysts.lowerThreshold(getStandardSupport());
+      analysts.lowerThreshold(scenarios.getStandardSupport());
       status.awaitSettledTier(settleSeconds);
       analysts.lowerThreshold(scenarios.lowestSupport());
       multiplier.setPhase("none", 0);
@@ -92,6 +102,8 @@ final class PhaseRunner implements AutoCloseable {
 
   List<QuerySample> runPhase(Phase phase) {
     prepareConditions(phase);
+    eventNanos = OptionalLong.empty();
+    recoverySamples.clear();
     Scenario scenario = scenarios.createForAnalysts(phase);
     try (var analysts =
             new AnalystPool(
@@ -114,9 +126,12 @@ final class PhaseRunner implements AutoCloseable {
         sideRequests.startRequests();
       }
       String eventReport = runEvents(phase, startNanos, analysts);
+      CompletableFuture<String> recovery =
+          CompletableFuture.supplyAsync(() -> measureRecovery(phase), Thread::startVirtualThread);
       Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(1));
       // A download or a count request at the paused leader would wait for minutes.
-      multiplier.updateConditions(current -> current.withFrozenProcess(""));
+      multiplier.restartPausedCoordinators();
+      eventReport += recovery.join();
       analysts.stopQueries(0);
       multiplier.updateConditions(current -> current.withMachinesLost(false));
       stop.countDown();
@@ -125,6 +140,7 @@ final class PhaseRunner implements AutoCloseable {
           System.nanoTime() + Duration.ofMillis(phase.getCommitPeriodMillis()).toNanos();
       sideRequests.stopRequests();
       multiplier.setPhase("none", phase.getCommitPeriodMillis());
+      multiplier.awaitPauseCount(0);
       printReport(
           phase.name(), startNanos, analysts.getSamples(), nanos -> getEventAt(phase, nanos));
       System.out.print(eventReport);
@@ -132,14 +148,15 @@ final class PhaseRunner implements AutoCloseable {
       if (phase.hasTrait(Trait.DAY_EVENTS)) {
         addedSite.retireMember();
       }
-      return analysts.getSamples();
+      return Stream.concat(analysts.getSamples().stream(), recoverySamples.stream()).toList();
     }
   }
 
   private String getEventAt(Phase phase, long nanos) {
-    return phase.hasTrait(Trait.DAY_EVENTS)
-        ? DayEvent.findLatest(phase, nanos - phaseStartNanos).getLabel()
-        : phase.name();
+    if (phase.hasTrait(Trait.DAY_EVENTS)) {
+      return DayEvent.findLatest(phase, nanos - phaseStartNanos).getLabel();
+    }
+    return eventNanos.stream().anyMatch(event -> nanos - event >= 0) ? "recovery" : phase.name();
   }
 
   /** Returns the lines that the events add to the report. */
@@ -154,9 +171,55 @@ final class PhaseRunner implements AutoCloseable {
       multiplier.updateConditions(current -> current.withMachinesLost(true));
     } else if (phase.hasTrait(Trait.BACKLOG)) {
       Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
-      return measureReturn();
+      faults.endOutage();
+      markEvent(phase);
+    } else if (phase.hasTrait(Trait.MASS_RETURN)) {
+      multiplier.updateConditions(
+          current -> current.withOffSites(scenarios.topology().selectThirdOfSites()));
+      Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(MASS_RETURN_FRACTION));
+      faults.endOutage();
+      markEvent(phase);
+    } else if (phase.hasTrait(Trait.MASS_EXPIRY)) {
+      Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
+      writers.expireOldestDays(MASS_EXPIRY_DAYS);
+      markEvent(phase);
+      multiplier.setPhase(phase.name() + "/recovery", MASS_EXPIRY_SPREAD.toMillis());
+      // The clones have committed the expiry after this delay.
+      Tasks.sleepUntil(
+          System.nanoTime() + MASS_EXPIRY_SPREAD.plus(RealSite.COMMIT_DELAY).toNanos());
+      multiplier.setPhase(phase.name() + "/recovery", phase.getCommitPeriodMillis());
+    } else if (phase.hasTrait(Trait.FAILOVER)) {
+      Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(FAILOVER_FRACTION));
+      freezeLeader();
+      markEvent(phase);
+    } else if (phase.hasTrait(Trait.RESTART)) {
+      Tasks.sleepUntil(startNanos + EVENT_DELAY.toNanos());
+      multiplier.pauseCoordinators(Conditions.ALL_PROCESSES, settings.queryUrls().size());
+      multiplier.restartPausedCoordinators();
+      markEvent(phase);
     }
     return "";
+  }
+
+  private void markEvent(Phase phase) {
+    eventNanos = OptionalLong.of(System.nanoTime());
+    multiplier.setPhase(phase.name() + "/recovery", multiplier.getConditions().spreadMillis());
+  }
+
+  /** Returns the lines of the report about the time after the event, if the phase has one. */
+  private String measureRecovery(Phase phase) {
+    if (eventNanos.isEmpty()) {
+      return "";
+    }
+    try (var analysts =
+        new AnalystPool(scenarios.createForRecovery(), usesTrees, settings, () -> "recovery", 1)) {
+      String report =
+          new RecoveryTimer(settings, analysts, eventNanos.getAsLong())
+              .measureRecovery(phase, scenarios.listTierSupports(phase));
+      recoverySamples.addAll(analysts.getSamples());
+      return "  event at %.1f s%n%s"
+          .formatted((eventNanos.getAsLong() - phaseStartNanos) / 1e9, report);
+    }
   }
 
   /** Causes the events that are not writes. Returns the coordinators' usage until the failure. */
@@ -186,7 +249,7 @@ final class PhaseRunner implements AutoCloseable {
         case AFTER_PEAK -> {
           analysts.setThinkTimeFactor(1);
           faults.setPrimaryDead(false);
-          multiplier.updateConditions(current -> current.withFrozenProcess(""));
+          multiplier.restartPausedCoordinators();
         }
       }
     }
@@ -195,33 +258,7 @@ final class PhaseRunner implements AutoCloseable {
   }
 
   private void freezeLeader() {
-    String leader = fetchLeader();
-    multiplier.updateConditions(current -> current.withFrozenProcess(leader));
-  }
-
-  /** Ends the outage, and times an exact answer with all sites at two thresholds. */
-  private String measureReturn() {
-    try (var analysts =
-        new AnalystPool(scenarios.createForWarmUp(), usesTrees, settings, () -> "return", 1)) {
-      long startNanos = System.nanoTime();
-      faults.endOutage();
-      StringBuilder text = new StringBuilder();
-      for (BigDecimal support : List.of(getStandardSupport(), scenarios.lowestSupport())) {
-        analysts.lowerThreshold(support);
-        QuerySample sample = analysts.getSamples().getLast();
-        text.append(
-            "  %s after the return: %s at %.2f s\n"
-                .formatted(
-                    ThresholdMix.formatSupport(support),
-                    sample.error() == null ? "exact" : sample.error(),
-                    (sample.completedNanos() - startNanos) / 1e9));
-      }
-      return text.toString();
-    }
-  }
-
-  private BigDecimal getStandardSupport() {
-    return ThresholdMix.STANDARD_SUPPORT.max(scenarios.lowestSupport());
+    multiplier.pauseCoordinators(fetchLeader(), 1);
   }
 
   private void prepareConditions(Phase phase) {
@@ -239,6 +276,9 @@ final class PhaseRunner implements AutoCloseable {
         awaitMidnight(scenarios.midnight().toInstant());
       }
       multiplier.setPhase(phase.name(), EXPIRY_SPREAD.toMillis());
+    } else if (phase.hasTrait(Trait.MASS_EXPIRY)) {
+      Tasks.sleepUntil(spreadEndNanos);
+      multiplier.setPhase(phase.name(), Conditions.HOLD_COMMITS);
     } else {
       multiplier.setPhase(phase.name(), phase.getCommitPeriodMillis());
     }
@@ -255,12 +295,19 @@ final class PhaseRunner implements AutoCloseable {
     if (phase.hasTrait(Trait.EXPIRY)) {
       Tasks.sleepUntil(System.nanoTime() + EVENT_DELAY.toNanos());
       if (scenarios.midnight() == null) {
-        writers.expireOldestDay();
+        writers.expireOldestDays(1);
       } else {
         Tasks.sleepUntil(System.nanoTime() + WINDOW_CHECK_DELAY.toNanos());
       }
       Tasks.sleepUntil(System.nanoTime() + EXPIRY_SPREAD.toNanos());
       multiplier.setPhase(phase.name(), phase.getCommitPeriodMillis());
+    }
+    if (phase.hasTrait(Trait.MASS_EXPIRY)) {
+      // A writer is not thread-safe, so the inserts start after the expiry.
+      while (eventNanos.isEmpty()) {
+        Tasks.sleepUntil(System.nanoTime() + RealSite.COMMIT_DELAY.toNanos());
+      }
+      Tasks.sleepUntil(System.nanoTime() + EXPIRY_SPREAD.toNanos());
     }
     if (phase.commitRate() > 0) {
       writers.streamBatches(phase, stop);
@@ -281,6 +328,7 @@ final class PhaseRunner implements AutoCloseable {
     System.out.printf("== %s (%.0f s)%n", name, (System.nanoTime() - startNanos) / 1e9);
     System.out.print(WaitTable.formatSamples(samples, scenarios.lowestSupport()));
     System.out.print(WaitTable.formatPhases(samples));
+    System.out.print(RecoveryTimer.formatConvergence(samples));
     System.out.print(WaitTable.formatSlowestQueries(samples, startNanos, getEventAt));
     Distribution millis = writers.summarizeAcknowledgements(startNanos);
     System.out.printf(
@@ -304,6 +352,7 @@ final class PhaseRunner implements AutoCloseable {
 
   @Override
   public void close() {
+    multiplier.restartPausedCoordinators();
     coordinators.close();
     multiplier.close();
     client.close();

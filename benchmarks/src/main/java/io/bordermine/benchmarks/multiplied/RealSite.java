@@ -26,7 +26,7 @@ final class RealSite {
   static final int PRIMARY_INDEX = 0;
 
   /** Commits within this delay, such as the expiries of one day, reach the clones as one. */
-  private static final Duration COMMIT_DELAY = Duration.ofMillis(200);
+  static final Duration COMMIT_DELAY = Duration.ofMillis(200);
 
   final EventLoop loop;
   final ReplyCache replies;
@@ -43,6 +43,8 @@ final class RealSite {
   private Position head = Position.getDefaultInstance();
   private SiteEpoch epoch = SiteEpoch.getDefaultInstance();
   private boolean commitScheduled;
+  private boolean areAllClonesOff;
+  private Position lastSpreadPosition = Position.getDefaultInstance();
 
   RealSite(
       String name,
@@ -65,6 +67,20 @@ final class RealSite {
   /** Returns the last epoch that a real copy has reported; most heartbeats omit it. */
   SiteEpoch getEpoch() {
     return epoch;
+  }
+
+  /**
+   * While all clones are off, their commits are not recorded one by one, so that the real site
+   * computes their catch-up as one refresh.
+   */
+  void applyConditions(Conditions next) {
+    boolean wereAllClonesOff = areAllClonesOff;
+    areAllClonesOff = clones.stream().allMatch(clone -> next.offSites().contains(clone.name));
+    if (wereAllClonesOff && !areAllClonesOff) {
+      clones.forEach(clone -> replies.addPosition(clone.getHead()));
+      replies.addPosition(lastSpreadPosition);
+    }
+    clones.forEach(clone -> clone.applyConditions(next));
   }
 
   void sendMessage(int copyIndex, DownstreamMessage message) {
@@ -120,10 +136,17 @@ final class RealSite {
   }
 
   private void spreadCommit() {
+    long spreadMillis = conditions.get().spreadMillis();
+    if (spreadMillis == Conditions.HOLD_COMMITS) {
+      loop.schedule(COMMIT_DELAY, this::spreadCommit);
+      return;
+    }
     commitScheduled = false;
     Position position = head;
-    replies.addPosition(position);
-    long spreadMillis = conditions.get().spreadMillis();
+    lastSpreadPosition = position;
+    if (!areAllClonesOff) {
+      replies.addPosition(position);
+    }
     for (Clone clone : clones) {
       loop.schedule(
           Duration.ofMillis((long) (clone.commitOffset * spreadMillis)),

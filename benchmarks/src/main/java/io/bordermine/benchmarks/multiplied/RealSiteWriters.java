@@ -46,14 +46,14 @@ final class RealSiteWriters {
     runOnAllSites(SiteWriter::loadHistory);
   }
 
-  void expireOldestDay() {
-    runOnAllSites(SiteWriter::expireOldestDay);
+  void expireOldestDays(int dayCount) {
+    runOnAllSites(writer -> IntStream.range(0, dayCount).forEach(_ -> writer.expireOldestDay()));
   }
 
   /** Inserts the batches of one day at each site, and expires its oldest day. */
   void advanceByDay() {
     runOnAllSites(writer -> writer.insertNextBatch(Kind.REGULAR, Chain.DAY_INTERVALS));
-    expireOldestDay();
+    expireOldestDays(1);
   }
 
   /** Summarizes the milliseconds until the acknowledgement of each write since {@code nanos}. */
@@ -75,7 +75,9 @@ final class RealSiteWriters {
         } else if (phase.hasTrait(Trait.TILLS)) {
           writer.insertEventBatch(Kind.TILL, 1);
         } else {
-          writer.insertNextBatch(phase.hasTrait(Trait.LAUNCH) ? Kind.RELEASE : Kind.REGULAR, 1);
+          writer.insertNextBatch(
+              phase.hasTrait(Trait.LAUNCH) ? Kind.RELEASE : Kind.REGULAR,
+              phase.hasTrait(Trait.DOUBLE_BATCHES) ? 2 : 1);
         }
       }
     });

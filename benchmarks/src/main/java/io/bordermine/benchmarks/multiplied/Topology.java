@@ -7,8 +7,13 @@ import io.bordermine.node.configuration.Role;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.runtime.Address;
 import io.bordermine.runtime.transport.LinkLimit;
+import io.bordermine.workload.generator.Chain;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A deployment of {@code create-multiplied-deployment}. Its first aggregator stands for the
@@ -54,6 +59,26 @@ record Topology(ClusterConfiguration cluster, int realSiteCount) {
     return siteIndex < realSiteCount
         ? 0
         : 1 + (siteIndex - realSiteCount) / (realSiteCount - SINGLE_SITE_COUNT);
+  }
+
+  /**
+   * Returns a third of the sites: all clones of the largest real site, and then those of the
+   * smallest ones. An original is included only with all its clones, which depend on it.
+   */
+  Set<String> selectThirdOfSites() {
+    Chain chain = new Chain(0, realSiteCount, Integer.MAX_VALUE);
+    long maxSize =
+        IntStream.range(0, realSiteCount).mapToLong(chain::getSiteSize).max().orElseThrow();
+    return IntStream.range(0, getSiteCount())
+        .filter(index -> index != SALE_INDEX && index != getAddedIndex())
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                    (Integer index) -> chain.getSiteSize(getRealIndex(index)) % maxSize)
+                .thenComparing(Comparator.reverseOrder()))
+        .limit(getSiteCount() / 3)
+        .map(Chain::formatSiteId)
+        .collect(Collectors.toSet());
   }
 
   ProcessConfiguration getMultiplier() {
