@@ -2,7 +2,6 @@ package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
@@ -262,7 +261,6 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     assertAbsentVectorsAreIntact();
   }
 
-  /** Expected to fail: after a failed write, no refresh pauses for 10 minutes. */
   @Test
   void almostFullDiskDelaysRefreshesAfterAFailedWrite() {
     startDay(Shape.createFlat(50).withThreeCoordinators(), 24 << 10);
@@ -275,8 +273,7 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     assertTrue(failureCount > 0);
     cluster.simulation.getNetwork().setDelay(Duration.ofMillis(240), Duration.ofMillis(250));
     runCommits(10);
-    assertTrue(cluster.sumCounter("bordermine.reply.log.write.failures") > failureCount);
+    assertEquals(failureCount, cluster.sumCounter("bordermine.reply.log.write.failures"));
     getLeaderDisk().setCapacityBytes(100 * initialBytes);
-    abort("known bug O751: the refreshes fill the disk");
   }
 }

@@ -77,6 +77,8 @@ public final class ExpiryForecasts implements Call.Handler {
     Map<Site, Contribution> contributions = counts.getContributions();
     cancelRequests(site -> site.isUnreachable() || !contributions.containsKey(site));
     declines.keySet().retainAll(contributions.keySet());
+    boolean hasSpace =
+        !vectors.hasFailedRecently() && vectors.getSpace().allowsRefresh(Integer.MAX_VALUE, true);
     contributions.forEach((site, contribution) -> {
       SiteState state = contribution.getSummedState();
       Decline decline = declines.get(site);
@@ -84,7 +86,7 @@ public final class ExpiryForecasts implements Call.Handler {
       if (requests.size() < MAX_CONCURRENT_REQUESTS
           && (decline == null || !decline.appliesAt(state.position()))
           && forecast.filter(stored -> isHeldByPreferredCopy(site, stored, routing)).isEmpty()
-          && !vectors.hasFailedRecently()
+          && hasSpace
           && !requests.containsKey(site)
           && state.version().equals(counts.getSettled())
           && !site.isUnreachable()

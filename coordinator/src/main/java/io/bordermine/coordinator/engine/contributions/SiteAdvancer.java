@@ -232,8 +232,11 @@ public final class SiteAdvancer {
     Optional<StoredForecast> forecast = forecasts.findForecast(site, from, to);
     boolean lacksForecast =
         forecast.isPresent() && getForecastId(forecast) != getForecastId(poll.forecast());
-    if (to.sequence() > from.sequence() && !lacksForecast) {
-      boolean isBulk = isBulkRange(from, to);
+    boolean isBulk = isBulkRange(from, to);
+    if (isBulk && isThrottled()) {
+      abandonAdvance(site);
+    } else if (to.sequence() > from.sequence() && !lacksForecast) {
+      reserveLogSpace(site, from, to);
       poll.call().expectReply(getRefreshRouting(isBulk));
       longPolls.remove(site);
       advances.put(
@@ -291,12 +294,22 @@ public final class SiteAdvancer {
     return to.countChangesSince(from) > context.tuning().bulkChangeCount();
   }
 
+  private void reserveLogSpace(Site site, SitePosition from, SitePosition to) {
+    if (isBulkRange(from, to)) {
+      vectors
+          .getSpace()
+          .reserveRefresh(
+              tierId,
+              site.getName(),
+              counts.getContribution(site).vector(),
+              to.countChangesSince(from) / (from.getBasketCount() + 1.0));
+    }
+  }
+
   private boolean isThrottled() {
-    return switch (vectors.getOverload()) {
-      case NONE -> false;
-      case MODERATE -> refreshPriority == Priority.BACKGROUND;
-      case SEVERE -> counts.getSettled().size() > context.tuning().largePlanSize();
-    };
+    return !vectors
+        .getSpace()
+        .allowsRefresh(counts.getSettled().size(), refreshPriority != Priority.BACKGROUND);
   }
 
   /**
@@ -313,8 +326,12 @@ public final class SiteAdvancer {
         sites.remove();
       }
     }
-    if (refreshes && !holdsCut && !isThrottled()) {
-      changedSites.removeIf(site -> addAdvance(site, true, calls));
+    if (refreshes && !holdsCut) {
+      for (Iterator<Site> sites = changedSites.iterator(); sites.hasNext() && !isThrottled(); ) {
+        if (addAdvance(sites.next(), true, calls)) {
+          sites.remove();
+        }
+      }
     }
     calls.values().forEach(Call::start);
   }
@@ -381,6 +398,7 @@ public final class SiteAdvancer {
         SiteRange.newBuilder().setForecastId(getForecastId(forecast)));
     long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
     pendingBytes += expectedBytes;
+    reserveLogSpace(site, from.position(), to.getPosition());
     advances.put(
         site,
         new Advance(
@@ -416,6 +434,7 @@ public final class SiteAdvancer {
     Advance advance = removeAdvance(site);
     if (advance != null) {
       pendingBytes -= advance.expectedBytes();
+      vectors.getSpace().releaseRefresh(tierId, site.getName());
       advance.call().removeSite(site);
     }
   }
@@ -488,11 +507,7 @@ public final class SiteAdvancer {
             ? reply.getRanges(0).getBasketCount()
             : position.getBasketCount();
     SiteState target = new SiteState(version, position, basketCount);
-    SiteVector forecast =
-        offeredForecast
-            .filter(offered -> offered.getId() == reply.getRanges(0).getForecastId())
-            .map(StoredForecast::getChanges)
-            .orElse(SiteVector.EMPTY);
+    SiteVector forecast = findUsedForecast(offeredForecast, reply);
     SiteVector chunk =
         vectors.saveReply(
             tierId, StoredForms.encodeAdvance(site, from, target, verified), reply, forecast);
@@ -514,6 +529,13 @@ public final class SiteAdvancer {
       context.metrics().siteRefreshes().increment();
     }
     return addition;
+  }
+
+  private static SiteVector findUsedForecast(Optional<StoredForecast> offered, Reply reply) {
+    return offered
+        .filter(forecast -> forecast.getId() == reply.getRanges(0).getForecastId())
+        .map(StoredForecast::getChanges)
+        .orElse(SiteVector.EMPTY);
   }
 
   private final class ReplyHandler implements Call.Handler {
@@ -542,7 +564,10 @@ public final class SiteAdvancer {
               .or(() ->
                   site.verifySuccessor(
                       from.position(), Positions.decode(reply.getRanges(0).getTo())));
-      if (verified.isEmpty()) {
+      // The next request offers no forecast that has been lost meanwhile.
+      if (verified.isEmpty() || !vectors.isWritten(findUsedForecast(advance.forecast(), reply))) {
+        pendingBytes -= advance.expectedBytes();
+        vectors.getSpace().releaseRefresh(tierId, site.getName());
         updateSite(site);
         return CompletableFuture.completedFuture(null);
       }

@@ -1,9 +1,8 @@
 package io.bordermine.coordinator.engine.persistence;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
-import io.bordermine.coordinator.engine.storage.LogParts;
+import io.bordermine.coordinator.engine.storage.LogSpace;
 import io.bordermine.coordinator.engine.storage.VectorStore;
-import io.bordermine.coordinator.engine.storage.VectorStore.Overload;
 import java.time.Duration;
 
 /**
@@ -22,12 +21,9 @@ final class CleaningRateLimiter {
 
   private static final Duration ACCOUNTING_INTERVAL = Duration.ofSeconds(1);
 
-  /** Above this multiple of the live bytes, as after an eviction, rounds follow each other. */
-  private static final double MAX_SIZE_RATIO = 1.5;
-
   private final EngineContext context;
   private final VectorStore vectors;
-  private long liveBytes;
+
   private long owedBytes;
   private long accountedRefreshBytes;
   private long accountedNanos;
@@ -36,15 +32,6 @@ final class CleaningRateLimiter {
     this.context = context;
     this.vectors = vectors;
     accountedNanos = context.nanoTime();
-  }
-
-  void setLiveBytes(long byteCount) {
-    liveBytes = byteCount;
-  }
-
-  /** Returns about how much a round writes, which is stored twice until it ends. */
-  long computeRoundBytes() {
-    return Math.max(vectors.computeSegmentBytes(), liveBytes / LogParts.GROUP_COUNT);
   }
 
   /** Returns whether the refreshes so far call for more cleaning. */
@@ -56,7 +43,9 @@ final class CleaningRateLimiter {
               * (context.nanoTime() - accountedNanos)
               / CHEAP_SEGMENT_PERIOD.toNanos();
       double dueBytes = Math.clamp(cheapBytes, MIN_RATIO * addedBytes, MAX_RATIO * addedBytes);
-      owedBytes = hasGarbage(2) ? Math.min(liveBytes, owedBytes + (long) dueBytes) : 0;
+      LogSpace space = vectors.getSpace();
+      owedBytes =
+          space.hasGarbage(2) ? Math.min(space.getLiveBytes(), owedBytes + (long) dueBytes) : 0;
       accountedRefreshBytes = vectors.getRefreshBytes();
       accountedNanos = context.nanoTime();
     }
@@ -66,26 +55,5 @@ final class CleaningRateLimiter {
   /** Cleaning that was not owed earns no more credit than one round. */
   void recordCleaning(long byteCount) {
     owedBytes = Math.max(0, owedBytes) - byteCount;
-  }
-
-  private boolean hasGarbage(int segmentCount) {
-    return vectors.getLogBytes() > liveBytes + segmentCount * vectors.computeSegmentBytes();
-  }
-
-  boolean isLogTooLarge() {
-    return vectors.getLogBytes() > MAX_SIZE_RATIO * liveBytes + 4 * vectors.computeSegmentBytes()
-        || (isSpaceShort(10) && hasGarbage(2));
-  }
-
-  /** Paused refreshes delay queries, so they are the last resort before a full disk. */
-  Overload computeOverload() {
-    if (!isSpaceShort(6) || !hasGarbage(4) || vectors.hasFailedRecently()) {
-      return Overload.NONE;
-    }
-    return isSpaceShort(4) ? Overload.SEVERE : Overload.MODERATE;
-  }
-
-  private boolean isSpaceShort(int roundCount) {
-    return vectors.getSpareBytes() < roundCount * computeRoundBytes();
   }
 }

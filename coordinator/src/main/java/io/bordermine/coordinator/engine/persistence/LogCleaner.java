@@ -6,10 +6,10 @@ import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.persistence.LiveValues.Value;
 import io.bordermine.coordinator.engine.storage.Chunk;
+import io.bordermine.coordinator.engine.storage.LogSpace;
 import io.bordermine.coordinator.engine.storage.LogUsage;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
-import io.bordermine.coordinator.engine.storage.VectorStore.Overload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +42,7 @@ final class LogCleaner {
   private final VectorStore vectors;
   private final Collection<CheckpointWriter> writers;
   private final LiveValues values;
+  private final LogSpace space;
   private final CleaningRateLimiter rateLimiter;
   private final List<Group> groups = IntStream.range(0, GROUP_COUNT).mapToObj(Group::new).toList();
 
@@ -69,6 +70,7 @@ final class LogCleaner {
     final int index;
     Inspection inspection = new Inspection(0, List.of(), 0);
     long dueReplyCount;
+    boolean isInspected;
 
     Group(int index) {
       this.index = index;
@@ -96,6 +98,7 @@ final class LogCleaner {
     this.vectors = vectors;
     this.writers = writers;
     this.values = values;
+    space = vectors.getSpace();
     rateLimiter = new CleaningRateLimiter(context, vectors);
     nextLossCheckNanos = context.nanoTime();
     nextRewriteNanos = context.nanoTime();
@@ -120,7 +123,7 @@ final class LogCleaner {
         runRound(round);
       }
     }
-    vectors.setCleanerOverload(running ? rateLimiter.computeOverload() : Overload.NONE);
+    space.setCleanerStalled(context.nanoTime() < nextRewriteNanos);
   }
 
   void close() {
@@ -150,9 +153,8 @@ final class LogCleaner {
   }
 
   private void addCleanedGroups(Round round) {
-    boolean isForced = rateLimiter.isLogTooLarge();
-    if (!isForced
-        || vectors.getRefreshBytes() > forcedRefreshBytes + rateLimiter.computeRoundBytes()) {
+    boolean isForced = space.isLogTooLarge();
+    if (!isForced || vectors.getRefreshBytes() > forcedRefreshBytes + space.computeRoundBytes()) {
       forcedGroupCount = 0;
       forcedRefreshBytes = vectors.getRefreshBytes();
     }
@@ -173,7 +175,7 @@ final class LogCleaner {
     }
     long byteCount = 0;
     boolean savesCheckpoints = false;
-    while (2 * byteCount < rateLimiter.computeRoundBytes()
+    while (2 * byteCount < space.computeRoundBytes()
         && round.valueCount < MAX_ROUND_VALUE_COUNT
         && round.groups.size() < GROUP_COUNT) {
       Group group = groups.get(nextGroupIndex);
@@ -205,15 +207,19 @@ final class LogCleaner {
 
   private Inspection createInspection(List<Value> listed) {
     return new Inspection(
-        vectors.getEndOffset(),
+        vectors.getUnreferencedOffset(),
         listed.stream().map(Value::records).toList(),
         listed.stream().mapToLong(Value::byteCount).sum());
   }
 
   private void recordInspection(Group group, Inspection inspection) {
     group.inspection = inspection;
-    rateLimiter.setLiveBytes(
-        countTierBytes() + groups.stream().mapToLong(other -> other.inspection.liveBytes()).sum());
+    group.isInspected = true;
+    if (!closed && groups.stream().allMatch(other -> other.isInspected)) {
+      space.setLiveBytes(
+          countTierBytes()
+              + groups.stream().mapToLong(other -> other.inspection.liveBytes()).sum());
+    }
   }
 
   private long countTierBytes() {
@@ -261,9 +267,7 @@ final class LogCleaner {
   private int selectConcurrency() {
     int laneCount = Math.ceilDiv(context.runtime().parallelism(), 3);
     int followerCount = vectors.countResponsiveFollowers();
-    return followerCount > 0 || rateLimiter.isLogTooLarge()
-        ? laneCount * Math.max(1, followerCount)
-        : 1;
+    return followerCount > 0 || space.isLogTooLarge() ? laneCount * Math.max(1, followerCount) : 1;
   }
 
   private CompletableFuture<Void> deleteUnusedFiles(Round round, long failureCount) {
@@ -294,7 +298,7 @@ final class LogCleaner {
   }
 
   private long findLeastOffset(ToLongFunction<CheckpointWriter> getter) {
-    return writers.stream().mapToLong(getter).reduce(vectors.getEndOffset(), Math::min);
+    return writers.stream().mapToLong(getter).reduce(vectors.getUnreferencedOffset(), Math::min);
   }
 
   private LogUsage describeUsage() {

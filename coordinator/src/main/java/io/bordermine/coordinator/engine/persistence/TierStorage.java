@@ -195,6 +195,10 @@ public final class TierStorage {
       writers.values().forEach(CheckpointWriter::saveAgain);
       saveTierIds();
     }
+    vectors
+        .getSpace()
+        .setMaxPlanSize(
+            tiers.stream().mapToInt(tier -> tier.getCounts().getSettled().size()).max().orElse(0));
     cleaner.startRoundIfDue();
     repair.fetchLostVectors();
   }

@@ -123,10 +123,9 @@ final class VectorRepair {
   /** Saves {@code report}, and puts it in place of {@code range} once it is on the disk. */
   CompletableFuture<Void> replaceVector(
       PersistentTier tier, Site site, SiteVector range, Reply report) {
-    SiteVector saved = vectors.saveReport(site, report);
-    return vectors
-        .awaitWrites()
-        .thenRunAsync(() -> replaceRange(new Entry(tier, site), range, saved), context.loop());
+    return vectors.replaceWhenWritten(
+        vectors.saveReport(site, report),
+        saved -> replaceRange(new Entry(tier, site), range, saved));
   }
 
   private void replaceRange(Entry entry, SiteVector range, SiteVector replacement) {

@@ -79,10 +79,17 @@ public final class BuildHistory {
    * The tiers of one space that have been discarded in a row.
    *
    * @param tooLarge whether the last reason was the plan's size, at a site or at the coordinator
+   * @param wasServing whether the last tier had been built, so that its parent is not suspect
    */
-  record Defects(int count, String reason, boolean tooLarge, double support, long timeNanos) {
+  record Defects(
+      int count,
+      String reason,
+      boolean tooLarge,
+      boolean wasServing,
+      double support,
+      long timeNanos) {
     boolean allowsFork() {
-      return count == 1 && tooLarge;
+      return count == 1 && (tooLarge || wasServing);
     }
 
     boolean allowsPrediction() {
@@ -192,9 +199,11 @@ public final class BuildHistory {
   }
 
   /** Records a tier that cannot go on. {@code tooLarge} says that it has exceeded a limit. */
-  public void recordDefect(SearchSpace space, double support, String reason, boolean tooLarge) {
+  public void recordDefect(
+      SearchSpace space, double support, String reason, boolean tooLarge, boolean wasServing) {
     int count = findDefects(space).map(Defects::count).orElse(0) + 1;
-    defects.put(space, new Defects(count, reason, tooLarge, support, clock.getAsLong()));
+    defects.put(
+        space, new Defects(count, reason, tooLarge, wasServing, support, clock.getAsLong()));
   }
 
   /** Forgets everything, as after a change of the members. */

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.policy;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
@@ -77,7 +80,7 @@ public final class TierPolicy {
       EngineSettings settings) {
     cluster.history().observeTiers(tiers);
     TierPolicy policy = new TierPolicy(tiers, cluster, settings);
-    demands.forEach(policy::serveDemand);
+    policy.sortDemands(demands).forEach(policy::serveDemand);
     List<TierAction> actions = policy.actions;
     cluster.history().endCurveWaits(demands, actions);
     policy.awaitedTiers.forEach(
@@ -171,6 +174,23 @@ public final class TierPolicy {
     return tiers.stream()
         .filter(tier -> tier.isServing() && tier.space().equals(space))
         .min(Comparator.comparingDouble(TierView::support));
+  }
+
+  /**
+   * Keeps the order of the spaces, and puts the lowest threshold of each first. Its build then also
+   * serves the others that wait.
+   */
+  private List<Demand> sortDemands(Collection<Demand> demands) {
+    Map<SearchSpace, List<Demand>> demandsBySpace =
+        demands.stream().collect(groupingBy(Demand::space, LinkedHashMap::new, toList()));
+    List<Demand> sorted = new ArrayList<>();
+    demandsBySpace.forEach((space, ofSpace) -> {
+      long basketCount = ofSpace.size() == 1 ? 0 : cluster.windowSizes().applyAsLong(space);
+      ofSpace.stream()
+          .sorted(Comparator.comparingLong(demand -> demand.threshold().getMinCount(basketCount)))
+          .forEach(sorted::add);
+    });
+    return sorted;
   }
 
   private void serveDemand(Demand demand) {

@@ -36,7 +36,9 @@ final class LogServer {
   private final List<Call> waitingCalls = new ArrayList<>();
   private boolean leading;
 
-  private record Follower(Segments segments, long lastRequestNanos, long lastProgressNanos) {}
+  /** {@code missingBytes} is the lag at the last request. */
+  private record Follower(
+      Segments segments, long missingBytes, long lastRequestNanos, long lastProgressNanos) {}
 
   private record Call(Connection connection, LogRequest request) {}
 
@@ -76,6 +78,7 @@ final class LogServer {
           (_, old) ->
               new Follower(
                   copy,
+                  log.files.getSegments().countMissingBytes(copy),
                   loop.nanoTime(),
                   old != null && old.segments().equals(copy)
                       ? old.lastProgressNanos()
@@ -184,6 +187,17 @@ final class LogServer {
         .thenAccept(_ -> {});
   }
 
+  /** Returns whether a follower lacks more than it would fetch if it were elected. */
+  boolean hasLaggingFollower() {
+    return followers.values().stream()
+        .anyMatch(follower ->
+            follower.missingBytes() > LogReplicator.MAX_TAKEOVER_BYTES && makesProgress(follower));
+  }
+
+  private boolean makesProgress(Follower follower) {
+    return loop.nanoTime() - follower.lastProgressNanos() <= MAX_SILENCE.toNanos();
+  }
+
   /** A follower that makes no progress, as with a full disk, is not waited for. */
   CompletableFuture<Void> awaitFollowers() {
     return Tasks.waitUntil(
@@ -194,8 +208,7 @@ final class LogServer {
                         log.getUnwrittenBytes()
                                     + log.files.getSegments().countMissingBytes(follower.segments())
                                 <= MAX_LAG_BYTES
-                            || loop.nanoTime() - follower.lastProgressNanos()
-                                > MAX_SILENCE.toNanos()),
+                            || !makesProgress(follower)),
             MAX_PACING_DELAY)
         .thenAccept(_ -> {});
   }

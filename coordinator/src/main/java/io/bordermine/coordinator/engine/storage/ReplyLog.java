@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,10 @@ public final class ReplyLog {
   private static final int EPOCH_RANDOM_BITS = 24;
 
   final SegmentFiles files;
+
+  /** The size of the log if all vectors were merged. Only a leader knows it. */
+  final AtomicLong liveBytes = new AtomicLong();
+
   private final NodeRuntime runtime;
   private final long maxSegmentBytes;
   private final Counter readBytes;
@@ -78,6 +83,7 @@ public final class ReplyLog {
   private boolean usesParts;
   private long writeFailureCount;
   private long lastFailureNanos;
+  private boolean lastWriteFailed;
   private boolean syncScheduled;
 
   private record Append(Chunk chunk, LogRecord header, MessageLite payload) {}
@@ -114,6 +120,7 @@ public final class ReplyLog {
     readBytes = registry.counter("bordermine.reply.log.read.bytes");
     writeFailures = registry.counter("bordermine.reply.log.write.failures");
     registry.gauge("bordermine.reply.log.bytes", files, SegmentFiles::getByteCount);
+    registry.gauge("bordermine.reply.log.live.bytes", liveBytes);
     writer = new SerialQueue(runtime.diskExecutor());
     reads = new WorkQueue(runtime.diskExecutor(), READER_COUNT, Integer.MAX_VALUE);
   }
@@ -199,6 +206,7 @@ public final class ReplyLog {
             (_, failure) -> {
               batch.close().forEach(append -> unwrittenPayloads.remove(append.chunk().offset()));
               unwrittenBytes -= batch.byteCount;
+              lastWriteFailed = failure != null;
               if (failure != null) {
                 recordWriteFailure(failure);
               }
@@ -216,6 +224,10 @@ public final class ReplyLog {
     writeFailureCount++;
     writeFailures.increment();
     lastFailureNanos = runtime.loop().nanoTime();
+  }
+
+  boolean hasLastWriteFailed() {
+    return lastWriteFailed;
   }
 
   boolean hasFailedWithin(Duration duration) {
@@ -295,6 +307,10 @@ public final class ReplyLog {
         .allMatch(chunk ->
             !corruptOffsets.contains(chunk.offset())
                 && (unwrittenPayloads.containsKey(chunk.offset()) || segments.hasRecord(chunk)));
+  }
+
+  boolean isWritten(SiteVector vector) {
+    return isReadable(vector) && vector.chunks().stream().allMatch(files.getSegments()::hasRecord);
   }
 
   /** Returns the headers from {@code offset} on, at most {@code maxCount}. */

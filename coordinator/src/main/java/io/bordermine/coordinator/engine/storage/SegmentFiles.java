@@ -37,7 +37,7 @@ final class SegmentFiles {
   private final Map<Disk.File, Long> unsyncedBytes = new LinkedHashMap<>();
   private volatile Segments segments = new Segments(List.of());
   private volatile long byteCount;
-  private volatile long spareBytes = Long.MAX_VALUE;
+  private volatile long spareBytes;
   private volatile long deletionEnd;
 
   /** Opens the segments, and deletes those of other formats and what a power loss has torn. */
@@ -52,6 +52,7 @@ final class SegmentFiles {
       deletionEnd = segments.list().getLast().getStart();
       truncateSegment(findIntactPrefix(segments.list().getLast()));
     }
+    spareBytes = disk.getSpareBytes();
   }
 
   /** A main file's name sorts before those of its parts. */
@@ -257,6 +258,7 @@ final class SegmentFiles {
       throw e;
     }
     putSegment(Segments.withRanges(old, ranges));
+    spareBytes = spareBytes - ranges.stream().mapToLong(range -> range.getContent().size()).sum();
   }
 
   private void writeRange(LogSegment segment, LogRange range) throws IOException {

@@ -17,10 +17,13 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -31,12 +34,14 @@ public final class VectorStore {
   /** Longer than the pause between two rounds of a busy cleaner. */
   private static final Duration MAX_CLEANING_PAUSE = Duration.ofSeconds(30);
 
-  /** About a second of the disk. Until they are written, replies stay on the heap. */
-  private static final long MAX_UNSAVED_BYTES = 256 << 20;
-
   private final EngineContext context;
   private final LogReplicator replicator;
   private final ReplyLog log;
+  private final LogSpace space;
+
+  /** The offsets of the replacements that are saved, and not yet in use. */
+  private final NavigableSet<Long> replacementOffsets = new TreeSet<>();
+
   private final IdentityHashMap<SiteVector, Integer> readCounts = new IdentityHashMap<>();
   private final Set<String> unflushedSites = new HashSet<>();
   private final Map<Long, Backlog> backlogsByTier = new HashMap<>();
@@ -44,18 +49,9 @@ public final class VectorStore {
   private CompletableFuture<Void> lastFlush = CompletableFuture.completedFuture(null);
   private final long[] replyCountsByGroup = new long[LogParts.GROUP_COUNT];
   private long refreshBytes;
-  private Overload cleanerOverload = Overload.NONE;
+
   private long cleaningEndNanos;
   private boolean closed;
-
-  /** How far the disk or the cleaner lags behind the refreshes. */
-  public enum Overload {
-    NONE,
-    /** Refreshes that no query waits for should pause. */
-    MODERATE,
-    /** The refreshes of all large tiers should pause. */
-    SEVERE
-  }
 
   /**
    * Replies that a restart would add to a tier's checkpoint.
@@ -75,6 +71,7 @@ public final class VectorStore {
     this.context = context;
     this.replicator = replicator;
     this.log = replicator.getLog();
+    space = new LogSpace(log, context.tuning().largePlanSize(), replicator::hasLaggingFollower);
     cleaningEndNanos = context.nanoTime();
   }
 
@@ -82,6 +79,7 @@ public final class VectorStore {
   public SiteVector saveReply(
       long tierId, StoredAdvance.Builder advance, Reply reply, SiteVector forecast) {
     unflushedSites.add(advance.getTarget().getSite());
+    space.releaseRefresh(tierId, advance.getTarget().getSite());
     reply.getRangesList().forEach(range -> advance.setNode(range.getNode()));
     int group = LogParts.computeGroup(advance.getTarget().getSite());
     SiteVector chunk =
@@ -204,11 +202,30 @@ public final class VectorStore {
   /** Copies {@code forecast} to the end of the log, unless it is replaced first. */
   public CompletableFuture<Void> moveForecast(StoredForecast forecast) {
     return loadReply(forecast.changes.chunks().getFirst())
-        .thenAcceptAsync(
-            changes -> {
-              if (findLastForecast(forecast.tierId, forecast.header.getSite())
-                  .equals(Optional.of(forecast))) {
-                forecast.changes = saveForecastRecord(forecast.tierId, forecast.header, changes);
+        .thenComposeAsync(
+            changes ->
+                findLastForecast(forecast.tierId, forecast.header.getSite())
+                        .equals(Optional.of(forecast))
+                    ? replaceWhenWritten(
+                        saveForecastRecord(forecast.tierId, forecast.header, changes),
+                        copy -> forecast.changes = copy)
+                    : CompletableFuture.completedFuture(null),
+            context.loop());
+  }
+
+  /**
+   * Passes {@code replacement}, which has just been saved, to {@code replacer} once it is written.
+   * After a failed write, the value keeps its earlier records.
+   */
+  public CompletableFuture<Void> replaceWhenWritten(
+      SiteVector replacement, Consumer<SiteVector> replacer) {
+    replacementOffsets.add(replacement.oldestOffset());
+    return log.awaitWrites()
+        .thenRunAsync(
+            () -> {
+              replacementOffsets.remove(replacement.oldestOffset());
+              if (isWritten(replacement)) {
+                replacer.accept(replacement);
               }
             },
             context.loop());
@@ -223,23 +240,15 @@ public final class VectorStore {
   public void retainTiers(Collection<Long> tierIds) {
     forecastsByTier.keySet().retainAll(tierIds);
     backlogsByTier.keySet().retainAll(tierIds);
+    space.retainTiers(tierIds);
   }
 
   public long getUnsavedBytes() {
     return log.getUnwrittenBytes();
   }
 
-  public Overload getOverload() {
-    return getUnsavedBytes() > MAX_UNSAVED_BYTES ? Overload.SEVERE : cleanerOverload;
-  }
-
-  public void setCleanerOverload(Overload overload) {
-    cleanerOverload = overload;
-  }
-
-  /** Returns the bytes of all files, once the queued records are written. */
-  public long getLogBytes() {
-    return log.files.getByteCount() + log.getUnwrittenBytes();
+  public LogSpace getSpace() {
+    return space;
   }
 
   /** Returns whether merging a group frees its replies before the cycle ends. */
@@ -251,12 +260,9 @@ public final class VectorStore {
     return log.computeSegmentBytes();
   }
 
-  public long getSpareBytes() {
-    return log.files.getSpareBytes();
-  }
-
-  public long getEndOffset() {
-    return log.getEndOffset();
+  /** Returns the least offset of a record that a value does not refer to yet, but may later. */
+  public long getUnreferencedOffset() {
+    return replacementOffsets.isEmpty() ? log.getEndOffset() : replacementOffsets.first();
   }
 
   public long getReplyCount(int group) {
@@ -298,11 +304,6 @@ public final class VectorStore {
    */
   public CompletableFuture<Void> flushRecords() {
     return replicator.flushRecords();
-  }
-
-  /** Completes when all earlier writes have succeeded or failed. */
-  public CompletableFuture<Void> awaitWrites() {
-    return log.awaitWrites();
   }
 
   /** Keeps the records of {@code vector} until {@code read} ends, however long that is queued. */
@@ -355,6 +356,11 @@ public final class VectorStore {
     return log.isReadable(vector);
   }
 
+  /** Returns whether {@code vector} is readable, and no failed write can change that. */
+  public boolean isWritten(SiteVector vector) {
+    return log.isWritten(vector);
+  }
+
   /** Fails if the record is absent or corrupt. Any thread may call it. */
   public CompletableFuture<Reply> loadReply(Chunk chunk) {
     return log.readPayload(chunk, Reply.parser(), Runnable::run);
@@ -382,5 +388,6 @@ public final class VectorStore {
   /** Ends the term. Later records are dropped. */
   public void close() {
     closed = true;
+    space.setLiveBytes(0);
   }
 }

@@ -350,7 +350,11 @@ public final class TierManager {
           .ifPresentOrElse(
               defect -> {
                 history.recordDefect(
-                    tier.getCounts().getSpace(), tier.getSupport(), defect, tier.isTooLarge());
+                    tier.getCounts().getSpace(),
+                    tier.getSupport(),
+                    defect,
+                    tier.isTooLarge(),
+                    tier.isServing());
                 discardTier(tier, defect);
               },
               tier.growth::checkProgress);

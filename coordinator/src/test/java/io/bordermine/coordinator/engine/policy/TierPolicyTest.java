@@ -305,15 +305,24 @@ class TierPolicyTest {
   void discardedBuildIsNotTriedAgainUnchanged() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
     double support = getForkSupport(decideActions("0.02%"));
-    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false);
+    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false, false);
     assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
     assertTrue(history.allowsPrediction(SearchSpace.DEFAULT));
-    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false);
+    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false, false);
     assertFalse(history.allowsPrediction(SearchSpace.DEFAULT));
-    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false);
+    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false, false);
     assertInstanceOf(TierAction.Refuse.class, decideActions("0.02%").getFirst());
     nowNanos += Duration.ofSeconds(3).toNanos();
     assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
+  }
+
+  @Test
+  void lostTierIsForkedFromAnIntactOneForTheLowestWaitingThreshold() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    history.recordDefect(SearchSpace.DEFAULT, 0.00002, "a record is corrupt", false, true);
+    assertEquals(0.00003, getForkSupport(decideActions("0.00365%", "0.003%", "0.004%")), 1e-9);
+    history.recordDefect(SearchSpace.DEFAULT, 0.00003, "a record is corrupt", false, true);
+    assertInstanceOf(TierAction.Create.class, decideActions("0.003%").getFirst());
   }
 
   @Test

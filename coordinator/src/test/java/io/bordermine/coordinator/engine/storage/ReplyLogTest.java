@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.engine.context.EngineContext;
@@ -251,7 +250,6 @@ class ReplyLogTest {
         new LogReplicator(fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
   }
 
-  /** Expected to fail: the forecast refers to its copy before that is written. */
   @Test
   void failedMoveKeepsTheForecast() throws IOException {
     Fixture fixture = new Fixture(1);
@@ -263,10 +261,25 @@ class ReplyLogTest {
     SiteVector original = forecast.getChanges();
     fixture.node.getDisk().setFull(true);
     fixture.simulation.waitFor(vectors.moveForecast(forecast), TIMEOUT);
-    fixture.simulation.waitFor(vectors.awaitWrites(), TIMEOUT);
+    assertEquals(1, vectors.getWriteFailureCount());
     assertTrue(vectors.isReadable(original));
-    assertFalse(vectors.isReadable(forecast.getChanges()));
-    abort("known bug O750: the forecast is unreadable, although its record is intact");
+    assertEquals(original, forecast.getChanges());
+  }
+
+  @Test
+  void replacementIsNotDeletedBetweenItsWriteAndItsUse() throws IOException {
+    Fixture fixture = new Fixture(1);
+    VectorStore vectors = createVectorStore(fixture);
+    SiteVector replacement = SiteVector.of(fixture.appendRecords(1, 1));
+    List<SiteVector> used = new ArrayList<>();
+    var replaced = vectors.replaceWhenWritten(replacement, used::add);
+    fixture.appendRecords(2, 20);
+    // An inspection at this moment does not list the replacement.
+    LogUsage usage = createUsage(vectors.getUnreferencedOffset());
+    fixture.simulation.waitFor(replaced, TIMEOUT);
+    fixture.simulation.waitFor(vectors.deleteUnusedFiles(usage), TIMEOUT);
+    assertEquals(List.of(replacement), used);
+    assertTrue(vectors.isReadable(replacement));
   }
 
   @Test
@@ -280,13 +293,13 @@ class ReplyLogTest {
     vectors.retainUntil(vector, CompletableFuture.completedFuture(null));
     fixture.syncWrites();
     fixture.simulation.waitFor(
-        vectors.deleteUnusedFiles(createUsage(vectors.getEndOffset() - 1)), TIMEOUT);
+        vectors.deleteUnusedFiles(createUsage(vectors.getUnreferencedOffset() - 1)), TIMEOUT);
     assertEquals(listNumbers(4, 9), fixture.readNumbers());
 
     read.cancel(false);
     fixture.syncWrites();
     fixture.simulation.waitFor(
-        vectors.deleteUnusedFiles(createUsage(vectors.getEndOffset() - 1)), TIMEOUT);
+        vectors.deleteUnusedFiles(createUsage(vectors.getUnreferencedOffset() - 1)), TIMEOUT);
     assertEquals(listNumbers(7, 9), fixture.readNumbers());
     assertFalse(vectors.isReadable(vector));
   }
