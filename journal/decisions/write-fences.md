@@ -25,6 +25,7 @@ remove a reload that had been acknowledged meanwhile ([L550](../bugs/loading/l55
 - **Inserts of loads are fenced too**: a late one would undo an expiry or an overwrite. A till's plain write is not, because it is always stored, so its batch id is known.
 - **An erasure ignores confirmations.** The first version did not, and its search of a large window would have restarted after each overlapping export. It is permanent, so on time it would have had the same effect.
 - **An upsert conflicts by receipt.** `ConfirmedReceipts` keeps the keys and item hashes of the last 262,144 confirmed lines. Beyond those, and after a skipped check, whose receipts the site never sees, the date decides ([L573](../bugs/loading/l573-fence-repeats.md)).
+- **A till's expiry is no event.** A fenced write finds it in the log, and conflicts by receipt ([L778](../bugs/loading/l772-uncertain-order.md#l778-a-late-upsert-undid-a-tills-expiry-fixed)).
 - **A repeated batch id is a confirmation**, although it never reaches the planner's insert.
 - **The history is in memory**, and bounded. A fence from another process, an earlier epoch or before its oldest event is stale. No format changes, so nothing depends on the cluster version.
 - **Nodes of 0.5.0** answer 404, or refuse the parameter after a failover. The clients then send the request without it, as that release did.

@@ -1,10 +1,14 @@
 package io.bordermine.site.partitions;
 
 import io.bordermine.site.batch.BasketHashes;
+import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Origin;
 import io.bordermine.site.partitions.FenceHistory.Kind;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -23,21 +27,30 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
   /** {@code hashes} are the request's, by the id fields of its date, or null without ids. */
   record Execution(WriteResult result, @Nullable BasketHashes hashes) {}
 
-  /** {@code ranges} are the dates that the insert and its parts write to. */
+  /**
+   * {@code ranges} are the dates that the insert and its parts write to, and {@code hashes} those
+   * of its body.
+   */
   void checkInsert(
-      @Nullable Fence fence, List<DayRange> ranges, InsertOptions options, InsertExecutor executor)
+      @Nullable Fence fence,
+      List<DayRange> ranges,
+      InsertOptions options,
+      @Nullable BasketHashes hashes,
+      InsertExecutor executor)
       throws IOException {
     if (fence == null) {
       return;
     }
     for (DayRange range : ranges) {
       history.checkNoEvent(fence, Kind.REMOVAL, range);
+      List<RecordHeader> expired = listExpiredBatches(fence, range);
       if (options.mode() == InsertOptions.Mode.REPLACE_DATES) {
         history.checkNoEvent(fence, Kind.CONFIRMATION, range);
         checkCondition(
-            log.streamBatches(range)
-                .filter(log.index::isActive)
-                .noneMatch(insert -> isChangedSince(fence, insert)));
+            expired.isEmpty()
+                && log.streamBatches(range)
+                    .filter(log.index::isActive)
+                    .noneMatch(insert -> isChangedSince(fence, insert)));
       } else if ((options.mode() == InsertOptions.Mode.REPLACE_RECEIPTS || options.reinstates())
           && (log.getSequence() != fence.sequence()
               || history.hasEvent(fence, Kind.CONFIRMATION, range))) {
@@ -48,7 +61,52 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
                 .noneMatch(revision -> isLaterThan(fence, revision.insertSequence())));
         if (preview.hashes != null) {
           history.checkReceipts(fence, range.firstDay(), preview.hashes);
+          checkExpiredReceipts(expired, preview.hashes, options.idFields());
         }
+      } else if (options.load() != null && hashes != null) {
+        checkExpiredReceipts(expired, hashes, options.idFields());
+      }
+    }
+  }
+
+  /**
+   * Returns the inserts of tills in {@code range} that have left the window since {@code fence}.
+   * They are no events, because tills may expire as often as they insert.
+   */
+  private List<RecordHeader> listExpiredBatches(Fence fence, DayRange range) {
+    checkCondition(fence.sequence() >= log.index.getBase().position().sequence());
+    List<RecordHeader> inserts = new ArrayList<>();
+    for (long sequence = log.index.getTail().sequence(); sequence > fence.sequence(); sequence--) {
+      RecordHeader record = log.index.getHeader(sequence);
+      if (!record.entersWindow() && range.containsDay(record.epochDay())) {
+        inserts.add(
+            log.index
+                .findHeader(record.insertSequence())
+                .orElseThrow(FenceHistory::createConflictError));
+      }
+    }
+    inserts.removeIf(insert -> insert.fields().getOrigin() == Origin.ORIGIN_LOAD);
+    return inserts;
+  }
+
+  /** Throws if {@code request} may store a receipt of an {@code expired} batch again. */
+  private void checkExpiredReceipts(
+      List<RecordHeader> expired, BasketHashes request, IdFields requestFields) throws IOException {
+    if (expired.isEmpty()) {
+      return;
+    }
+    LongSet keys = new LongOpenHashSet(request.keys().keys());
+    keys.remove(BasketHashes.NO_ID);
+    for (RecordHeader insert : expired) {
+      if (Partition.hasIds(insert)) {
+        IdFields fields = log.getApproximatePartition(insert.epochDay()).getIdFields(insert);
+        BasketHashes hashes =
+            log.store.readHashes(insert.getSequence(), fields.orElse(requestFields));
+        // Without names, the order of several values is unknown.
+        checkCondition(
+            hashes != null
+                && (fields.isStated() || requestFields.size() <= 1)
+                && LongStream.of(hashes.keys().keys()).noneMatch(keys::contains));
       }
     }
   }
@@ -95,7 +153,7 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
     }
   }
 
-  /** Tills may expire as often as they insert, and a late repeat of theirs has a known batch id. */
+  /** For the batch of a till, {@link #listExpiredBatches} reads the log instead. */
   void recordBatchExpiry(@Nullable Fence fence, RecordHeader insert) {
     if (insert.fields().getOrigin() == Origin.ORIGIN_LOAD) {
       history.addEvent(Kind.REMOVAL, DayRange.of(insert.epochDay()), fence);

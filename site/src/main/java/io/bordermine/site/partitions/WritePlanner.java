@@ -93,7 +93,7 @@ public final class WritePlanner {
     Map<Integer, Content> inputs = new Commit(log, batchId, request, epochDay, options).sumInputs();
     Load load = options.load();
     List<DayRange> ranges = listRanges(options, inputs.keySet().stream());
-    fences.checkInsert(conditions.fence(), ranges, options, executor);
+    fences.checkInsert(conditions.fence(), ranges, options, request.hashes(), executor);
     if (load != null) {
       conditions.checkEmptiedDates(log, load, inputs);
     }

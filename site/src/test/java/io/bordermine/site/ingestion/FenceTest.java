@@ -1,7 +1,6 @@
 package io.bordermine.site.ingestion;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.wire.Transition;
@@ -12,6 +11,8 @@ import io.bordermine.site.partitions.RetentionPlan;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fences of the requests that {@code LateRequestTest} cannot send, and their lifetime. */
 final class FenceTest {
@@ -78,13 +79,32 @@ final class FenceTest {
     assertEquals("inserted 1", site.writeBatch(insert + formatFence(0), "1=jam"));
   }
 
-  @Test
-  void lateUpsertUndoesNoExpiryOfATill() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UPSERT,
+        "operation=insert&" + DATE,
+        "replace=true&" + DATE,
+        "replaceDates=true&" + DATE,
+        "operation=overwrite&fromDate=2026-03-02&toDate=2026-03-02&idFields=id&" + DATE
+      })
+  void lateWriteUndoesNoExpiryOfATill(String write) {
     site.writeBatch("till?" + DATE, "1=tea");
     String fence = formatFence(7);
     site.site.waitFor(site.getService().expireBatch("till"));
-    assertEquals("inserted 1", site.writeBatch(UPSERT + fence, "1=jam"));
-    abort("known bug L778: the late upsert stores the expired receipt again");
+    site.assertRefused(STALE, write + fence, "1=jam");
+    site.assertRefused(STALE, write + fence, "2=rye", "1=tea");
+    assertEquals("inserted 1", site.writeBatch(write + formatFence(7), "1=jam"));
+  }
+
+  @Test
+  void expiriesOfOtherReceiptsAndDatesFenceNoUpsert() {
+    site.writeBatch("till?" + DATE, "1=tea");
+    site.writeBatch("other?date=2026-03-03", "2=tea");
+    String fence = formatFence(7);
+    site.site.waitFor(site.getService().expireBatch("till"));
+    site.site.waitFor(site.getService().expireBatch("other"));
+    assertEquals("inserted 1", site.writeBatch(UPSERT + fence, "2=jam"));
   }
 
   @Test
