@@ -34,9 +34,12 @@ _PROBLEMS = {
 }
 _WORD_BOUNDARY = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 _ZERO = re.compile(r"0[0.,]*")
-# Only a currency may precede the sign: CC-100 is a code.
+# Before a number without decimals, only a currency may precede the sign: CC-100 is a code.
 _NEGATIVE = re.compile(
-    r"(?=.*[1-9])(([A-Z]{3}|[^\W\d]{0,3}\W+|)[-\u2212\u2013(].*|.*\d ?\W? ?(?<![.,])[-\u2212]\D*)"
+    r"(?=.*[1-9])(([A-Z]{3}|RM?|(?i:kr|rs|rp|fr|ft|lei|[ktu]shs?|dhs?)"
+    r"|[^\W\d]{0,3}(\W+|[^\x00-\x7f])|)[-\u2212\u2013(].*"
+    r"|\D*[-\u2212\u2013(] ?\d[\d'\s]*[.,][-\d.,]+\)?"
+    r"|.*\d ?\W? ?(?<![.,])([-\u2212\u2013]|CR)\D*)"
 )
 
 

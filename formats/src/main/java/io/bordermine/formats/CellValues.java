@@ -27,11 +27,14 @@ public final class CellValues {
 
   /**
    * A sign or a parenthesis before the digits, or a sign or CR after them, but not {@code 12,-}.
-   * Only a currency may precede the sign: {@code CC-100} is a code.
+   * Before a number without decimals, only a currency may precede the sign: {@code CC-100} is a
+   * code.
    */
   private static final Pattern NEGATIVE =
       Pattern.compile(
-          "(?=.*[1-9])(?:(?:[A-Z]{3}|\\p{L}{0,3}[^\\p{L}\\d]+|)[-\u2212\u2013(].*|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
+          "(?=.*[1-9])(?:(?:[A-Z]{3}|RM?|(?i:kr|rs|rp|fr|ft|lei|[ktu]shs?|dhs?)|\\p{L}{0,3}(?:[^\\p{L}\\d]+|\\P{ASCII})|)[-\u2212\u2013(].*"
+              + "|\\D*[-\u2212\u2013(] ?\\d[\\d'\\h]*[.,][-\\d.,]+\\)?"
+              + "|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
 
   private CellValues() {}
 
