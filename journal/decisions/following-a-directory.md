@@ -40,10 +40,10 @@ Keys are recorded for each site after its load: recorded earlier, a newer file t
 
 Modification times alone cannot order two files: a clock may be wrong, and a name may be reused ([L570](../bugs/loading/l570-follow-guesses.md)). `FileOrder` adds the arrival by the command's own clock.
 
-| The file with the earlier time | Its receipts that the other has |
+| The file with the earlier time | The receipts that both have |
 |---|---|
-| Was seen before the other was loaded | Stay as they are, and the file is done |
-| Came later, has that time from a rejected file, or [gained the receipt by growing](../bugs/loading/l770-follow-growth.md) | Stay as they are, and if any differs, the file moves to the rejected directory after its load |
+| Arrived no later than the other | Are the other's, and both files are done |
+| [Arrived later](../bugs/loading/l772-uncertain-order.md), has that time from a rejected file, or [gained the receipt by growing](../bugs/loading/l770-follow-growth.md) | Stay as the first loaded file has them. If any differs, the second moves to the rejected directory after its load. |
 
 Refusing the whole file would keep its other receipts from counting until an operator acts.
 

@@ -19,7 +19,7 @@ A rejected file that grows is loaded again too, since a truncated line is a like
 **Cost.** Each file is read once more for its checksum, and its progress is written once more. A late file that differs from a newer one now needs an operator's look.
 
 **Limits.** A repair that changes every one of the first 32 lines, and returns after the feed has seen the rejected file gone, counts as a new file. So does one that returns over a week after that.
-Two files that wait together are ordered by their modification times, right or wrong.
+Two files that wait together are ordered by their modification times, right or wrong. These became [L776 and L777](l772-uncertain-order.md).
 
 **Tests.** `FeedOrderTest`, `FeedFilesTest` and `DirectoryFeedTest.fileWaitsWhileItsSiteAwaitsAReinsertion`. `FollowModelTest` now has paused quantities, a fast clock, reused names, late repairs and a foreign file; 60 seeds pass.
 All the new cases, and 8 of 8 seeds, failed on the code before the fix; the case of O577 failed there only for a missing method, so its script is the evidence.

@@ -9,7 +9,7 @@
 
 **Cost.** Up to about 4 MiB of heap on each primary. If more than 262,144 lines are confirmed during one request, the date decides again.
 
-**Not fixed.** An upsert is accepted after a later expiry of a till's batch with that receipt, and stores the receipt again. Such an expiry records no event, because tills may expire as often as they insert.
+**Left.** An upsert was still accepted after a later expiry of a till's batch with that receipt: [L778](l772-uncertain-order.md).
 
 **Tests.** Three cases of `FenceTest`, which failed before the fix. `LateRequestModelTest` always repeated the abandoned command, which made the fence stale by itself; each seed now ends with a command that nobody repeats, and that
 arrives after a repeated batch id. With the earlier site, 6 of 6 seeds fail; now 15 pass. Only `FenceTest` has C574 and the second void, because that model has no request that is slow and still awaited.

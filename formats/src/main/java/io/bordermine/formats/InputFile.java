@@ -233,6 +233,11 @@ public final class InputFile implements Closeable {
     return lastByte == '\n' || lastByte == '\r';
   }
 
+  /** Returns whether a further write could extend the last cell that has been read. */
+  public boolean endsInsideCell() {
+    return !compressed && !endsWithLineBreak() && lastByte != '"';
+  }
+
   private InputStream trackLastByte(InputStream text) {
     return new FilterInputStream(text) {
       @Override

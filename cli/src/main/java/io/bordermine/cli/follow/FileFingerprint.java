@@ -1,15 +1,11 @@
 package io.bordermine.cli.follow;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
-import java.util.List;
-import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param creationTime tells a reused {@code inode} apart; null if the file system stores none
  * @param checksum of the first {@code size} bytes
- * @param lineHashes of the first lines after the header
  */
 record FileFingerprint(
-    long inode,
-    @Nullable Instant creationTime,
-    long size,
-    long checksum,
-    List<Integer> lineHashes) {
+    long inode, @Nullable Instant creationTime, long size, long checksum, ContentSample sample) {
   private static final int BUFFER_BYTES = 1 << 16;
-  private static final int SAMPLE_LINE_COUNT = 32;
-
-  /** Two cells that are not empty, which a title lacks. */
-  private static final Pattern TWO_CELLS = Pattern.compile("[^,;|\\s] *[,;|\\t][,;|\\s]*[^,;|\\s]");
 
   /** {@code changedDirectory} shows whether the file system stores creation times. */
   static FileFingerprint readFingerprint(FileVersion version, Path changedDirectory)
@@ -48,7 +35,7 @@ record FileFingerprint(
         hasCreationTime ? attributes.creationTime().toInstant() : null,
         version.size(),
         computeChecksum(file, version.size()),
-        hashLines(file).stream().limit(SAMPLE_LINE_COUNT).toList());
+        ContentSample.readSample(file));
   }
 
   /** Returns whether {@code file} is the same file, and still starts with the same bytes. */
@@ -58,10 +45,6 @@ record FileFingerprint(
         && (creationTime == null || creationTime.equals(attributes.creationTime().toInstant()))
         && attributes.size() >= size
         && computeChecksum(file, size) == checksum;
-  }
-
-  boolean sharesLineWith(Path file) throws IOException {
-    return hashLines(file).stream().anyMatch(lineHashes::contains);
   }
 
   private static long readInode(Path file) throws IOException {
@@ -76,26 +59,5 @@ record FileFingerprint(
       }
     }
     return checksum.getValue();
-  }
-
-  private static List<Integer> hashLines(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      List<String> lines =
-          new String(input.readNBytes(BUFFER_BYTES), ISO_8859_1)
-              .lines()
-              .filter(line -> !line.isBlank())
-              .toList();
-      return lines.stream().skip(findHeaderIndex(lines) + 1L).map(String::hashCode).toList();
-    }
-  }
-
-  /** Returns the index of the first of two consecutive lines with several cells, or else 0. */
-  private static int findHeaderIndex(List<String> lines) {
-    for (int index = 0; index + 1 < lines.size(); index++) {
-      if (lines.subList(index, index + 2).stream().allMatch(TWO_CELLS.asPredicate())) {
-        return index;
-      }
-    }
-    return 0;
   }
 }

@@ -6,7 +6,8 @@ import java.time.Instant;
  * The position of a file among the others. See journal/decisions/following-a-directory.md.
  *
  * @param modifiedTime by the clock of its producer
- * @param arrivalTime when the command first saw it, by the command's clock
+ * @param arrivalTime when the command first saw it, by the command's clock; equal for files that
+ *     arrived together
  * @param origin the version to which those times belong
  */
 public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin) {
@@ -15,7 +16,7 @@ public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin
     OWN,
     /** A shorter version of the same file. */
     BEFORE_GROWTH,
-    /** A rejected file of the same name, of which this one may be a repair. */
+    /** A rejected file, of which this one may be a repair. */
     REJECTED_FILE
   }
 
@@ -35,9 +36,13 @@ public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin
         : getTime().isAfter(other.getTime());
   }
 
-  /** Returns whether this file may be newer than one with a later time and {@code loadTime}. */
-  boolean mayFollowLoad(Instant loadTime) {
-    return origin == Origin.REJECTED_FILE || arrivalTime.isAfter(loadTime);
+  /**
+   * Returns whether the arrivals contradict the order times. The file with the earlier time is then
+   * either a late one, or a newer one from a slow clock.
+   */
+  boolean hasInvertedArrival(FileOrder other) {
+    return (isAfter(other) && other.arrivalTime.isAfter(arrivalTime))
+        || (other.isAfter(this) && arrivalTime.isAfter(other.arrivalTime));
   }
 
   /** Returns the position of a later version. A position that was a guess remains one. */

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -36,6 +37,16 @@ public record FileVersion(
 
   public boolean isCurrent() throws IOException {
     return readVersion(name, path).equals(Optional.of(this));
+  }
+
+  /** Returns when the file was last written or renamed, by the clock of its file system. */
+  Instant readChangeTime() {
+    try {
+      return ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant();
+    } catch (IOException _) {
+      // It has gone since the listing, or its load will report the cause.
+      return Instant.now();
+    }
   }
 
   /** Omits the file key, whose device number may change at a reboot. */

@@ -41,10 +41,29 @@ public final class FollowOptions {
               + ".")
   private @Nullable Integer minAgeSeconds;
 
+  @Option(
+      names = "--synchronized-clocks",
+      description = "With --follow: modification times order the files, however they arrive.")
+  private boolean hasSynchronizedClocks;
+
+  @Option(
+      names = "--complete-last-line",
+      description = "With --follow: a last line without a line break is complete.")
+  private boolean hasCompleteLastLine;
+
   public void validateOptions() {
     Validation.checkArgument(
         enabled || (doneDirectory == null && rejectedDirectory == null && minAgeSeconds == null),
         "--done-directory, --rejected-directory and --min-file-age-seconds need --follow");
+    Validation.checkArgument(
+        enabled || !(hasSynchronizedClocks || hasCompleteLastLine),
+        "--synchronized-clocks and --complete-last-line need --follow");
+  }
+
+  /** Returns whether a producer may have paused inside the last line of a file. */
+  public boolean mayEndInsideLine() {
+    // A minimum age of 0 states that files appear complete.
+    return enabled && !hasCompleteLastLine && !Objects.equals(minAgeSeconds, 0);
   }
 
   public FollowedDirectory openDirectory(List<Path> paths) throws IOException {
@@ -57,6 +76,10 @@ public final class FollowOptions {
     int seconds = Objects.requireNonNullElse(minAgeSeconds, DEFAULT_AGE_SECONDS);
     Validation.checkRange("--min-file-age-seconds", seconds, 0, MAX_AGE_SECONDS);
     return new FollowedDirectory(
-        paths.getFirst(), doneDirectory, rejectedDirectory, Duration.ofSeconds(seconds));
+        paths.getFirst(),
+        doneDirectory,
+        rejectedDirectory,
+        Duration.ofSeconds(seconds),
+        hasSynchronizedClocks);
   }
 }

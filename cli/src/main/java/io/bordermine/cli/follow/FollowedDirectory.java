@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +39,21 @@ import org.jspecify.annotations.Nullable;
  * see journal/decisions/following-a-directory.md.
  */
 public final class FollowedDirectory implements Closeable {
+  /** In the message of a rejected file that needs a decision, but no repair. */
+  public static final String LOADED_NOTICE = "the other receipts of the file are loaded";
+
   /** Hidden files, and those that a transfer renames once they are complete. */
   private static final String SKIPPED_NAME =
       "(?s)[._].*|.*\\.(?i:tmp|part|partial|filepart|crdownload)";
 
   /** How long a loaded file is watched for further writes of its producer. */
   private static final Duration WATCH_DURATION = Duration.ofDays(1);
+
+  /** How long a repair is recognized after its file has left the rejected directory. */
+  private static final Duration REPAIR_DURATION = Duration.ofDays(366);
+
+  /** Files that appear closer together, as in one {@code mv}, arrive at the same time. */
+  private static final Duration ARRIVAL_RESOLUTION = Duration.ofSeconds(1);
 
   private static final Duration MIN_REVIEW_INTERVAL = Duration.ofSeconds(1);
 
@@ -62,7 +72,12 @@ public final class FollowedDirectory implements Closeable {
   /** When this process first saw a version, by the monotonic clock and by the wall clock. */
   private record Arrival(long nanos, FileOrder order) {}
 
-  FollowedDirectory(Path directory, Path doneDirectory, Path rejectedDirectory, Duration minAge)
+  FollowedDirectory(
+      Path directory,
+      Path doneDirectory,
+      Path rejectedDirectory,
+      Duration minAge,
+      boolean hasSynchronizedClocks)
       throws IOException {
     this.directory = directory.toRealPath();
     this.doneDirectory = Files.createDirectories(doneDirectory).toRealPath();
@@ -84,7 +99,7 @@ public final class FollowedDirectory implements Closeable {
       throw Validation.createError("another command follows " + directory);
     }
     progressFiles = new ProgressFiles(stateDirectory);
-    receipts = new ReceiptHistory(stateDirectory);
+    receipts = new ReceiptHistory(stateDirectory, hasSynchronizedClocks);
     // A minimum age of 0 states that files appear complete.
     moves =
         new FileMoves(
@@ -106,39 +121,58 @@ public final class FollowedDirectory implements Closeable {
   }
 
   /**
-   * Returns the files that this process has seen unchanged for the minimum age, the oldest first.
-   * Their times decide only that order, because another machine's clock may have set them.
+   * Returns the files that this process has seen unchanged for the minimum age, in the order of
+   * their arrival, and then of their times. Another machine's clock may have set those.
    */
   public List<FileVersion> listReadyFiles(long nowNanos) throws IOException {
     List<FileVersion> files = listFiles();
-    Instant now = Instant.now();
-    Map<FileVersion, Arrival> seen = new HashMap<>();
-    for (FileVersion file : files) {
-      var order = new FileOrder(file.modifiedTime().toInstant(), now, Origin.OWN);
-      seen.put(file, arrivals.getOrDefault(file, new Arrival(nowNanos, order)));
-    }
-    arrivals = seen;
+    updateArrivals(files, nowNanos);
     long reviewIntervalNanos = Math.max(minAge.toNanos(), MIN_REVIEW_INTERVAL.toNanos());
     if (lastReviewNanos.isEmpty()
         || nowNanos - lastReviewNanos.getAsLong() >= reviewIntervalNanos) {
       lastReviewNanos = OptionalLong.of(nowNanos);
       reviewProgress(files);
     }
-    files.sort(
-        Comparator.comparing((FileVersion file) -> getArrival(file).order.getTime())
-            .thenComparing(FileVersion::modifiedTime)
-            .thenComparing(file -> file.name().bytes()));
-    List<FileVersion> ready = new ArrayList<>();
-    boolean hasYoungFile = false;
+    Comparator<FileOrder> loadOrder =
+        Comparator.comparing(FileOrder::arrivalTime)
+            .thenComparing(FileOrder::getTime)
+            .thenComparing(FileOrder::modifiedTime);
+    return files.stream()
+        .filter(file -> nowNanos - getArrival(file).nanos >= minAge.toNanos())
+        .map(file -> Map.entry(file, getOrder(file)))
+        .sorted(
+            Map.Entry.<FileVersion, FileOrder>comparingByValue(loadOrder)
+                .thenComparing(entry -> entry.getKey().name().bytes()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * One listing may find files that have arrived hours apart, while the command was stopped or
+   * busy. Their status change times order them, since no producer can set those.
+   */
+  private void updateArrivals(List<FileVersion> files, long nowNanos) {
+    Map<FileVersion, Arrival> seen = new HashMap<>();
+    List<Map.Entry<FileVersion, Instant>> changeTimes = new ArrayList<>();
     for (FileVersion file : files) {
-      long ageNanos = nowNanos - getArrival(file).nanos;
-      hasYoungFile |= ageNanos < minAge.toNanos();
-      // An older file that keeps changing must not stop the others.
-      if (ageNanos >= (hasYoungFile ? 2 : 1) * minAge.toNanos()) {
-        ready.add(file);
+      if (arrivals.containsKey(file)) {
+        seen.put(file, getArrival(file));
+      } else {
+        changeTimes.add(Map.entry(file, file.readChangeTime()));
       }
     }
-    return ready;
+    changeTimes.sort(Map.Entry.comparingByValue());
+    Instant arrivalTime = Instant.now();
+    Instant lastChangeTime = Instant.MIN;
+    for (Map.Entry<FileVersion, Instant> entry : changeTimes) {
+      if (entry.getValue().isAfter(lastChangeTime.plus(ARRIVAL_RESOLUTION))) {
+        arrivalTime = arrivalTime.plusNanos(1);
+      }
+      lastChangeTime = entry.getValue();
+      var order = new FileOrder(entry.getKey().modifiedTime().toInstant(), arrivalTime, Origin.OWN);
+      seen.put(entry.getKey(), new Arrival(nowNanos, order));
+    }
+    arrivals = seen;
   }
 
   private Arrival getArrival(FileVersion file) {
@@ -156,9 +190,12 @@ public final class FollowedDirectory implements Closeable {
     if (order != null && (!requireNonNull(progress).isMoved() || progress.refusal() != null)) {
       return order;
     }
+    var fingerprint = FileFingerprint.readFingerprint(file, moves.stateDirectory());
     Map<String, FileOrder> earlierOrders = findEarlierVersions(file);
     order =
-        earlierOrders.values().stream()
+        (earlierOrders.isEmpty()
+                ? streamRepairedOrders(fingerprint)
+                : earlierOrders.values().stream())
             .min(Comparator.comparing(FileOrder::getTime))
             .orElse(getArrival(file).order);
     Set<Long> voidKeys = new HashSet<>();
@@ -171,7 +208,6 @@ public final class FollowedDirectory implements Closeable {
       // The same version is delivered again.
       moves.forgetFile(id, progress);
     }
-    var fingerprint = FileFingerprint.readFingerprint(file, moves.stateDirectory());
     progressFiles.writeProgress(
         id,
         Progress.of(file.name(), order, fingerprint)
@@ -180,8 +216,8 @@ public final class FollowedDirectory implements Closeable {
   }
 
   /**
-   * Returns by id the positions of the versions that {@code file} continues or may repair. It is no
-   * repair of a rejected file that was removed before its arrival, unless they share a line.
+   * Returns by id the positions of the versions that {@code file} continues or succeeds by name. It
+   * succeeds no rejected file that was removed before its arrival, unless they share a line.
    */
   private Map<String, FileOrder> findEarlierVersions(FileVersion file) throws IOException {
     Map<String, FileOrder> orders = new HashMap<>();
@@ -201,11 +237,26 @@ public final class FollowedDirectory implements Closeable {
       } else if (earlier.refusal() != null
           && earlier.isMoved()
           && !moves.isStillRejected(earlier)
-          && (earlier.state() != State.REMOVED || fingerprint.sharesLineWith(file.path()))) {
+          && (earlier.state() != State.REMOVED
+              || fingerprint.sample().sharesLineWith(file.path()))) {
         orders.put(entry.getKey(), order.inheritAs(Origin.REJECTED_FILE));
       }
     }
     return orders;
+  }
+
+  /**
+   * Returns the positions of the rejected files, of any name, that may have been edited into it.
+   */
+  private Stream<FileOrder> streamRepairedOrders(FileFingerprint current) {
+    return progressFiles.listProgress().values().stream()
+        .filter(earlier ->
+            earlier.refusal() != null
+                && !earlier.refusal().contains(LOADED_NOTICE)
+                && earlier.fingerprint() != null
+                && earlier.fingerprint().sample().mayBeEditedInto(current.sample()))
+        .flatMap(earlier -> Stream.ofNullable(earlier.order()))
+        .map(order -> order.inheritAs(Origin.REJECTED_FILE));
   }
 
   public ReceiptHistory getReceiptHistory() {
@@ -219,7 +270,7 @@ public final class FollowedDirectory implements Closeable {
     try {
       receipts.deleteOldKeys(
           files.stream()
-              .map(this::getEarliestTime)
+              .map(file -> getOrder(file).getTime())
               .min(Comparator.naturalOrder())
               .orElse(Instant.MAX));
     } catch (IOException e) {
@@ -227,10 +278,11 @@ public final class FollowedDirectory implements Closeable {
     }
   }
 
-  private Instant getEarliestTime(FileVersion file) {
+  /** Returns the stored position of a listed file, or else that of its arrival. */
+  private FileOrder getOrder(FileVersion file) {
     Progress progress = progressFiles.findProgress(file.computeId());
     FileOrder stored = progress == null ? null : progress.order();
-    return (stored == null ? getArrival(file).order : stored).getTime();
+    return stored == null ? getArrival(file).order : stored;
   }
 
   private void reviewFile(String id, Set<String> listedIds) {
@@ -259,7 +311,10 @@ public final class FollowedDirectory implements Closeable {
           && (progress.state() == State.RENAMED || progress.state() == State.COPIED)) {
         progressFiles.writeProgress(id, progress.asMoved(State.REMOVED));
       } else if (progressFiles.isOlderThan(
-          id, isDone ? WATCH_DURATION : ReceiptHistory.RETENTION)) {
+          id,
+          isDone
+              ? WATCH_DURATION
+              : progress.state() == State.REMOVED ? REPAIR_DURATION : ReceiptHistory.RETENTION)) {
         moves.forgetFile(id, progress);
       }
     } catch (IOException e) {

@@ -32,6 +32,7 @@ public final class ReceiptHistory {
   private static final String SUFFIX = ".keys";
 
   private final Path directory;
+  private final boolean hasSynchronizedClocks;
   private final NavigableSet<Entry> entries =
       new TreeSet<>(Comparator.comparing(Entry::orderTime).thenComparing(Entry::id));
 
@@ -41,6 +42,12 @@ public final class ReceiptHistory {
   private record Entry(FileOrder order, String id, Instant loadTime) {
     Instant orderTime() {
       return order.getTime();
+    }
+
+    boolean belongsTo(FileName name, FileOrder position) {
+      return order.modifiedTime().equals(position.modifiedTime())
+          && order.arrivalTime().equals(position.arrivalTime())
+          && id.startsWith(formatIdPrefix(name));
     }
 
     String formatFileName() {
@@ -63,7 +70,8 @@ public final class ReceiptHistory {
     return Instant.ofEpochSecond(Long.parseLong(fields[index]), Long.parseLong(fields[index + 1]));
   }
 
-  ReceiptHistory(Path directory) throws IOException {
+  ReceiptHistory(Path directory, boolean hasSynchronizedClocks) throws IOException {
+    this.hasSynchronizedClocks = hasSynchronizedClocks;
     this.directory = directory;
     List<Path> files;
     try (Stream<Path> listing = Files.list(directory)) {
@@ -115,12 +123,7 @@ public final class ReceiptHistory {
   }
 
   private List<Entry> listOwnEntries(FileName name, FileOrder order) {
-    return entries.stream()
-        .filter(entry ->
-            entry.order.modifiedTime().equals(order.modifiedTime())
-                && entry.order.arrivalTime().equals(order.arrivalTime())
-                && entry.id.startsWith(formatIdPrefix(name)))
-        .toList();
+    return entries.stream().filter(entry -> entry.belongsTo(name, order)).toList();
   }
 
   public boolean hasOwnKeys(FileName name, FileOrder order) {
@@ -135,8 +138,22 @@ public final class ReceiptHistory {
     readKeys(listOwnEntries(name, order), order, consumers);
   }
 
-  public boolean hasNewerFile(FileOrder order) {
-    return entries.stream().anyMatch(entry -> entry.order.isAfter(order));
+  /** Returns whether any other file is, or may be, newer than that of {@code name}. */
+  public boolean hasNewerFile(FileName name, FileOrder order) {
+    return !listNewerEntries(name, order).isEmpty();
+  }
+
+  private List<Entry> listNewerEntries(FileName name, FileOrder order) {
+    return entries.stream()
+        .filter(entry -> entry.order.isAfter(order) || isOrderUncertain(order, entry.order))
+        .filter(entry -> !entry.belongsTo(name, order))
+        .toList();
+  }
+
+  /** A possible repair may be a new file, which would be newer than all others. */
+  private boolean isOrderUncertain(FileOrder order, FileOrder other) {
+    return (order.origin() == FileOrder.Origin.REJECTED_FILE && !order.isAfter(other))
+        || (!hasSynchronizedClocks && order.hasInvertedArrival(other));
   }
 
   /** Returns false if the keys of a file after {@code orderTime} have been deleted. */
@@ -144,17 +161,16 @@ public final class ReceiptHistory {
     return !horizon.isAfter(orderTime);
   }
 
-  /** Passes the keys of all files after {@code order} to the consumers of their sites. */
-  public void readNewerKeys(FileOrder order, Map<String, KeyConsumer> consumers)
+  /** Passes the keys of all files that may be newer to the consumers of their sites. */
+  public void readNewerKeys(FileName name, FileOrder order, Map<String, KeyConsumer> consumers)
       throws IOException {
-    readKeys(
-        entries.stream().filter(other -> other.order.isAfter(order)).toList(), order, consumers);
+    readKeys(listNewerEntries(name, order), order, consumers);
   }
 
   private void readKeys(List<Entry> selected, FileOrder order, Map<String, KeyConsumer> consumers)
       throws IOException {
     for (Entry entry : selected) {
-      boolean isOrderUncertain = order.mayFollowLoad(entry.loadTime);
+      boolean isOrderUncertain = isOrderUncertain(order, entry.order);
       Path file = directory.resolve(entry.formatFileName());
       try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
         for (int siteCount = input.readInt(); siteCount > 0; siteCount--) {

@@ -38,8 +38,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Loads the files of a {@link FollowedDirectory} one by one, the oldest first. A file that comes
- * late undoes no newer one; see {@link ReceiptOrder}.
+ * Loads the files of a {@link FollowedDirectory} one by one, as they arrive. A file that comes late
+ * undoes no newer one; see {@link ReceiptOrder}.
  */
 final class DirectoryFeed implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -65,6 +65,7 @@ final class DirectoryFeed implements Closeable {
   private final FollowedDirectory directory;
   private final ConnectionOptions connection;
   private final LoadOptions options;
+  private final boolean mayEndInsideLine;
   private final LongSupplier nanoTime;
   private final SiteOutages outages = new SiteOutages();
 
@@ -89,10 +90,12 @@ final class DirectoryFeed implements Closeable {
       FollowedDirectory directory,
       ConnectionOptions connection,
       LoadOptions options,
+      boolean mayEndInsideLine,
       LongSupplier nanoTime) {
     this.directory = directory;
     this.connection = connection;
     this.options = options;
+    this.mayEndInsideLine = mayEndInsideLine;
     this.nanoTime = nanoTime;
     clientSettings = connection.getSettings();
     client = connection.createSiteClient(options.site);
@@ -180,7 +183,7 @@ final class DirectoryFeed implements Closeable {
     }
     List<String> sites = clientSettings.siteUrls().keySet().stream().sorted().toList();
     FileOrder position = directory.resolveOrder(entry);
-    var loader = new InputLoader(options, sites, blockedSites);
+    var loader = new InputLoader(options, sites, blockedSites, mayEndInsideLine);
     Set<String> loadedSites = new TreeSet<>(directory.getLoadedSites(entry));
     try (InputSpool spool = loader.createSpool()) {
       SortedMap<String, SiteLoad> loads;

@@ -60,12 +60,13 @@ public final class IngestCommand implements Runnable {
     Validation.checkArgument(
         !options.dryRun && !options.spread && !options.replaceDates && options.batchId == null,
         "--follow excludes --dry-run, --spread, --replace-dates and --batch-id");
-    return new DirectoryFeed(follow.openDirectory(files), connection, options, nanoTime);
+    return new DirectoryFeed(
+        follow.openDirectory(files), connection, options, follow.mayEndInsideLine(), nanoTime);
   }
 
   private void loadFiles() throws IOException {
     List<String> sites = connection.getSettings().siteUrls().keySet().stream().sorted().toList();
-    var loader = new InputLoader(options, sites, null);
+    var loader = new InputLoader(options, sites, null, false);
     try (BordermineClient client = connection.createSiteClient(options.site);
         InputSpool spool = loader.createSpool()) {
       checkDistinctFiles();

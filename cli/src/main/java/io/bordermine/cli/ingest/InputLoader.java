@@ -3,9 +3,11 @@ package io.bordermine.cli.ingest;
 import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.reader.BasketReader;
+import io.bordermine.formats.reader.TrailingKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sites those of the cluster, sorted
  * @param blockedSites null except for {@code --follow}, whose output is a log; see {@link DayRules}
+ * @param mayEndInsideLine whether the producer of a file may only have paused
  */
-record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String> blockedSites) {
+record InputLoader(
+    LoadOptions options,
+    List<String> sites,
+    @Nullable Set<String> blockedSites,
+    boolean mayEndInsideLine) {
   InputSpool createSpool() throws IOException {
     return new InputSpool(keepsIds(), options.batchId != null);
   }
@@ -54,6 +61,7 @@ record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String
         try (var _ = new ProgressLine(() -> formatProgress(reader))) {
           collector.readTable(reader, rules);
         }
+        checkLastLine(reader.getTrailingKey());
         (blockedSites == null ? reader.getReport() : reader.getLogReport())
             .forEach(System.err::println);
       }
@@ -70,6 +78,23 @@ record InputLoader(LoadOptions options, List<String> sites, @Nullable Set<String
           "the day rule of site %s is unknown, and the input fails with an assumed one: %s"
               .formatted(assumedSites.getFirst(), e.getMessage()),
           assumedSites);
+    }
+  }
+
+  /** No later version of the file could restore the receipt that a truncated key has replaced. */
+  private void checkLastLine(@Nullable TrailingKey key) {
+    if (!mayEndInsideLine || key == null) {
+      return;
+    }
+    String cell = key.site();
+    if (cell == null
+        || (options.site == null
+            && sites.stream().anyMatch(site -> site.startsWith(cell) && !site.equals(cell)))) {
+      throw Validation.createError(
+          ("the file ends in the column '%s' without a line break, so its producer may have paused inside that"
+                  + " value, which would then name another receipt. The file is loaded if it grows. If it is"
+                  + " complete, append a line break; if all such files are, pass --complete-last-line")
+              .formatted(key.columnName()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.follow.FileName;
 import io.bordermine.cli.follow.FileOrder;
+import io.bordermine.cli.follow.FollowedDirectory;
 import io.bordermine.cli.follow.ReceiptHistory;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -59,7 +60,7 @@ record ReceiptOrder(
     if (isTooOld()) {
       loads.values().forEach(ReceiptLoad::refuseReplacements);
     }
-    if (!loads.isEmpty() && (hasGrown() || history.hasNewerFile(order))) {
+    if (!loads.isEmpty() && (hasGrown() || history.hasNewerFile(name, order))) {
       Map<String, ReceiptHistory.KeyConsumer> ownConsumers = new HashMap<>();
       Map<String, ReceiptHistory.KeyConsumer> consumers = new HashMap<>();
       loads.forEach((site, load) -> {
@@ -94,7 +95,7 @@ record ReceiptOrder(
       if (hasGrown()) {
         history.readOwnKeys(name, order, ownConsumers);
       }
-      history.readNewerKeys(order, consumers);
+      history.readNewerKeys(name, order, consumers);
     }
   }
 
@@ -114,9 +115,13 @@ record ReceiptOrder(
               + " that this version lacks; to restore it, load all files of its date with ingest --replace-dates";
     } else if (receipts.countUncertainReceipts() > 0) {
       reason =
-          ("%d receipts stay as a file with a later modification time has them, although this file may be the newer"
-                  + " one; if it is, load it with ingest --replace")
-              .formatted(receipts.countUncertainReceipts());
+          ("%d receipts stay as another file has them, because the order of the two is uncertain; if this file is"
+                  + " the newer one, load it with ingest --replace%s")
+              .formatted(
+                  receipts.countUncertainReceipts(),
+                  order.origin() == FileOrder.Origin.OWN
+                      ? "; if modification times always give the order, pass --synchronized-clocks"
+                      : "");
     } else if (hasGrown() && receipts.countVoidedReceipts() > 0) {
       reason =
           ("%d receipts are skipped as corrected or voided, possibly by an incomplete earlier version of this file;"
@@ -126,7 +131,7 @@ record ReceiptOrder(
       return null;
     }
     return new BordermineException(
-        ErrorCode.BATCH_CONFLICT, "the other receipts of the file are loaded, but " + reason);
+        ErrorCode.BATCH_CONFLICT, FollowedDirectory.LOADED_NOTICE + ", but " + reason);
   }
 
   /** Returns the keys of the voids of {@code siteLoads}, with or without {@code --replace}. */

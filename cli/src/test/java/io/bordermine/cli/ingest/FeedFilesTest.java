@@ -3,7 +3,6 @@ package io.bordermine.cli.ingest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Followed files that grow, have unusual names, or meet a failure that is not theirs. */
@@ -237,27 +237,79 @@ class FeedFilesTest extends FeedFixture {
   }
 
   @Test
-  void pauseInsideAnIdIsReported() throws IOException {
-    assertContains("ended inside an id", loadFileWithPauseInsideId());
-    assertEquals(List.of("paused.csv", "paused.csv.error.txt"), listFiles("rejected"));
-  }
-
-  @Test
-  void pauseInsideAnIdReplacesNoOtherReceipt() throws IOException {
-    loadFileWithPauseInsideId();
-    assertBaskets("jam\njam");
-    abort("known bug L772: receipt 1 has lost its tea to the truncated id 12");
-  }
-
-  private String loadFileWithPauseInsideId() throws IOException {
-    try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("sales.csv", ROWS);
+  void pauseInsideAnIdIsReportedInSpiteOfTheOption() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace --complete-last-line")) {
       addFile("paused.csv", "site,date,item,receipt\na,2024-03-01,jam,1");
       loadFiles(feed);
       Files.writeString(directory.resolve("in/done/paused.csv"), "2\n", APPEND);
       runPass(feed, 30);
-      return loadFiles(feed);
+      assertContains("ended inside an id", loadFiles(feed));
     }
+    assertEquals(List.of("paused.csv", "paused.csv.error.txt"), listFiles("rejected"));
+  }
+
+  /** The rows end where the producer pauses. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          site,date,item,receipt~a,2024-03-01,rye,7~a,2024-03-01,jam,1 | 2  | --replace
+          site,date,item,receipt~a,2024-03-01,rye,7~a,2024-03-01,jam,9 | 2  | --parallelism=1
+          site,item,receipt,date~a,rye,7,2024-03-01~a,jam,1,2024-03-1  | 2  | --replace
+          site,item,receipt,date~a,rye,7,3/13/2024~a,jam,1,3/13/20     | 24 | --replace
+          site,item,receipt,time~a,rye,7,2024-03-01 1:00 PM~a,jam,1,2024-03-01 2:00 | ' PM' | --replace --time-column=time --day-start=04:00 --time-zone=UTC
+          """)
+  void pauseInsideAKeyChangesNoOtherReceipt(String rows, String rest, String options)
+      throws IOException {
+    try (DirectoryFeed feed = openFeed(" " + options)) {
+      addFile("paused.csv", rows.replace('~', '\n'));
+      assertContains("paused.csv: rejected", loadFiles(feed));
+      assertContains(
+          "--complete-last-line",
+          Files.readString(directory.resolve("rejected/paused.csv.error.txt")));
+      assertEquals(List.of(), sites.readBaskets());
+      Files.writeString(directory.resolve("rejected/paused.csv"), rest + "\n", APPEND);
+      runPass(feed, 30);
+      assertContains("paused.csv: done, 2 baskets inserted", loadFiles(feed));
+    }
+    assertBaskets("rye\njam");
+  }
+
+  @Test
+  void pauseInsideTheNameOfASiteIsRefused() throws IOException {
+    writeClusterFile(List.of(sites.getUrl()), "a", "ab");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("paused.csv", "date,receipt,item,site\n2024-03-01,1,jam,a");
+      assertContains("paused.csv: rejected", loadFiles(feed));
+    }
+    assertEquals(List.of(), sites.readBaskets());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          site,date,receipt,item~a,2024-03-01,1,jam       | --replace
+          date,receipt,item,site~2024-03-01,1,jam,a       | --replace
+          site,receipt,item,date~a,1,jam,2024-03-01       | --replace
+          site,receipt,item,date~a,1,jam,2024-03-12       | --replace
+          site,receipt,item,date~a,1,jam,20240301         | --replace
+          site,receipt,item,date~a,1,jam,3/13/24          | --date-order=mdy
+          site,receipt,item,date~a,1,jam,3/13/2024        | --replace
+          site,receipt,item,time~a,1,jam,2024-03-01 10:00:00.5~a,1,jam,2024-03-01 10:00:01 | --time-column=time
+          site,date,item,receipt~a,2024-03-01,jam,"1"     | --replace
+          site,date,item,receipt~a,2024-03-01,jam,1~Total | --footer-rows=1
+          site,date,item,receipt~a,2024-03-01,jam,1       | --complete-last-line
+          site,date,item,receipt~a,2024-03-01,jam,1       | --min-file-age-seconds=0
+          """)
+  void completeFileNeedsNoFinalLineBreak(String rows, String options) throws IOException {
+    try (DirectoryFeed feed = openFeed(" " + options)) {
+      addFile("sales.csv", rows.replace('~', '\n'));
+      assertContains("sales.csv: done", runPass(feed, 0) + runPass(feed, 30));
+    }
+    assertBaskets("jam");
   }
 
   @Test

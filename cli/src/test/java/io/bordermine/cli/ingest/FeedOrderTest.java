@@ -1,7 +1,9 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.bordermine.core.ErrorCode;
 import java.io.IOException;
@@ -9,8 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No followed file undoes a newer one. */
@@ -18,15 +25,19 @@ class FeedOrderTest extends FeedFixture {
   private static final String EXPORT = HEADER + "a,2024-03-01,1,tea\na,2024-03-01,2,tea\n";
   private static final String CORRECTION = HEADER + "a,2024-03-01,1,jam\n";
 
-  @Test
-  void newerFileWaitsForAnOlderOneThatHasArrivedLater() throws IOException {
-    try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("correction.csv", CORRECTION, 20);
+  /** The same times and arrivals can be those of an export, and its correction by a slow clock. */
+  @ParameterizedTest
+  @CsvSource({"'', rejected", "' --synchronized-clocks', done"})
+  void olderFileThatArrivesWhileANewerOneWaitsUndoesNothing(String options, String status)
+      throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace" + options)) {
+      addFile("newer.csv", CORRECTION, 20);
       runPass(feed, 0);
       addFile("export.csv", EXPORT, 10);
       runPass(feed, 2);
-      assertEquals("", runPass(feed, 28));
-      runPass(feed, 2);
+      String log = runPass(feed, 28) + runPass(feed, 2);
+      assertContains("newer.csv: done", log);
+      assertContains("export.csv: " + status, log);
     }
     assertBaskets("jam\ntea");
   }
@@ -218,30 +229,116 @@ class FeedOrderTest extends FeedFixture {
     abort("known bug O773: the correction is rejected as a late file of the export's clock");
   }
 
-  @Test
-  void repairOfEveryLineUndoesNoCorrection() throws IOException {
+  static Stream<Arguments> listRepairs() {
+    String unknownSite = EXPORT.replace("\na,", "\nunknown,");
+    String badLine = EXPORT + "unknown,2024-03-01,3,oat\n";
+    return Stream.of(
+        arguments(unknownSite, "export.csv", true),
+        arguments(unknownSite.replace(',', ';').toUpperCase(Locale.ROOT), "export.csv", true),
+        arguments(unknownSite, "export (copy).csv", false),
+        arguments(badLine, "export.csv", false),
+        arguments(badLine, "export.csv", true),
+        arguments(badLine, "repaired.csv", true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRepairs")
+  void repairInACopyUndoesNoCorrection(String refused, String name, boolean isRemoved)
+      throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("export.csv", EXPORT.replace("\na,", "\nunknown,"));
-      addFile("correction.csv", CORRECTION);
+      addFile("export.csv", refused);
       assertContains("export.csv: rejected", loadFiles(feed));
-      deleteRejectedFile("export.csv");
-      loadFiles(feed);
-      addFile("export.csv", EXPORT);
-      loadFiles(feed);
+      if (isRemoved) {
+        deleteRejectedFile("export.csv");
+        loadFiles(feed);
+      }
     }
-    assertBaskets("tea\ntea");
-    abort("known bug L776: the repaired export counts as a new file, and undoes the correction");
+    advanceStateAge(30);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("correction.csv", CORRECTION);
+      assertContains("correction.csv: done", loadFiles(feed));
+      addFile(name, EXPORT);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
   }
 
   @Test
-  void correctionOfASlowClockAppliesIfItWaitsWithItsExport() throws IOException {
+  void correctionThatResemblesARejectedFileIsNotUndoneByItsRepair() throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("export.csv", EXPORT, 20);
-      runPass(feed, 0);
-      addFile("correction.csv", CORRECTION, 10);
+      addFile("export.csv", EXPORT + "unknown,2024-03-01,3,oat\n");
+      addFile("correction.csv", EXPORT + "a,2024-03-01,3,jam\n");
+      assertContains("correction.csv: done", loadFiles(feed));
+      addFile("repaired.csv", EXPORT + "a,2024-03-01,3,oat\n");
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("tea\ntea\njam");
+  }
+
+  @Test
+  void repairOfTwoColumnsUndoesNoCorrection() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT.replace("\na,2024-03-01", "\nunknown,1 March"));
+      addFile("correction.csv", CORRECTION);
+      assertContains("export.csv: rejected", loadFiles(feed));
+      addFile("repaired.csv", EXPORT);
       loadFiles(feed);
     }
     assertBaskets("tea\ntea");
-    abort("known bug L777: the export is loaded last, and replaces the correction");
+    abort(
+        "known bug L776: a copy that shares no line, and lacks two columns, counts as a new file");
+  }
+
+  @Test
+  void cumulativeExportsAfterARejectedOneAreNoRepairs() throws IOException {
+    String rows = "a,2024-03-01,3,oat\na,2024-03-01,4,oat\na,2024-03-01,5,oat\na,2024-03-01,6,";
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("first.csv", EXPORT + "unknown,2024-03-01,3,oat\n");
+      addFile("second.csv", EXPORT + rows + "rye\n");
+      addFile("third.csv", EXPORT + rows + "jam\n");
+      assertContains("third.csv: done", loadFiles(feed));
+    }
+    assertBaskets("tea\ntea\noat\noat\noat\njam");
+  }
+
+  @Test
+  void correctionOfALateFileIsNoRepairOfIt() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("newer.csv", CORRECTION, 20);
+      runPass(feed, 0);
+      addFile("late.csv", EXPORT, 10);
+      assertContains("late.csv: rejected", loadFiles(feed));
+      addFile("newest.csv", EXPORT.replace("tea", "rye"), 30);
+      assertContains("newest.csv: done", loadFiles(feed));
+    }
+    assertBaskets("rye\nrye");
+  }
+
+  @Test
+  void slowClockIsReportedIfBothFilesArriveWhileTheCommandIsStopped() throws Exception {
+    addFile("export.csv", EXPORT, 20);
+    Thread.sleep(1100);
+    addFile("correction.csv", CORRECTION, 10);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      String log = loadFiles(feed);
+      assertContains("export.csv: done", log);
+      assertContains("1 receipts stay as", log);
+    }
+    runCommand("ingest rejected/correction.csv --replace");
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void fileThatIsOvertakenUndoesNoCorrectionOfASlowClock() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", HEADER + "a,2024-03-01,1,tea\na,2024-0", 20);
+      assertContains("export.csv: rejected", loadFiles(feed));
+      addFile("correction.csv", CORRECTION, 10);
+      assertContains("correction.csv: done", loadFiles(feed));
+      Files.writeString(directory.resolve("rejected/export.csv"), "3-01,2,tea\n", APPEND);
+      runPass(feed, 30);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
   }
 }

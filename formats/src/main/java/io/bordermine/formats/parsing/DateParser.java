@@ -45,6 +45,7 @@ public final class DateParser {
   public static final int NO_MINUTE = -1;
 
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern SPREADSHEET_SERIAL = Pattern.compile("[3-6]\\d{4}([.,]\\d+)?");
   private static final Pattern EPOCH_TIME = Pattern.compile("1\\d{9}(\\d{3}){0,3}");
   private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
@@ -210,6 +211,22 @@ public final class DateParser {
     return SPREADSHEET_SERIAL.matcher(date).matches()
         ? createCandidates(SPREADSHEET_EPOCH.plusDays(Long.parseLong(date, 0, 5, 10)))
         : parseCandidates(date);
+  }
+
+  /**
+   * Returns whether {@code text} is the start of another date, or lacks a final part that {@code
+   * previousText} has, such as a time or a zone.
+   */
+  public static boolean mayContinue(String text, String previousText) {
+    // Those of a day, or of a year.
+    String missingDigits = text.matches(".*\\D\\d") ? "0" : "00";
+    String shape = DIGITS.matcher(text).replaceAll("0");
+    String previousShape = DIGITS.matcher(previousText).replaceAll("0");
+    return (previousShape.startsWith(shape)
+            && !previousShape.substring(shape.length()).matches("|[.,]0"))
+        || (findTimeIndex(text) == text.length()
+            && parseCandidates(text + missingDigits).values().stream()
+                .anyMatch(date -> date.getYear() >= MIN_YEAR && date.getYear() <= MAX_YEAR));
   }
 
   /** Returns the time of day that is written in {@code text}, if there is one. */

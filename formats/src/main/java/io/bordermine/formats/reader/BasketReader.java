@@ -58,6 +58,7 @@ public final class BasketReader {
   private LoadRules rules;
   private @Nullable TableFactory tableFactory;
   private boolean hasBaskets;
+  private @Nullable TrailingKey trailingKey;
   private volatile @Nullable InputFile openFile;
 
   /** How the paths of one command relate. A directory is one table, unless it is the only path. */
@@ -146,6 +147,11 @@ public final class BasketReader {
    */
   public List<IdField> getIdFields() {
     return tableFactory == null ? List.of() : tableFactory.getIdFields();
+  }
+
+  /** Returns the key with which the last CSV table ends, if no line break follows it. */
+  public @Nullable TrailingKey getTrailingKey() {
+    return trailingKey;
   }
 
   /** Returns the files and directories that the user named. */
@@ -400,6 +406,7 @@ public final class BasketReader {
         CsvTable rows = new CsvTable(table, layout.separator(), settings);
         CsvRows.readRows(input, layout.separator(), firstLineNumber, rows::addRow);
         String skippedRows = rows.finishRows(file.endsWithLineBreak());
+        trailingKey = file.endsInsideCell() ? rows.findTrailingKey() : null;
         yield tables.finishTable(table) + skippedRows;
       }
       case JSONL -> {

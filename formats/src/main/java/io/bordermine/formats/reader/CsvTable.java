@@ -4,6 +4,7 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.parsing.TextRow;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.NonDataRowCheck;
@@ -31,6 +32,7 @@ final class CsvTable {
   private long totalCount;
   private final char separator;
   private @Nullable TextRow lastRow;
+  private @Nullable TextRow previousRow;
 
   /** The width of the header, or of the shortest row before {@link #lastRow}. */
   private int minWidth;
@@ -66,6 +68,7 @@ final class CsvTable {
     if (lastRow != null) {
       minWidth = Math.min(minWidth, lastRow.cells().size());
       hasPadding |= lastRow.cells().getLast().isEmpty();
+      previousRow = lastRow;
       lastRow = null;
     }
     List<String> cells = row.cells();
@@ -129,6 +132,24 @@ final class CsvTable {
     idCheck.checkIds(settings);
     return (headerCount == 0 ? "" : "; repeated headers skipped: " + headerCount)
         + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);
+  }
+
+  /** Returns the last cell of the last row, if it may be the start of another receipt's key. */
+  @Nullable TrailingKey findTrailingKey() {
+    if (lastRow == null || Objects.requireNonNullElse(settings.footerRows(), 0) > 0) {
+      return null;
+    }
+    int column = lastRow.cells().size() - 1;
+    String cell = lastRow.getCell(column);
+    boolean mayContinue =
+        column == layout.siteColumn()
+            || IntStream.of(layout.basketColumns()).anyMatch(index -> index == column)
+            || ((column == layout.dateColumn() || column == layout.timeColumn())
+                && DateParser.mayContinue(
+                    cell, previousRow == null ? "" : previousRow.getCell(column)));
+    return mayContinue
+        ? new TrailingKey(layout.header().get(column), column == layout.siteColumn() ? cell : null)
+        : null;
   }
 
   /** Throws for a labelled row that is complete, unless an option states that it is a sale. */
