@@ -40,6 +40,8 @@ public record EngineTuning(
   /** An idle coordinator and the decoding of one vector need this much, however small the heap. */
   private static final long MIN_RESERVED_HEAP_BYTES = 64 << 20;
 
+  private static final int DEEP_SIZE_RATIO = 20;
+
   public static final EngineTuning DEFAULT = createForHeap(4L << 30);
 
   /**
@@ -62,6 +64,11 @@ public record EngineTuning(
         Duration.ofSeconds(3),
         Duration.ofSeconds(10),
         256 << 20);
+  }
+
+  /** Returns the number of itemsets above which a tier's work yields to that of large tiers. */
+  public int getDeepPlanSize() {
+    return Math.clamp((long) DEEP_SIZE_RATIO * largePlanSize, 0, Integer.MAX_VALUE);
   }
 
   /** Creates an account for the heap of which {@link #createForHeap} gives the tiers half. */

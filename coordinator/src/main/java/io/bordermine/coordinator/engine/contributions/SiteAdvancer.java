@@ -25,7 +25,6 @@ import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -56,6 +55,15 @@ public final class SiteAdvancer {
   /** A healthy site may need this much longer for a bulk load, so that a query includes it. */
   private static final Duration BULK_COUNTING_TIME = Duration.ofSeconds(8);
 
+  /** A smaller tier that is refused, or gets one bulk load after another, delays no longer. */
+  private static final Duration SMALLER_TIER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** After an outage, the copies of a site reconnect within this time of each other. */
+  private static final Duration PREFERRED_COPY_TIMEOUT = Duration.ofMillis(1200);
+
+  /** A large plan's reply has 256 KB from about the baskets of a bulk load divided by this. */
+  private static final int LONG_REFRESH_DIVISOR = 10;
+
   /** A count with its share of the excesses, as it is received and as it is stored. */
   private static final int REPLY_BYTES_PER_ITEMSET = 3;
 
@@ -65,13 +73,17 @@ public final class SiteAdvancer {
   private final long tierId;
   private final TierCounts counts;
   private final ExpiryForecasts forecasts;
-  private final Map<String, String> preferredNodes = new HashMap<>();
+  private final CountingCopies copies = new CountingCopies();
+  private final CatchUps catchUps;
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
 
   /**
    * The long polls of the sites without a known commit. Such a poll becomes an advance with one.
    */
   private final Map<Site, Advance> longPolls = new LinkedHashMap<>();
+
+  /** The sites whose long poll has met a bulk change since the last {@link #advanceSites}. */
+  private final Set<Site> bulkPollSites = new LinkedHashSet<>();
 
   private final HeldReplies heldReplies;
   private final Set<Site> unappliedSites = new HashSet<>();
@@ -96,8 +108,31 @@ public final class SiteAdvancer {
   private boolean holdsCut;
   private @Nullable String refusal;
 
-  /** The sites that one call asks. {@code isBulk} says that they have many changes to count. */
-  private record CallKey(PlanVersion base, boolean isBulk) {}
+  /**
+   * What the tier asks of its sites now.
+   *
+   * @param refreshes whether the sites with new commits are asked too
+   * @param holdsCut whether the sites stay at their counted positions
+   * @param isBusyForSmallerTier whether a smaller tier is catching up with a site
+   */
+  public record Orders(
+      boolean refreshes,
+      boolean holdsCut,
+      Priority stepPriority,
+      Priority refreshPriority,
+      Predicate<Site> isBusyForSmallerTier) {}
+
+  /** How long a refresh takes a site and its uplink. */
+  private enum RefreshSize {
+    SHORT,
+    /** It takes the slowest link over a second, or is a nightly expiry with its forecast. */
+    LONG,
+    /** The site has many baskets to count. */
+    BULK
+  }
+
+  /** The sites that one call asks. */
+  private record CallKey(PlanVersion base, RefreshSize size) {}
 
   /** {@code position} is null for a long poll, whose reply names it. */
   private record Advance(
@@ -129,17 +164,25 @@ public final class SiteAdvancer {
     this.counts = counts;
     this.forecasts = forecasts;
     heldReplies = new HeldReplies(context);
+    catchUps = new CatchUps(context);
   }
 
   /** Returns how requests that make a site scan its window are routed. */
   public Call.Routing getScanRouting() {
-    return new Call.Routing(preferredNodes, SCAN_RETRY_DELAY, false);
+    return new Call.Routing(copies.preferredNodes, SCAN_RETRY_DELAY, false);
   }
 
   private Duration getRefreshRetryDelay() {
-    return counts.getSettled().size() > context.tuning().largePlanSize()
-        ? LARGE_PLAN_RETRY_DELAY
-        : RETRY_DELAY;
+    return isLarge() ? LARGE_PLAN_RETRY_DELAY : RETRY_DELAY;
+  }
+
+  /** Returns whether even the tier's short catch-ups and awaited steps yield to smaller tiers. */
+  public boolean isDeep() {
+    return counts.getSettled().size() > context.tuning().getDeepPlanSize();
+  }
+
+  private boolean isLarge() {
+    return counts.getSettled().size() > context.tuning().largePlanSize();
   }
 
   /** Records that the sites have received the last delta of {@code version}. */
@@ -170,15 +213,20 @@ public final class SiteAdvancer {
    */
   public boolean hasLongAdvance(Site site, Duration age) {
     Advance advance = advances.get(site);
-    return advance != null
-        && (advance.isBulk()
-            || !advance.isRefresh()
-            || context.hasElapsed(advance.startNanos(), age));
+    return hasBulkAdvance(site)
+        || (advance != null
+            && (!advance.isRefresh() || context.hasElapsed(advance.startNanos(), age)));
   }
 
+  /** Includes a catch-up that waits for a smaller tier. */
   public boolean hasBulkAdvance(Site site) {
     Advance advance = advances.get(site);
-    return advance != null && advance.isBulk();
+    return advance == null ? catchUps.isHeld(site) : advance.isBulk();
+  }
+
+  /** Returns whether a {@linkplain CatchUps catch-up} of {@code site} is requested or unapplied. */
+  public boolean isCatchingUp(Site site) {
+    return catchUps.isStarted(site) && !longPolls.containsKey(site);
   }
 
   /** Returns the plan versions to which sites are moving. */
@@ -197,11 +245,15 @@ public final class SiteAdvancer {
     }
     if (contribution == null || !site.canCount()) {
       abandonAdvance(site);
+      catchUps.recordAbsence(site);
     } else if (longPolls.containsKey(site)) {
       updateLongPoll(site, contribution.state().position());
     }
-    if (contribution == null
-        || advances.containsKey(site)
+    if (contribution == null) {
+      copies.removeSite(site);
+      return;
+    }
+    if (advances.containsKey(site)
         || longPolls.containsKey(site)
         || unappliedSites.contains(site)) {
       return;
@@ -232,12 +284,17 @@ public final class SiteAdvancer {
     Optional<StoredForecast> forecast = forecasts.findForecast(site, from, to);
     boolean lacksForecast =
         forecast.isPresent() && getForecastId(forecast) != getForecastId(poll.forecast());
+    boolean needsNewRequest = lacksForecast || copies.replaceRestartedCopy(site);
     boolean isBulk = isBulkRange(from, to);
     if (isBulk && isThrottled()) {
       abandonAdvance(site);
-    } else if (to.sequence() > from.sequence() && !lacksForecast) {
+    } else if (to.sequence() > from.sequence() && !needsNewRequest) {
       reserveLogSpace(site, from, to);
-      poll.call().expectReply(getRefreshRouting(isBulk));
+      RefreshSize size = estimateRefreshSize(from, to, forecast);
+      poll.call().expectReply(getRefreshRouting(size));
+      if (size == RefreshSize.BULK) {
+        bulkPollSites.add(site);
+      }
       longPolls.remove(site);
       advances.put(
           site,
@@ -250,7 +307,7 @@ public final class SiteAdvancer {
               poll.forecast(),
               0,
               context.nanoTime()));
-    } else if (lacksForecast || !poll.version().equals(counts.getPlan().getVersion())) {
+    } else if (needsNewRequest || !poll.version().equals(counts.getPlan().getVersion())) {
       abandonAdvance(site);
     }
   }
@@ -266,15 +323,20 @@ public final class SiteAdvancer {
         updateSite(site);
       }
     } else if (!isThrottled()) {
-      currentSites.forEach(this::startLongPoll);
-      currentSites.clear();
+      currentSites.removeIf(this::startLongPoll);
     }
   }
 
-  private void startLongPoll(Site site) {
+  /** Returns false if the poll could start a catch-up too early, or at the wrong copy. */
+  private boolean startLongPoll(Site site) {
+    if ((isDeep() && !site.hasAnsweredProbe()) || awaitsPreferredCopy(site)) {
+      return false;
+    }
+    catchUps.recordRequest(site, false);
     SiteState from = counts.getContribution(site).state();
     Optional<StoredForecast> forecast = forecasts.findCurrentForecast(site, from.position());
-    Call call = createRefresh(from.version(), false, true);
+    copies.replaceRestartedCopy(site);
+    Call call = createRefresh(from.version(), RefreshSize.SHORT, true);
     call.addSite(
         site,
         from.position(),
@@ -284,6 +346,7 @@ public final class SiteAdvancer {
         site,
         new Advance(call, true, false, from.version(), null, forecast, 0, context.nanoTime()));
     call.startLongPoll();
+    return true;
   }
 
   private static long getForecastId(Optional<StoredForecast> forecast) {
@@ -306,34 +369,61 @@ public final class SiteAdvancer {
     }
   }
 
+  private RefreshSize estimateRefreshSize(
+      SitePosition from, SitePosition to, Optional<StoredForecast> forecast) {
+    long changeCount = to.countChangesSince(from);
+    long coveredCount = forecast.map(found -> found.countCoveredBaskets(from, to)).orElse(0L);
+    int bulkCount = context.tuning().bulkChangeCount();
+    if (changeCount - coveredCount > bulkCount) {
+      return RefreshSize.BULK;
+    }
+    return changeCount > (isLarge() ? bulkCount / LONG_REFRESH_DIVISOR : bulkCount)
+        ? RefreshSize.LONG
+        : RefreshSize.SHORT;
+  }
+
   private boolean isThrottled() {
     return !vectors
         .getSpace()
         .allowsRefresh(counts.getSettled().size(), refreshPriority != Priority.BACKGROUND);
   }
 
-  /**
-   * Asks the sites that lack the newest version and, if {@code refreshes}, those with new commits.
-   */
-  public void advanceSites(
-      boolean refreshes, boolean holdsCut, Priority newStepPriority, Priority newRefreshPriority) {
-    this.holdsCut = holdsCut;
-    updatePriorities(newStepPriority, newRefreshPriority);
+  /** Asks the sites that lack the newest version, and those with new commits if so ordered. */
+  public void advanceSites(Orders orders) {
+    holdsCut = orders.holdsCut();
+    updatePriorities(orders.stepPriority(), orders.refreshPriority());
+    orderBulkPolls(orders);
     sortOutdatedSites();
     Map<CallKey, Call> calls = new LinkedHashMap<>();
     for (Iterator<Site> sites = outdatedSites.iterator(); sites.hasNext() && hasMemoryForStep(); ) {
-      if (addAdvance(sites.next(), refreshes, calls)) {
+      if (addAdvance(sites.next(), orders, calls)) {
         sites.remove();
       }
     }
-    if (refreshes && !holdsCut) {
+    if (orders.refreshes() && !holdsCut) {
       for (Iterator<Site> sites = changedSites.iterator(); sites.hasNext() && !isThrottled(); ) {
-        if (addAdvance(sites.next(), true, calls)) {
+        if (addAdvance(sites.next(), orders, calls)) {
           sites.remove();
         }
       }
     }
     calls.values().forEach(Call::start);
+  }
+
+  /** A site starts all its long polls at once, so those of the larger tiers are withdrawn. */
+  private void orderBulkPolls(Orders orders) {
+    for (Site site : bulkPollSites) {
+      if (!advances.containsKey(site)) {
+        continue;
+      }
+      if (orders.isBusyForSmallerTier().test(site)) {
+        abandonAdvance(site);
+        updateSite(site);
+      } else {
+        catchUps.recordRequest(site, true);
+      }
+    }
+    bulkPollSites.clear();
   }
 
   /** If not all replies fit in memory at once, a slow link must not also start last. */
@@ -365,9 +455,8 @@ public final class SiteAdvancer {
     }
   }
 
-  /** Adds {@code site} to one of {@code calls}, or returns false if no copy can count. */
-  private boolean addAdvance(Site site, boolean refreshes, Map<CallKey, Call> calls) {
-
+  /** Adds {@code site} to one of {@code calls}, or returns false if it has to wait. */
+  private boolean addAdvance(Site site, Orders orders, Map<CallKey, Call> calls) {
     if (!site.canCount()) {
       return false;
     }
@@ -376,21 +465,26 @@ public final class SiteAdvancer {
     PlanVersion newest = counts.getPlan().getVersion();
     boolean isRefresh = from.version().equals(newest);
     VerifiedPosition to =
-        refreshes && !isRefresh && canStepInPlace(site, from)
+        orders.refreshes() && !isRefresh && canStepInPlace(site, from)
             ? contribution.position()
             : selectTarget(site, contribution);
     boolean isBulk = isRefresh && isBulkRange(from.position(), to.getPosition());
-    // A site that catches up delays queries, whatever the tier's own work is.
-    Priority priority =
-        refreshes && from.version().isBefore(counts.getSettled()) ? Priority.WARM : stepPriority;
+    var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
+    RefreshSize size = estimateRefreshSize(from.position(), to.getPosition(), forecast);
+    boolean isLongCatchUp =
+        size == RefreshSize.BULK || from.version().isBefore(counts.getSettled());
+    if ((isLongCatchUp || (isDeep() && !catchUps.isFollowed(site)))
+        && (awaitsPreferredCopy(site)
+            || (orders.isBusyForSmallerTier().test(site)
+                && catchUps.holdSite(site, SMALLER_TIER_TIMEOUT)))) {
+      return false;
+    }
+    catchUps.recordRequest(site, isLongCatchUp);
+    copies.replaceRestartedCopy(site);
     Call call =
         calls.computeIfAbsent(
-            new CallKey(from.version(), isBulk),
-            key ->
-                isRefresh
-                    ? createRefresh(newest, isBulk, false)
-                    : createStep(key.base(), newest, priority));
-    var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
+            new CallKey(from.version(), isRefresh ? size : RefreshSize.BULK),
+            key -> isRefresh ? createRefresh(newest, size, false) : createStep(key.base(), newest));
     call.addSite(
         site,
         from.position(),
@@ -404,6 +498,13 @@ public final class SiteAdvancer {
         new Advance(
             call, isRefresh, isBulk, newest, to, forecast, expectedBytes, context.nanoTime()));
     return true;
+  }
+
+  private boolean awaitsPreferredCopy(Site site) {
+    return isLarge()
+        && !catchUps.isFollowed(site)
+        && copies.lacksPreferredCopy(site)
+        && catchUps.holdSite(site, PREFERRED_COPY_TIMEOUT);
   }
 
   /**
@@ -433,10 +534,16 @@ public final class SiteAdvancer {
     heldReplies.dropReply(site);
     Advance advance = removeAdvance(site);
     if (advance != null) {
-      pendingBytes -= advance.expectedBytes();
-      vectors.getSpace().releaseRefresh(tierId, site.getName());
       advance.call().removeSite(site);
+      releaseAdvance(site, advance);
     }
+  }
+
+  /** Ends an advance whose reply will not be applied. */
+  private void releaseAdvance(Site site, Advance advance) {
+    pendingBytes -= advance.expectedBytes();
+    vectors.getSpace().releaseRefresh(tierId, site.getName());
+    catchUps.recordEnd(site);
   }
 
   private @Nullable Advance removeAdvance(Site site) {
@@ -451,12 +558,15 @@ public final class SiteAdvancer {
         .forEach(this::abandonAdvance);
   }
 
-  /** The other copy would take as long for a bulk refresh, and lacks the forecast. */
-  private Call.Routing getRefreshRouting(boolean isBulk) {
-    return new Call.Routing(preferredNodes, getRefreshRetryDelay(), !isBulk);
+  /** The other copy would take as long for a long refresh, and send it over the same uplink. */
+  private Call.Routing getRefreshRouting(RefreshSize size) {
+    return size == RefreshSize.BULK && isLarge()
+        ? getScanRouting()
+        : new Call.Routing(
+            copies.preferredNodes, getRefreshRetryDelay(), size == RefreshSize.SHORT);
   }
 
-  private Call createRefresh(PlanVersion version, boolean isBulk, boolean awaitsCommit) {
+  private Call createRefresh(PlanVersion version, RefreshSize size, boolean awaitsCommit) {
     return dispatcher.createCall(
         refreshPriority
             .createRequest()
@@ -466,18 +576,18 @@ public final class SiteAdvancer {
                     .setPlanVersion(version.id())
                     .setAcceptsJoinCoding(true)
                     .setAwaitsCommit(awaitsCommit)),
-        getRefreshRouting(isBulk),
+        getRefreshRouting(size),
         new ReplyHandler());
   }
 
-  private Call createStep(PlanVersion base, PlanVersion newest, Priority priority) {
+  private Call createStep(PlanVersion base, PlanVersion newest) {
     AdvanceTask.Builder task =
         AdvanceTask.newBuilder()
             .setBaseVersion(base.id())
             .setPlanVersion(newest.id())
             .setMaxNamedItemCount(CountSums.computeMaxNamedItemCount(context.settings()));
 
-    Request.Builder request = priority.createRequest();
+    Request.Builder request = stepPriority.createRequest();
     if (newest.id() != preparedVersion && base.equals(counts.getSettled())) {
       // A predicted step has no preparation that would check this limit.
       task.setMaxExcessCount(Math.max(context.settings().maxReportedCandidates(), newest.size()));
@@ -522,6 +632,7 @@ public final class SiteAdvancer {
               requestId, site.getName(), version.size(), !from.version().equals(version));
           pendingBytes -= expectedBytes;
           unappliedSites.remove(site);
+          catchUps.recordEnd(site);
           updateSite(site);
         },
         _ -> {});
@@ -566,8 +677,7 @@ public final class SiteAdvancer {
                       from.position(), Positions.decode(reply.getRanges(0).getTo())));
       // The next request offers no forecast that has been lost meanwhile.
       if (verified.isEmpty() || !vectors.isWritten(findUsedForecast(advance.forecast(), reply))) {
-        pendingBytes -= advance.expectedBytes();
-        vectors.getSpace().releaseRefresh(tierId, site.getName());
+        releaseAdvance(site, advance);
         updateSite(site);
         return CompletableFuture.completedFuture(null);
       }

@@ -92,6 +92,10 @@ public final class Call {
     final Site site;
     final SiteRange range;
     @Nullable SiteCopy askedCopy;
+
+    /** The asked copy has yet to learn of a new priority. */
+    boolean needsRepeat;
+
     int attemptCount;
     long retryNanos;
     String lastRefusal = "";
@@ -189,7 +193,7 @@ public final class Call {
     if (request.getBackground() || (request.getCold() && !isCold)) {
       request = request.toBuilder().setBackground(false).setCold(isCold).build();
       outgoing = new OutgoingRequest(request);
-      pendingSites.values().forEach(pending -> pending.askedCopy = null);
+      pendingSites.values().forEach(pending -> pending.needsRepeat = true);
     }
   }
 
@@ -267,11 +271,13 @@ public final class Call {
   }
 
   private void recordAttempt(PendingSite pending, SiteCopy copy, long now) {
-    if (pending.askedCopy != null) {
+    SiteCopy asked = pending.askedCopy;
+    if (asked != null && !(pending.needsRepeat && asked.link() == copy.link())) {
       abandonLink(pending);
       abandonedLinks.add(copy.link());
       context.metrics().repeatedRequests().increment();
     }
+    pending.needsRepeat = false;
     pending.askedCopy = copy;
     pending.retryNanos =
         now
@@ -295,7 +301,7 @@ public final class Call {
       if (!copy.getNode().equals(node)) {
         continue;
       }
-      if (asked == null || asked.link() != copy.link()) {
+      if (asked == null || asked.link() != copy.link() || pending.needsRepeat) {
         return Optional.of(copy);
       }
       if (now < pending.retryNanos || (request.hasProbe() && countQueuedSites(now) > 0)) {

@@ -26,6 +26,12 @@ public final class StoredForecast {
     return position.expiredBaskets() >= header.getObsoleteAt();
   }
 
+  /** Returns how many of the baskets that expire between two positions it covers. */
+  public long countCoveredBaskets(SitePosition from, SitePosition to) {
+    return Math.max(
+        0, Math.min(to.expiredBaskets(), header.getObsoleteAt()) - from.expiredBaskets());
+  }
+
   /** Returns whether {@code copy} has computed the forecast, and has not restarted since. */
   public boolean isHeldBy(SiteCopy copy) {
     return Objects.equals(

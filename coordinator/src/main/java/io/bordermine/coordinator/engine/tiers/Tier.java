@@ -54,9 +54,6 @@ public final class Tier implements PersistentTier {
   /** After background growth, the sites stay idle for this multiple of its duration. */
   private static final int BACKOFF_RATIO = 3;
 
-  /** A tier with this multiple of the large plan size is refreshed after the others. */
-  private static final int DEEP_SIZE_RATIO = 20;
-
   private static final Duration RECENT_USE = Duration.ofSeconds(10);
 
   private final EngineContext context;
@@ -385,7 +382,7 @@ public final class Tier implements PersistentTier {
   }
 
   /** A tier that is being built, or that new baskets keep from converging, grows at a fixed cut. */
-  void advanceSites(boolean refreshes) {
+  void advanceSites(boolean refreshes, Predicate<Site> isBusyForSmallerTier) {
     boolean holdsCut =
         isServing()
             ? steps.isDiverging() && awaitedThreshold != null
@@ -396,7 +393,14 @@ public final class Tier implements PersistentTier {
         isServing()
             ? Collections.min(List.of(growth.getPriority(), refreshPriority))
             : growth.getPriority();
-    advancer.advanceSites(refreshes, holdsCut, stepPriority, refreshPriority);
+    advancer.advanceSites(
+        new SiteAdvancer.Orders(
+            refreshes,
+            holdsCut,
+            // In the warm class, its long replies would share the uplinks with a smaller tier's.
+            isDeep() ? Collections.max(List.of(stepPriority, Priority.COLD)) : stepPriority,
+            refreshPriority,
+            isServing() ? isBusyForSmallerTier : _ -> false));
   }
 
   /** After an expiry, a deep tier's refresh takes a site's core and uplink for many seconds. */
@@ -410,7 +414,7 @@ public final class Tier implements PersistentTier {
   }
 
   public boolean isDeep() {
-    return counts.getSettled().size() / DEEP_SIZE_RATIO > context.tuning().largePlanSize();
+    return advancer.isDeep();
   }
 
   /**

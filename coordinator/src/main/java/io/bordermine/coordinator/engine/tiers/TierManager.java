@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.contributions.AbsentSites;
 import io.bordermine.coordinator.engine.contributions.Contribution;
+import io.bordermine.coordinator.engine.contributions.SiteAdvancer;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.Floor;
@@ -38,6 +39,7 @@ import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.PlanChain;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -394,16 +396,26 @@ public final class TierManager {
           .forEach(this::reserveMemory);
       storage.saveChanges(tiers.values());
     }
-    for (Tier tier : tiers.values()) {
-
+    List<SiteAdvancer> smallerTiers = new ArrayList<>();
+    for (Tier tier : listTiersBySize()) {
       boolean isFollowing = tier.isServing() && followsCommits.test(tier);
       boolean refreshes = isFollowing || (tier.isServing() && refreshRequests.contains(tier));
       // A tier that has just been started has not seen its sites yet.
       tier.updateSites(List.of());
-      tier.advanceSites(refreshes);
+      tier.advanceSites(
+          refreshes, site -> smallerTiers.stream().anyMatch(other -> other.isCatchingUp(site)));
       tier.advancer.setLongPolling(isFollowing && publisher.isCertain());
+      if (tier.isServing() && tier.getCounts().getSpace().equals(SearchSpace.DEFAULT)) {
+        smallerTiers.add(tier.advancer);
+      }
     }
     refreshRequests.clear();
+  }
+
+  private List<Tier> listTiersBySize() {
+    return tiers.values().stream()
+        .sorted(Comparator.comparingInt(tier -> tier.getCounts().getSettled().size()))
+        .toList();
   }
 
   /** Grants a step its memory if it fits. Only for a query are idle tiers discarded. */

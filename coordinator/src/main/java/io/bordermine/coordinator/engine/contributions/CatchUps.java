@@ -1,0 +1,67 @@
+package io.bordermine.coordinator.engine.contributions;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.sites.Site;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The catch-ups of one tier. A catch-up is an advance over a bulk change, over missed steps, or the
+ * first one after a takeover or an outage. A site's tiers catch up in the order of their sizes,
+ * because they share its cores and its uplink, and the leader's network, loop and disk. See
+ * journal/decisions/tier-urgency.md.
+ */
+final class CatchUps {
+  private final EngineContext context;
+  private final Map<Site, Long> holdStartNanosBySite = new HashMap<>();
+
+  /** The sites whose catch-up is requested or unapplied. */
+  private final Set<Site> startedSites = new HashSet<>();
+
+  /** The sites that have been asked in this term, and since their last outage. */
+  private final Set<Site> followedSites = new HashSet<>();
+
+  CatchUps(EngineContext context) {
+    this.context = context;
+  }
+
+  /** Records that {@code site} should wait, and returns false from {@code timeout} on. */
+  boolean holdSite(Site site, Duration timeout) {
+    return !context.hasElapsed(
+        holdStartNanosBySite.computeIfAbsent(site, _ -> context.nanoTime()), timeout);
+  }
+
+  boolean isHeld(Site site) {
+    return holdStartNanosBySite.containsKey(site);
+  }
+
+  boolean isStarted(Site site) {
+    return startedSites.contains(site);
+  }
+
+  boolean isFollowed(Site site) {
+    return followedSites.contains(site);
+  }
+
+  /** The first request to a site is always a catch-up. */
+  void recordRequest(Site site, boolean isCatchUp) {
+    holdStartNanosBySite.remove(site);
+    if (followedSites.add(site) || isCatchUp) {
+      startedSites.add(site);
+    }
+  }
+
+  /** Records that the advance of {@code site} has been applied or abandoned. */
+  void recordEnd(Site site) {
+    startedSites.remove(site);
+  }
+
+  /** Records that {@code site} cannot count, or is no longer a member. */
+  void recordAbsence(Site site) {
+    holdStartNanosBySite.remove(site);
+    followedSites.remove(site);
+  }
+}
