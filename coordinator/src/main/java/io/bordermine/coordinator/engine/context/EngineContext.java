@@ -24,7 +24,11 @@ public record EngineContext(
         settings,
         metrics,
         onProgress,
-        new WorkQueue(runtime.workers(), runtime.parallelism(), settings.tuning().largePlanSize()));
+        new WorkQueue(
+            runtime.workers(),
+            runtime.parallelism(),
+            settings.tuning().largePlanSize(),
+            settings.tuning().getDeepPlanSize()));
   }
 
   public EventLoop loop() {

@@ -1,60 +1,72 @@
 package io.bordermine.coordinator.engine.context;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Runs tasks on a pool, the smallest first. The size of a tier's computation is that of its plan.
  * The pool's own queue holds at most one task for each thread, so no backlog delays its other
- * users. A task is not suspended, so large ones leave one thread free. Thread-safe.
+ * users. A task is not suspended, so each size class leaves one thread to each smaller class.
+ * Thread-safe.
  */
 public final class WorkQueue {
   private final Executor workers;
   private final int threadCount;
-  private final int largeSize;
+  private final int[] classLimits;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingInt(Task::size).thenComparingLong(Task::number));
+
+  /** For each class, the dispatched tasks of that class and of the larger ones. */
+  private final int[] dispatchedCounts;
+
   private long submittedCount;
-  private int dispatchedCount;
-  private int largeCount;
 
-  private record Task(int size, long number, Runnable action) {}
+  private record Task(int size, int sizeClass, long number, Runnable action) {}
 
-  public WorkQueue(Executor workers, int threadCount, int largeSize) {
+  /** {@code classLimits} has the largest size of each class but the last. */
+  public WorkQueue(Executor workers, int threadCount, int... classLimits) {
     this.workers = workers;
     this.threadCount = threadCount;
-    this.largeSize = largeSize;
+    this.classLimits = classLimits.clone();
+    dispatchedCounts = new int[classLimits.length + 1];
   }
 
   public synchronized void submitTask(int size, Runnable action) {
-    tasks.add(new Task(size, submittedCount++, action));
-    dispatchTask();
+    int sizeClass = (int) Arrays.stream(classLimits).filter(limit -> size > limit).count();
+    tasks.add(new Task(size, sizeClass, submittedCount++, action));
+    dispatchTasks();
   }
 
-  private synchronized void endTask(boolean isLarge) {
-    dispatchedCount--;
-    largeCount -= isLarge ? 1 : 0;
-    dispatchTask();
+  private synchronized void endTask(Task task) {
+    addToCounts(task, -1);
+    dispatchTasks();
   }
 
-  private void dispatchTask() {
-    if (dispatchedCount == threadCount || tasks.isEmpty()) {
-      return;
+  private void addToCounts(Task task, int change) {
+    for (int sizeClass = 0; sizeClass <= task.sizeClass(); sizeClass++) {
+      dispatchedCounts[sizeClass] += change;
     }
-    boolean isLarge = tasks.element().size() > largeSize;
-    if (isLarge && largeCount >= Math.max(1, threadCount - 1)) {
-      return;
+  }
+
+  private boolean hasThreadFor(Task task) {
+    return IntStream.rangeClosed(0, task.sizeClass())
+        .allMatch(sizeClass -> dispatchedCounts[sizeClass] < Math.max(1, threadCount - sizeClass));
+  }
+
+  private void dispatchTasks() {
+    while (!tasks.isEmpty() && hasThreadFor(tasks.element())) {
+      Task task = tasks.remove();
+      addToCounts(task, 1);
+      workers.execute(() -> {
+        try {
+          task.action().run();
+        } finally {
+          endTask(task);
+        }
+      });
     }
-    Runnable action = tasks.remove().action();
-    dispatchedCount++;
-    largeCount += isLarge ? 1 : 0;
-    workers.execute(() -> {
-      try {
-        action.run();
-      } finally {
-        endTask(isLarge);
-      }
-    });
   }
 }

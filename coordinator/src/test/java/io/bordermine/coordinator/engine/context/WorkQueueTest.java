@@ -29,6 +29,20 @@ class WorkQueueTest {
   }
 
   @Test
+  void deepPlansLeaveAThreadToLargeOnesAndAnotherToSmallOnes() {
+    var queue = new WorkQueue(dispatched::add, 4, LARGE_PLAN_SIZE, 1000);
+    submitTasks(queue, 5000, 4000, 3000);
+    assertEquals(2, dispatched.size());
+    submitTasks(queue, 500, 400);
+    assertEquals(3, dispatched.size());
+    submitTasks(queue, 10);
+    assertEquals(4, dispatched.size());
+
+    runTasks();
+    assertEquals(List.of(5000, 4000, 500, 10, 400, 3000), completedSizes);
+  }
+
+  @Test
   void oneThreadRunsAllTasksTheSmallestFirst() {
     submitTasks(new WorkQueue(dispatched::add, 1, LARGE_PLAN_SIZE), 500, 400, 10, 300);
     runTasks();
