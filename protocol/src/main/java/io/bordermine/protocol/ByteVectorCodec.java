@@ -14,6 +14,9 @@ import java.util.function.LongPredicate;
 final class ByteVectorCodec {
   private static final int MAX_OUTLIER_DIVISOR = 32;
 
+  /** An expiry of weeks has this many counts beyond a byte, and is still smaller in this form. */
+  private static final int MAX_DENSE_OUTLIER_DIVISOR = 4;
+
   /** With a higher mean value or a lower density, the encoding would be over 10% larger. */
   private static final double MAX_MEAN_INCREMENT = 1.8;
 
@@ -46,15 +49,14 @@ final class ByteVectorCodec {
       incrementCount += UnitIncrements.canHold(value) ? 1 : 0;
       byteCount += DenseBytes.canHold(value) ? 1 : 0;
     }
-    int minCount = vector.size() - vector.size() / MAX_OUTLIER_DIVISOR;
     if (suitsGaps
-        && incrementCount >= minCount
+        && incrementCount >= vector.size() - vector.size() / MAX_OUTLIER_DIVISOR
         && incrementSum <= MAX_MEAN_INCREMENT * incrementCount) {
       byte[] gaps = UnitIncrements.of(vector).gaps();
       return Optional.of(
           encodeFrame(VectorFormat.INCREMENTS, gaps, vector, UnitIncrements::canHold));
     }
-    if (isDense && byteCount >= minCount) {
+    if (isDense && byteCount >= vector.size() - vector.size() / MAX_DENSE_OUTLIER_DIVISOR) {
       byte[] values = DenseBytes.of(vector).values();
       return Optional.of(
           encodeFrame(VectorFormat.SIGNED_BYTES, values, vector, DenseBytes::canHold));

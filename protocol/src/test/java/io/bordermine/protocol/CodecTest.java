@@ -163,6 +163,17 @@ class CodecTest {
   }
 
   @Test
+  void denseVectorWithAFifthOfLargeValuesHasAByteForEachIndex() {
+    Random random = new Random(11);
+    long[] values = new long[100_000];
+    Arrays.setAll(values, index -> -1 - random.nextInt(index < 20_000 ? 100_000 : 100));
+    ByteString bytes =
+        VectorCodec.encode(SparseVector.fromDense(values, 0), VectorCodec.Goal.SPEED);
+    assertEquals(VectorFormat.SIGNED_BYTES, VectorFormat.of(bytes));
+    assertArrayEquals(values, VectorCodec.decode(bytes).values());
+  }
+
+  @Test
   void vectorWithAllContextsAndMagnitudesSurvivesEncoding() {
     Random random = new Random(8);
     long[] values = new long[600_000];
