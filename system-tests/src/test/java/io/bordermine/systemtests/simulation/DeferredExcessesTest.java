@@ -1,11 +1,13 @@
 package io.bordermine.systemtests.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,32 @@ class DeferredExcessesTest {
       assertEquals(expected, client.queryCounts("0.1").get("jam tea"));
     }
     assertTrue(cluster.sumCounter(DEFERRED_REPLIES) >= 10);
+    client.checkHistory();
+  }
+
+  /** The expiry halves each quota, so the pair becomes frequent without any new basket. */
+  @Test
+  void candidateThatALargeExpiryMakesFrequentIsListed() {
+    EngineSettings engine =
+        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+            .withTuning(SimulatedTuning.createEngineTuning(4, 1 << 20));
+    var cluster =
+        new SimulatedCluster(
+            1, new Shape(3, 0, 1, null, SimulatedTuning.createFixed(engine, 1 << 24)));
+    var client = new RecordingClient(cluster);
+    List<String> oldBatches = new ArrayList<>();
+    for (int site = 0; site < 3; site++) {
+      oldBatches.add(client.insertBatch(site, "2000x rye"));
+      client.insertBatch(site, "500x tea / 500x jam / 240x jam tea / 760x a b c d e f g");
+    }
+    assertNull(client.queryCounts("0.1").get("jam tea"));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    long deferredCount = cluster.sumCounter(DEFERRED_REPLIES);
+    for (int site = 0; site < 3; site++) {
+      client.expireBatch(site, oldBatches.get(site));
+    }
+    assertEquals(720, client.queryCounts("0.1").get("jam tea"));
+    assertEquals(deferredCount + 3, cluster.sumCounter(DEFERRED_REPLIES));
     client.checkHistory();
   }
 

@@ -51,9 +51,17 @@ public final class WorkQueue {
     }
   }
 
+  public int countThreadsForLargestTasks() {
+    return countThreads(classLimits.length);
+  }
+
+  private int countThreads(int sizeClass) {
+    return Math.max(1, threadCount - sizeClass);
+  }
+
   private boolean hasThreadFor(Task task) {
     return IntStream.rangeClosed(0, task.sizeClass())
-        .allMatch(sizeClass -> dispatchedCounts[sizeClass] < Math.max(1, threadCount - sizeClass));
+        .allMatch(sizeClass -> dispatchedCounts[sizeClass] < countThreads(sizeClass));
   }
 
   private void dispatchTasks() {

@@ -29,7 +29,7 @@ final class DeferredExcesses {
   private static final int MAX_INCREASE_DIVISOR = 8;
 
   /** The encoded changes take at most the tiers' memory divided by this. */
-  private static final int MAX_MEMORY_DIVISOR = 16;
+  private static final int MAX_MEMORY_DIVISOR = 8;
 
   private static final Duration START_DELAY = Duration.ofSeconds(3);
 
@@ -62,13 +62,14 @@ final class DeferredExcesses {
   /**
    * Returns the part of a refresh that must be added at once, and keeps the rest.
    *
+   * @param quotaDecrease by how much the site's quota has fallen, which raises each excess as much
    * @param isExpiryBurst whether the reply has an expiry, and would wait behind other replies
    */
-  Reply deferExcesses(Reply reply, long quota, boolean isExpiryBurst) {
+  Reply deferExcesses(Reply reply, long quota, long quotaDecrease, boolean isExpiryBurst) {
     int sizeDivisor = isExpiryBurst ? BURST_MIN_SIZE_DIVISOR : MIN_SIZE_DIVISOR;
     ByteString excesses = reply.getExcesses();
     if (!reply.hasMaxExcessIncrease()
-        || reply.getMaxExcessIncrease() > quota / MAX_INCREASE_DIVISOR
+        || reply.getMaxExcessIncrease() > quota / MAX_INCREASE_DIVISOR + quotaDecrease
         || VectorCodec.readSize(excesses) <= context.tuning().largePlanSize() / sizeDivisor
         || byteCount + excesses.size() > context.tuning().memoryBytes() / MAX_MEMORY_DIVISOR) {
       return reply;
@@ -124,7 +125,9 @@ final class DeferredExcesses {
       return;
     }
     long startNanos = context.nanoTime();
-    var additions = new CompletableFuture<?>[Math.min(roundReplyCount, pending.size())];
+    // A reply for each worker delays a snapshot no longer than a single one does.
+    int replyCount = Math.max(roundReplyCount, context.work().countThreadsForLargestTasks());
+    var additions = new CompletableFuture<?>[Math.min(replyCount, pending.size())];
     Arrays.setAll(additions, _ -> addOldestReply());
     context.continueWith(
         CompletableFuture.allOf(additions),

@@ -384,6 +384,7 @@ public final class TierCounts {
             ? deferredExcesses.deferExcesses(
                 reply,
                 target.getQuota(),
+                Math.max(0, old.state().getQuota() - target.getQuota()),
                 target.position().expiredBaskets() > old.state().position().expiredBaskets()
                     && queue.isBacklogged())
             : reply;

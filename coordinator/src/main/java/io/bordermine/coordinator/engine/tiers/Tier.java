@@ -336,6 +336,8 @@ public final class Tier implements PersistentTier {
     Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
     if (!growth.isIdle()
         || (background && !memory.mayRetry())
+        // A step adds all deferred excesses at once, and the tier's queries would wait for that.
+        || (purpose == Purpose.MARGIN && counts.hasManyDeferredExcesses())
         || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt) && !awaitsJoiningStep())) {
       return;
     }
