@@ -15,12 +15,26 @@ Only a follower had heard the last heartbeats. It offered them to the leader onl
 With other timing, the script of W598 showed a second gap. A copy remembered only the highest required position, so a missing one at the same or a lower sequence stopped it for one epoch only, and it took writes between
 the probes. It now also requires the last missing one.
 
-## W598: a former leader returns (open)
+## W598: a former leader returns
 
 Leader A alone counts sequences 2 and 3, and is cut off. B releases the rebooted copies, which acknowledge other batches as 2 and 3. A leads again before it has fetched B's reply log. Its first probe stops the site, as intended.
-But a query with `allowLag: unreachable` then gets A's counts as exact, at sequence 3 with the lost chain hash. `restore-site` ends that.
+But a query with `allowLag: unreachable` then got A's counts as exact, at sequence 3 with the lost chain hash.
 
-The answer equals the right one for a site that has stopped without reusing a sequence, and the leader cannot tell the two apart: a refusal says only that the position is missing. No fix was built. The refusal would have to say
-that the sequence was assigned again, and the leader would have to drop that site's vectors without a new membership.
+The answer equals the right one for a site that has stopped without reusing a sequence, and a refused probe does not tell the two apart. The first analysis stopped there, because the leader would have to drop
+that site's vectors without a new membership. It need not: it is enough to answer nothing until `restore-site` drops them.
 
-**Test.** `LostHistoryTest.formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced` asserts the stop, and expects the failure.
+**Fix.** A stopped copy reports `may_reuse_sequence` in its heartbeats if it has served without a record that a leader knows, or has committed another one at that sequence. The second condition survives a restart.
+While a current copy reports that and none serves, requests that include the site wait, and their timeout names `restore-site`. Older nodes ignore the field.
+
+| Rejected | Why |
+|---|---|
+| Wait for every site that lacks a known record | Each restore of an older backup would stop all answers of the chain, although its counts are those of acknowledged writes |
+| Fail at once | After `restore-site`, a copy may report it for a moment before it truncates its log |
+| Believe any node | A former primary that returns lacks the later epoch's records, within the fault model |
+
+**Cost.** Such a site stops the bounds of the whole chain too, until an administrator acts or the scope omits it.
+
+**What remains.** If the site goes off before A has contacted it, A has nothing that differs from an ordinary outage. That is part of L12. After a restart, a log that is still shorter than A's position reports nothing;
+the answer then names a sequence that only the lost history has.
+
+**Test.** `LostHistoryTest.formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced`, with and without a restart of the site. The case without one was the expected failure before the fix.

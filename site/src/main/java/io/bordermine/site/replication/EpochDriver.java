@@ -22,6 +22,7 @@ import io.bordermine.site.epoch.wire.Phase;
 import io.bordermine.site.log.HistoryFile;
 import io.bordermine.site.log.files.DiskQueue;
 import io.bordermine.site.log.format.RecordId;
+import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 import java.time.Duration;
@@ -213,6 +214,19 @@ final class EpochDriver implements RoleRunner.Listener {
       epochs.onLogInvalid(missing);
       applyState();
     }
+  }
+
+  /**
+   * Returns whether this log has served without a record that a leader knows, or has committed
+   * another in its place. Any thread may call it.
+   */
+  boolean mayReuseSequence() {
+    RecordId known = knownRecord;
+    LogIndex index = copy.getIndex();
+    return index.isComplete()
+        && (!index.containsRecord(missingRecord)
+            || (index.getCommitted().sequence() >= known.sequence()
+                && !index.containsRecord(known)));
   }
 
   /** Any thread may call it. */

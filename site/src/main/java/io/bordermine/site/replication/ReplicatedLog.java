@@ -454,7 +454,8 @@ public final class ReplicatedLog implements CommittedLog {
     if (!status.hasCommitted() && !epochs.isRecovering()) {
       status
           .setKnownSequence(index.getTail().sequence())
-          .setRequiredSequence(index.getCommitted().sequence());
+          .setRequiredSequence(index.getCommitted().sequence())
+          .setMayReuseSequence(epochs.mayReuseSequence());
     }
   }
 

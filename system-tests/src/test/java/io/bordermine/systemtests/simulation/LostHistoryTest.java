@@ -1,6 +1,5 @@
 package io.bordermine.systemtests.simulation;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -126,8 +125,9 @@ class LostHistoryTest extends SimulatedClusterTest {
   }
 
   /** Only the first leader knows of the writes, and it is cut off while the site returns. */
-  @Test
-  void formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced(boolean siteRestarts) {
     startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
     String formerHost = cluster.getLeader().machine.getHost();
     List<String> otherHosts =
@@ -164,14 +164,16 @@ class LostHistoryTest extends SimulatedClusterTest {
     runSeconds(5);
     assertEquals(formerHost, cluster.getLeader().machine.getHost());
     assertTrue(site.primary().toString().contains("restore-site"), site::toString);
-    // This answer stays out of the checked history.
-    var query = new RecordingClient(cluster).runQuery("0.1", AllowLag.UNREACHABLE);
+    if (siteRestarts) {
+      site.nodes().forEach(node -> node.machine.crash());
+      site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+      runSeconds(15);
+    }
+    assertEquals(List.of(), client.runQuery("0.1", AllowLag.UNREACHABLE).answers);
     cluster.simulation.waitFor(
         cluster.getLeader().getMembership().restoreSite(site.id()), SimulatedCluster.TIMEOUT);
     cluster.waitUntilHealthy();
     assertEquals(Map.of("milk", 1L, "coffee", 2L), client.queryCounts("0.1"));
-    expectFailure(
-        "W598", () -> assertTrue(query.answers.isEmpty() || !query.getCounts().containsKey("tea")));
   }
 
   @Test

@@ -106,7 +106,9 @@ public abstract class Execution {
     if (readsDates() && refuseUndatedSite()) {
       return;
     }
-    takeStep();
+    if (sources.directory().findDivergentSite(sites).isEmpty()) {
+      takeStep();
+    }
     if (!request.isFinished()) {
       reportProgress();
     }
@@ -297,6 +299,15 @@ public abstract class Execution {
   }
 
   private BordermineException createTimeoutError(Progress.Stage stage, List<Site> awaited) {
+    Optional<String> divergent = sources.directory().findDivergentSite(sites).map(Site::getName);
+    if (divergent.isPresent()) {
+      return new BordermineException(
+          ErrorCode.SITE_UNREACHABLE,
+          ("site %s has lost writes, and may have given their sequences to others; run `cluster restore-site %1$s`,"
+                  + " or leave it out of scope")
+              .formatted(divergent.get()),
+          List.of(divergent.get()));
+    }
     boolean isConfirming = stage == Progress.Stage.CONFIRMING;
     boolean lacksOnlyUnreachableSites =
         stage == Progress.Stage.WAITING_FOR_SITES

@@ -1,7 +1,9 @@
 package io.bordermine.coordinator.engine.sites;
 
 import io.bordermine.coordinator.ClusterStateStore;
+import io.bordermine.coordinator.SiteEpochs;
 import io.bordermine.coordinator.routing.ChildRegistry;
+import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
@@ -32,6 +34,9 @@ public final class SiteDirectory {
 
   /** The unreachable sites, and whether each can still count. */
   private final Map<Site, Boolean> unreachableSites = new LinkedHashMap<>();
+
+  /** Those of them whose counts may be from another history than their acknowledged writes. */
+  private final Set<Site> divergentSites = new LinkedHashSet<>();
 
   private final Map<String, Site> joiningSites = new HashMap<>();
   private Membership membership = new Membership(0, List.of());
@@ -73,6 +78,7 @@ public final class SiteDirectory {
     insertedBaskets = sumPositions(sites, SitePosition::insertedBaskets);
     expiredBaskets = sumPositions(sites, SitePosition::expiredBaskets);
     unreachableSites.keySet().retainAll(Set.copyOf(sites));
+    divergentSites.clear();
     sites.forEach(this::updateReachability);
   }
 
@@ -117,11 +123,29 @@ public final class SiteDirectory {
   /** Records whether {@code site} is reachable. */
   public void updateReachability(Site site) {
     Boolean previous = unreachableSites.get(site);
+    if (site.isUnreachable() && mayReuseSequence(site)) {
+      divergentSites.add(site);
+    } else if (previous != null) {
+      divergentSites.remove(site);
+    }
     if (!Objects.equals(
         previous,
         unreachableSites.compute(site, (_, _) -> site.isUnreachable() ? site.canCount() : null))) {
       changedSites.add(site);
     }
+  }
+
+  /** A former copy may lack records of a later epoch, so only the current ones count. */
+  private static boolean mayReuseSequence(Site site) {
+    for (SiteCopy copy : site.getCopies()) {
+      if (copy.status().getMayReuseSequence()
+          && !site.isReplaced(copy.status())
+          && SiteEpochs.listCopies(site.getKnownEpoch()).stream()
+              .anyMatch(member -> SiteEpochs.isFromMember(copy.status(), member))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the sites whose verified position or reachability has changed since the last call. */
@@ -142,6 +166,11 @@ public final class SiteDirectory {
         .filter(Site::isUnreachable)
         .sorted(Comparator.comparing(Site::getName))
         .toList();
+  }
+
+  /** Returns one of {@code members} that no answer may hold at its counted position. */
+  public Optional<Site> findDivergentSite(List<Site> members) {
+    return divergentSites.stream().filter(members::contains).findFirst();
   }
 
   public Membership getMembership() {
