@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Request;
@@ -219,6 +220,28 @@ class TierUrgencyTest extends SimulatedClusterTest {
     runSeconds(8);
     assertEquals(
         Set.of(cluster.sites.getFirst().primary().machine.getHost()), findDeepHostsFrom(start));
+  }
+
+  /** Longer work leaves a copy after 6 s of silence. */
+  @Test
+  void longRefreshAndSmallStepLeaveACopyThatHasMissedAHeartbeat() {
+    startTiers(Shape.createFlat(2));
+    setUplinks(List.of(cluster.sites.getFirst().primary()), false);
+    client.insertBatch(0, "100x rye");
+    AnswerStream deep = sendDeepQuery();
+    AnswerStream scoped =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                Threshold.parseSupport(SMALL_SUPPORT),
+                QueryEngine.AllowLag.NONE,
+                SimulatedCluster.TIMEOUT,
+                true,
+                false,
+                new QueryEngine.Scope(Set.of(), PlanScope.ALL.withRequiredItems(List.of("tea"))),
+                QueryEngine.Restriction.NONE));
+    cluster.simulation.waitUntil(() -> deep.hasEnded() && scoped.hasEnded(), Duration.ofSeconds(3));
+    assertEquals(2101, deep.getCounts().get("rye"));
   }
 
   @Test

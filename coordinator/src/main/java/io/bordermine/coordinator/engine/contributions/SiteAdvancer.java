@@ -47,6 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SiteAdvancer {
   private static final Duration SCAN_RETRY_DELAY = Duration.ofSeconds(10);
+  private static final Duration SMALL_PLAN_SCAN_RETRY_DELAY = Duration.ofSeconds(5);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteAdvancer.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(700);
@@ -595,7 +596,11 @@ public final class SiteAdvancer {
     if (newest.id() != preparedVersion || base.isEmpty() || base.ordinal() + 1 < newest.ordinal()) {
       task.addAllDeltas(counts.getPlan().getDeltasAfter(base));
     }
-    return dispatcher.createCall(request.setAdvance(task), getScanRouting(), new ReplyHandler());
+    Call.Routing routing =
+        newest.size() > context.tuning().largePlanSize()
+            ? getScanRouting()
+            : new Call.Routing(copies.preferredNodes, SMALL_PLAN_SCAN_RETRY_DELAY, false);
+    return dispatcher.createCall(request.setAdvance(task), routing, new ReplyHandler());
   }
 
   /** Applies a reply that {@code site} has sent before it became a member. */

@@ -313,7 +313,10 @@ public final class Call {
     return copies.stream().findFirst();
   }
 
-  /** Short work also leaves an overdue copy once the other one answers the probes. */
+  /**
+   * Work that is retried before a copy becomes suspect also leaves an overdue copy, once the other
+   * one answers the probes. Longer work would be done twice for each lost heartbeat.
+   */
   private boolean isResponsive(SiteCopy copy, long now) {
     long silenceNanos = now - copy.lastContactNanos();
     if (silenceNanos <= OVERDUE_SILENCE.toNanos()) {
@@ -321,7 +324,7 @@ public final class Call {
     }
     String node = copy.getNode();
     return silenceNanos <= SUSPECT_SILENCE.toNanos()
-        && (!routing.hedgesEarly()
+        && (routing.retryDelay().compareTo(SUSPECT_SILENCE) > 0
             || node.equals(dispatcher.responsiveNodes.getOrDefault(copy.status().getSite(), node)));
   }
 
