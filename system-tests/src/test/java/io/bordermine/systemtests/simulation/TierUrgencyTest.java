@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.DownstreamMessage;
@@ -18,9 +19,11 @@ import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -238,10 +241,17 @@ class TierUrgencyTest extends SimulatedClusterTest {
                 SimulatedCluster.TIMEOUT,
                 true,
                 false,
-                new QueryEngine.Scope(Set.of(), PlanScope.ALL.withRequiredItems(List.of("tea"))),
+                new QueryEngine.Scope(
+                    Set.of(),
+                    new PlanScope(
+                        LocalDate.MIN,
+                        LocalDate.MAX,
+                        new ItemMapping(Map.of("tea", "drink")),
+                        List.of())),
                 QueryEngine.Restriction.NONE));
     cluster.simulation.waitUntil(() -> deep.hasEnded() && scoped.hasEnded(), Duration.ofSeconds(3));
     assertEquals(2101, deep.getCounts().get("rye"));
+    assertEquals(4000, scoped.getCounts().get("drink"));
   }
 
   @Test
