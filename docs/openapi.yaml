@@ -982,7 +982,7 @@ components:
         basketCountBounds: {$ref: "#/components/schemas/Interval", description: Only if the scope makes basketCount uncertain}
         untaggedBasketCount: {type: integer, format: int64, description: The baskets that lack a tag of the scope}
         untaggedBasketCountBounds: {$ref: "#/components/schemas/Interval"}
-        converged: {type: boolean, description: Only in an approximate answer}
+        converged: {type: boolean, description: "Only in an approximate answer: whether only its laggingSites, unreachable or late, can improve it"}
         unlistedUpperBound: {type: integer, format: int64, description: Only in an approximate answer}
         progress: {$ref: "#/components/schemas/Progress", description: Only in an answer that does not end its stream}
         stageMillis: {$ref: "#/components/schemas/StageMillis"}
@@ -1077,7 +1077,8 @@ components:
       properties:
         status: {const: heartbeat}
         progress: {$ref: "#/components/schemas/Progress", description: Not in a watch}
-        unreachableSites: {type: array, items: {type: string}, description: The sites that a watch waits for}
+        unreachableSites: {type: array, items: {type: string}, description: The unreachable sites that a watch waits for}
+        laggingSites: {type: array, items: {type: string}, description: The reachable but late sites that a watch waits for}
     CountRequest:
       type: object
       required: [itemsets]

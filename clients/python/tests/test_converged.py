@@ -73,6 +73,18 @@ def test_run_query_waits_on_heartbeats_and_names_the_site(
     assert [request["heartbeats"] for request in server.requests] == [True]
 
 
+def test_run_query_continues_after_the_converged_answer_of_a_late_site(
+    server: ScriptedServer, caplog: pytest.LogCaptureFixture
+) -> None:
+    late = CONVERGED | {"laggingSites": ["north"], "unreachableSites": []}
+    server.replies = [[late, EXACT], [late]]
+    assert server.client.run_query(min_count=2).is_exact
+    assert caplog.messages == ["waiting for late sites: north"]
+    answer = server.client.run_query(min_count=2, stop_when_converged=True)
+    assert not answer.is_exact
+    assert (answer.lagging_sites, answer.unreachable_sites) == (["north"], [])
+
+
 def test_run_query_reports_progress_and_stages(server: ScriptedServer) -> None:
     progress = {"stage": "counting", "completedSiteCount": 412, "siteCount": 600}
     stages = {"stageMillis": {"counting": 700}}

@@ -143,10 +143,10 @@ class Client(LoadingClient, DocumentClient):
 
         Pass ``min_support``, ``min_count`` or ``top_k``.
         """
-        awaited_sites: list[str] = []
+        logged_wait = ""
         for answer in self.iter_answers(**options):
             if answer.is_converged and not options.get("stop_when_converged"):
-                awaited_sites = _log_awaited_sites(answer.unreachable_sites, awaited_sites)
+                logged_wait = _log_wait(answer.unreachable_sites, answer.lagging_sites, logged_wait)
         return answer
 
     def iter_answers(self, **options: Unpack[QueryOptions]) -> Generator[Answer, None, None]:
@@ -236,13 +236,15 @@ class Client(LoadingClient, DocumentClient):
         request = encode_options(options)
         check_watched_spellings(self._coordinators, request)
         frequent: set[frozenset[str]] = set()
-        awaited_sites: list[str] = []
+        logged_wait = ""
         last_state: tuple[bool, list[str], bool] | None = None
         for line in self._coordinators.stream_values(
             "POST", "/v1/watch", lambda: {"json": request}, iter_json_lines
         ):
             if line["status"] == "heartbeat":
-                awaited_sites = _log_awaited_sites(line.get("unreachableSites", []), awaited_sites)
+                logged_wait = _log_wait(
+                    line.get("unreachableSites", []), line.get("laggingSites", []), logged_wait
+                )
                 continue
             listed = {frozenset(row["items"]): parse_count(row) for row in line["added"]}
             added = {itemset: count for itemset, count in listed.items() if itemset not in frequent}
@@ -330,8 +332,10 @@ class Client(LoadingClient, DocumentClient):
             yield from filter(None, answers)
 
 
-def _log_awaited_sites(sites: list[str], logged_sites: list[str]) -> list[str]:
-    """Log a warning if ``sites`` differ from ``logged_sites``, and return them."""
-    if sites and sites != logged_sites:
-        _logger.warning("waiting for unreachable sites: %s", ", ".join(sites))
-    return sites
+def _log_wait(unreachable_sites: list[str], lagging_sites: list[str], logged_wait: str) -> str:
+    """Log a warning that names the sites unless it equals ``logged_wait``, and return it."""
+    sites = ", ".join(unreachable_sites or lagging_sites)
+    wait = sites and f"waiting for {'unreachable' if unreachable_sites else 'late'} sites: {sites}"
+    if wait and wait != logged_wait:
+        _logger.warning("%s", wait)
+    return wait

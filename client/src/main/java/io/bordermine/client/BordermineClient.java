@@ -217,9 +217,9 @@ public final class BordermineClient implements AutoCloseable {
   }
 
   /**
-   * Returns the exact answer. If the stream breaks, the query is sent to another coordinator with
-   * the remainder of its {@code timeoutMs}. With {@code heartbeats}, a silent stream counts as
-   * broken.
+   * Returns the exact answer, or with {@code stopWhenConverged} a converged one. If the stream
+   * breaks, the query is sent to another coordinator with the remainder of its {@code timeoutMs}.
+   * With {@code heartbeats}, a silent stream counts as broken.
    *
    * @param query the fields of the request, such as {@code Map.of("minSupport", "0.05%")}
    * @param onAnswer receives every answer as it arrives, the exact one too

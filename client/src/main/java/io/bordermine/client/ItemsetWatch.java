@@ -86,7 +86,7 @@ public final class ItemsetWatch {
         lineCount++;
         if (line.has("resumeToken")) {
           applyLine((ObjectNode) line);
-        } else if (updateAwaitedSites(listUnreachableSites(line))) {
+        } else if (updateAwaitedSites(listAwaitedSites(line))) {
           notifyListener(line);
         }
       }
@@ -130,6 +130,13 @@ public final class ItemsetWatch {
     List<JsonNode> previous = awaitedSites;
     awaitedSites = sites;
     return !sites.equals(previous);
+  }
+
+  /** A heartbeat names either unreachable or late sites. */
+  private static List<JsonNode> listAwaitedSites(JsonNode heartbeat) {
+    return heartbeat.has("laggingSites")
+        ? List.of(heartbeat.get("laggingSites"))
+        : listUnreachableSites(heartbeat);
   }
 
   private static List<JsonNode> listUnreachableSites(JsonNode line) {

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -90,6 +91,12 @@ public record QueryAnswer(
 
   public static QueryAnswer parseJson(JsonNode line) {
     return Json.MAPPER.treeToValue(line, QueryAnswer.class);
+  }
+
+  /** Returns the {@code laggingSites} that are reachable. */
+  public List<String> listLateSites() {
+    Set<String> unreachable = Set.copyOf(unreachableSites);
+    return laggingSites.stream().filter(site -> !unreachable.contains(site)).toList();
   }
 
   public boolean isExact() {

@@ -16,7 +16,8 @@ import java.util.List;
  * @param basketCount the baskets in scope; with a date range and absent sites, only the known part
  * @param datedCountBounds bounds on the baskets in scope, for an approximate answer with a date
  *     range
- * @param converged whether only the return of an unreachable site can improve this approximation
+ * @param converged whether only the counts of its {@code laggingSites} can improve this
+ *     approximation
  * @param restriction that of the plan in {@code listing}, which may be weaker than the query's.
  *     With {@code include}, each listed itemset stands for its union with those items.
  * @param countedCut where each site was counted; sequence 0 if only its size bounds its counts

@@ -46,7 +46,8 @@ public interface QueryEngine {
 
   /**
    * Delivers an answer now, and another one whenever the set of frequent itemsets may have changed,
-   * until it is cancelled or fails. Each is exact or, while a site is unreachable, converged.
+   * until it is cancelled or fails. Each is exact or, while a site is unreachable or late,
+   * converged.
    */
   Cancellable watchThreshold(
       Threshold threshold, AllowLag allowLag, Scope scope, Listener listener);
@@ -89,10 +90,10 @@ public interface QueryEngine {
     default void onProgress(Progress progress) {}
 
     /**
-     * Receives, as often as a query's progress, the unreachable sites without which a watch has not
-     * even a converged answer.
+     * Receives, as often as a query's progress, the sites that a watch waits for and that no
+     * converged answer names.
      */
-    default void onAwaitedSites(List<String> unreachableSites) {}
+    default void onAwaitedSites(AwaitedSites sites) {}
 
     /**
      * Returns whether a watch may, after its first answer, deliver <em>proven sets</em>: answers

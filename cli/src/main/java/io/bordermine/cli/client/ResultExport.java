@@ -60,7 +60,7 @@ final class ResultExport {
   @Option(
       names = "--stop-when-converged",
       description =
-          "Do not wait for unreachable sites; print bounds once the other sites have answered.")
+          "Do not wait for unreachable or late sites; print bounds once the others have answered. With --allow-lag none, wait for the late ones.")
   private boolean stopWhenConverged;
 
   @Option(
@@ -427,7 +427,8 @@ final class ResultExport {
         && !stopWhenConverged
         && (lastAnswer == null || !lastAnswer.converged())) {
       System.err.println(
-          "Waiting for the unreachable sites; --stop-when-converged prints these bounds.");
+          "Waiting for the %s sites; --stop-when-converged prints these bounds."
+              .formatted(answer.unreachableSites().isEmpty() ? "late" : "unreachable"));
     }
     lastAnswer = answer;
     reportedExact = answer.isExact();

@@ -66,7 +66,7 @@ public final class WatchCommand implements Runnable {
         output.write((json ? line + "\n" : formatChange(line)).getBytes(UTF_8));
       } else {
         System.err.println(
-            (line.has("unreachableSites") ? "waiting" : "resumed")
+            (line.has("unreachableSites") || line.has("laggingSites") ? "waiting" : "resumed")
                 + AnswerSummary.formatMissingSites(line));
       }
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.AwaitedSites;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
@@ -248,7 +249,8 @@ class ConvergedAnswerTest {
 
   @Test
   void watchNamesTheSitesThatItAwaitsWithoutAnAnswer() throws Exception {
-    api.onSubmit = listener -> listener.onAwaitedSites(List.of("site-000"));
+    api.onSubmit =
+        listener -> listener.onAwaitedSites(AwaitedSites.ofUnreachable(List.of("site-000")));
     Iterator<JsonNode> lines = api.openStream("/v1/watch", "{'minCount': 10}");
     assertJson("{'status': 'heartbeat', 'unreachableSites': ['site-000']}", lines.next());
     api.listeners.getFirst().onAnswer(EXACT);

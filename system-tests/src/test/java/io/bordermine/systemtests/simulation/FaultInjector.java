@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.SiteConfiguration;
 import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -154,13 +156,23 @@ final class FaultInjector {
 
   /** Makes {@code site} slow: it answers probes, but none of its counts arrive. */
   void dropCounts(Site site) {
-    network.setDropFilter(message -> message.source().startsWith(site.id()) && hasCounts(message));
+    dropCounts(List.of(site));
   }
 
-  private static boolean hasCounts(SimulatedNetwork.Message message) {
+  void dropCounts(List<Site> sites) {
+    dropReplies(sites, reply -> !reply.getCounts().isEmpty());
+  }
+
+  void dropReplies(List<Site> sites, Predicate<Reply> filter) {
+    network.setDropFilter(message ->
+        sites.stream().anyMatch(site -> message.source().startsWith(site.id()))
+            && message.service().equals(Uplink.SERVICE)
+            && filter.test(parseReply(message)));
+  }
+
+  private static Reply parseReply(SimulatedNetwork.Message message) {
     try {
-      return message.service().equals(Uplink.SERVICE)
-          && !UpstreamMessage.parseFrom(message.payload()).getReply().getCounts().isEmpty();
+      return UpstreamMessage.parseFrom(message.payload()).getReply();
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

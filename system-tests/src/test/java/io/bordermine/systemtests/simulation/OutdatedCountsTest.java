@@ -1,9 +1,7 @@
 package io.bordermine.systemtests.simulation;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -354,15 +352,26 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
-  void twoSlowSitesOfThreeDoNotBlockTheExactAnswer() {
+  void twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer() {
     startSites(3);
     insertAtEverySite("1000x tea jam");
     runQuery("10%", ALL).getExactAnswer();
     new FaultInjector(cluster).dropCounts(cluster.sites.getFirst());
     client.insertBatch(0, "tea jam");
     applyToSecondSite(SimulatedNode::pause);
-    AnswerStream stream = runQuery("10%", ALL);
-    expectFailure("C47", () -> assertNull(stream.error));
+    assertConvergedAndThenExact(List.of("site-000", "site-001"));
+  }
+
+  private void assertConvergedAndThenExact(List<String> lateSites) {
+    AnswerStream stream =
+        client.sendQuery(
+            cluster.getLeader().getEngine(), Threshold.parseSupport("10%"), AllowLag.SLOW, TIMEOUT);
+    runSeconds(2);
+    assertTrue(stream.answers.getLast().converged());
+    assertEquals(lateSites, stream.answers.getLast().laggingSites());
+    assertEquals(List.of(), stream.answers.getLast().unreachableSites());
+    new FaultInjector(cluster).healAll();
+    assertEquals(3001, awaitEnd(stream).getCounts().get("tea"));
   }
 
   /**
@@ -490,15 +499,14 @@ class OutdatedCountsTest extends SimulatedClusterTest {
   }
 
   @Test
-  void cutOfAnotherAnswerDoesNotBlockTheExactAnswer() {
+  void cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer() {
     startSites(3);
     insertAtEverySite("1000x tea jam");
     runQuery("10%", ALL).getExactAnswer();
     new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
     client.insertBatch(1, "tea jam");
     publishLatestCut();
-    AnswerStream stream = runQuery("10%", ALL);
-    expectFailure("C6", () -> assertNull(stream.error));
+    assertConvergedAndThenExact(SECOND_SITE);
   }
 
   @Test

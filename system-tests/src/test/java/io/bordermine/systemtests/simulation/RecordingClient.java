@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.WriteReply;
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.AwaitedSites;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
@@ -274,6 +275,7 @@ final class RecordingClient {
     Cancellable subscription = () -> {};
     boolean acceptsProvenSets;
     List<String> awaitedSites = List.of();
+    List<String> awaitedLateSites = List.of();
     final List<Progress> progress = new ArrayList<>();
     private final QueryEngine engine;
     private Query query;
@@ -365,8 +367,9 @@ final class RecordingClient {
     }
 
     @Override
-    public void onAwaitedSites(List<String> unreachableSites) {
-      awaitedSites = unreachableSites;
+    public void onAwaitedSites(AwaitedSites sites) {
+      awaitedSites = sites.unreachableSites();
+      awaitedLateSites = sites.lateSites();
     }
 
     @Override

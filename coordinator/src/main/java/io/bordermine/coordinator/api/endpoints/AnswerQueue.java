@@ -1,13 +1,13 @@
 package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.AwaitedSites;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +24,7 @@ final class AnswerQueue implements QueryEngine.Listener, AutoCloseable {
   final Thread requestThread = Thread.currentThread();
   private final PendingAnswers pending;
   private final Semaphore events = new Semaphore(0);
-  private final AtomicReference<@Nullable List<String>> pendingAwaitedSites =
+  private final AtomicReference<@Nullable AwaitedSites> pendingAwaitedSites =
       new AtomicReference<>();
   private volatile @Nullable BordermineException failure;
 
@@ -80,8 +80,8 @@ final class AnswerQueue implements QueryEngine.Listener, AutoCloseable {
 
   /** Releases no event, because frequent events would suppress {@link JsonLineStream#keepAlive}. */
   @Override
-  public void onAwaitedSites(List<String> unreachableSites) {
-    pendingAwaitedSites.set(unreachableSites);
+  public void onAwaitedSites(AwaitedSites sites) {
+    pendingAwaitedSites.set(sites);
   }
 
   @Override
@@ -174,7 +174,7 @@ final class AnswerQueue implements QueryEngine.Listener, AutoCloseable {
       if (error != null) {
         throw error;
       }
-      List<String> awaitedSites = pendingAwaitedSites.getAndSet(null);
+      AwaitedSites awaitedSites = pendingAwaitedSites.getAndSet(null);
       if (awaitedSites != null) {
         stream.reportAwaitedSites(awaitedSites);
       }

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.AwaitedSites;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.admission.RequestMemory;
@@ -168,7 +169,7 @@ public record WatchEndpoint(ApiServices services) {
       // An answer that is neither exact nor converged is a proven set.
       boolean exact = answer.isExact() || !answer.converged();
       if (!exact && request.allowLag() != QueryEngine.AllowLag.UNREACHABLE) {
-        return () -> stream.reportAwaitedSites(unreachableSites);
+        return () -> stream.reportAwaitedSites(AwaitedSites.ofUnreachable(unreachableSites));
       }
       Comparison comparison = compareAnswer(answer, scope, session);
       ItemsetDifference difference = comparison.difference();
@@ -181,7 +182,7 @@ public record WatchEndpoint(ApiServices services) {
           && unreachableSites.equals(lastUnreachableSites)
           && exact == lastExact
           && unlistedBound == lastUnlistedBound) {
-        return () -> stream.reportAwaitedSites(List.of());
+        return () -> stream.reportAwaitedSites(AwaitedSites.NONE);
       }
       if (exact && difference != null && difference.added().bounds() != null) {
         ItemsetTable added = difference.added();
@@ -209,7 +210,7 @@ public record WatchEndpoint(ApiServices services) {
                 .filter(
                     site -> unreachableSites.contains(site) || answer.laggingSites().contains(site))
                 .toList();
-        return () -> stream.reportAwaitedSites(awaitedSites);
+        return () -> stream.reportAwaitedSites(AwaitedSites.ofUnreachable(awaitedSites));
       }
       Map<String, Object> line =
           JsonLineStream.createLine(
@@ -252,7 +253,7 @@ public record WatchEndpoint(ApiServices services) {
                   "removed",
                   List.of(ResultColumns.ofItems(difference.removed(), nameCatalog)));
       return () -> {
-        stream.reportAwaitedSites(List.of());
+        stream.reportAwaitedSites(AwaitedSites.NONE);
         stream.writeLine(line, tables);
       };
     }

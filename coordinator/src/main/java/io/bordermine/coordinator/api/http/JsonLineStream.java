@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.api.http;
 
+import io.bordermine.coordinator.AwaitedSites;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -14,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -116,11 +116,14 @@ public final class JsonLineStream implements AutoCloseable {
     writeDueHeartbeat();
   }
 
-  /** Names {@code unreachableSites} in each heartbeat. If they have changed, writes one now. */
-  public void reportAwaitedSites(List<String> unreachableSites) {
+  /** Names {@code sites} in each heartbeat. If they have changed, writes one now. */
+  public void reportAwaitedSites(AwaitedSites sites) {
     Map<String, Object> line = createLine("heartbeat");
-    if (!unreachableSites.isEmpty()) {
-      line.put("unreachableSites", unreachableSites);
+    if (!sites.unreachableSites().isEmpty()) {
+      line.put("unreachableSites", sites.unreachableSites());
+    }
+    if (!sites.lateSites().isEmpty()) {
+      line.put("laggingSites", sites.lateSites());
     }
     if (!line.equals(heartbeat)) {
       heartbeat = line;

@@ -53,9 +53,6 @@ public final class SiteAdvancer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(700);
   private static final Duration LARGE_PLAN_RETRY_DELAY = Duration.ofSeconds(3);
 
-  /** A healthy site may need this much longer for a bulk load, so that a query includes it. */
-  private static final Duration BULK_COUNTING_TIME = Duration.ofSeconds(8);
-
   /** A smaller tier that is refused, or gets one bulk load after another, delays no longer. */
   private static final Duration SMALLER_TIER_TIMEOUT = Duration.ofSeconds(10);
 
@@ -194,19 +191,6 @@ public final class SiteAdvancer {
   /** Returns why a site cannot hold the newest plan. */
   public Optional<String> getRefusal() {
     return Optional.ofNullable(refusal);
-  }
-
-  /** Returns whether both copies of {@code site} have had their time to answer. */
-  public boolean isOverdue(Site site) {
-    Advance advance = advances.get(site);
-    if (advance == null) {
-      return false;
-    }
-    SitePosition counted = counts.getContribution(site).getSummedState().position();
-    boolean isBulk = isBulkRange(counted, site.getVerified().getPosition());
-    return context.hasElapsed(
-        advance.startNanos(),
-        getRefreshRetryDelay().multipliedBy(3).plus(isBulk ? BULK_COUNTING_TIME : Duration.ZERO));
   }
 
   /**

@@ -63,6 +63,7 @@ public final class Growth {
   private final TierCounts counts;
   private final SiteAdvancer advancer;
   private final Listener listener;
+  private final BulkBacklogs backlogs;
   private Phase phase = new Idle();
   private StepTimer timer;
   private Priority priority = Priority.BACKGROUND;
@@ -74,6 +75,9 @@ public final class Growth {
     void onDecision(StepPlanner.Decision decision, TierStatistics statistics);
 
     void onFailure(Throwable cause);
+
+    /** Returns whether the tier is being built, or a query waits for its growth. */
+    boolean isAwaited();
   }
 
   private sealed interface Phase {}
@@ -114,6 +118,7 @@ public final class Growth {
     this.counts = counts;
     this.advancer = advancer;
     this.listener = listener;
+    backlogs = new BulkBacklogs(context, counts);
     timer = new StepTimer(context::nanoTime);
     if (!counts.getSettled().equals(counts.getPlan().getVersion())) {
       phase = new Advancing(createSettlingBarrier(), NO_ESTIMATES, Optional.empty());
@@ -499,6 +504,7 @@ public final class Growth {
     }
     if (phase instanceof Advancing advancing
         && advancing.barrier().isPassed(priority)
+        && (listener.isAwaited() || !backlogs.hasAwaitedSite())
         && counts.prepareNewestBounds()) {
       advancing.preparation().ifPresent(Call::cancel);
       logStep();

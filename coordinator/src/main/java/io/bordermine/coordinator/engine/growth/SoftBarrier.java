@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** Waits for the reachable sites, except those that take far longer than the rest of the chain. */
-final class SoftBarrier {
+public final class SoftBarrier {
   /** The slowest link takes about three times as long as a fast one for a large step. */
   private static final int MAX_DELAY_RATIO = 4;
 
@@ -46,7 +46,7 @@ final class SoftBarrier {
    * onMajority} runs once the sites with half of the baskets have arrived. Each late site extends
    * the deadline by {@code delayPerSiteNanos}.
    */
-  SoftBarrier(
+  public SoftBarrier(
       EngineContext context,
       Collection<Site> sites,
       Predicate<Site> isPending,
@@ -62,7 +62,7 @@ final class SoftBarrier {
   }
 
   /** With {@link Priority#WARM}, late sites get about as long as a query gives them. */
-  boolean isPassed(Priority priority) {
+  public boolean isPassed(Priority priority) {
     if (context.nanoTime() - nextScanNanos < 0
         && remainingSites.stream()
             .anyMatch(site -> isPending.test(site) && !site.isUnreachable())) {

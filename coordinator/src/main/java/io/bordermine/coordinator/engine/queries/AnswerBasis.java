@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A snapshot, and the cut at which one query reads it.
  *
+ * @param absentChanges the part of {@code widening} for which a tier grows. That of the late sites
+ *     ends by itself, and a step would only delay them further.
  * @param basketCountBounds have a width only in a date range, because only a site knows the dates
  *     of the changes that it has not counted
  */
@@ -33,6 +35,7 @@ record AnswerBasis(
     Cut cut,
     long cutTimeMillis,
     CutChanges widening,
+    CutChanges absentChanges,
     long basketCount,
     CountInterval basketCountBounds,
     Threshold threshold) {
@@ -46,14 +49,18 @@ record AnswerBasis(
     TierLayout layout = snapshot.getLayout();
     AnswerCut selected = AnswerCut.select(layout.cut(), sites, minimumCut);
     CutChanges widening = CutChanges.NONE;
+    CutChanges absentChanges = CutChanges.NONE;
     for (Site site : selected.isCounted() ? List.<Site>of() : sites) {
       SitePosition counted = layout.cut().getPosition(site.getName());
       SitePosition position = selected.cut().getPosition(site.getName());
       if (counted.sequence() == 0 || !position.equals(counted)) {
-        widening =
-            widening.add(
-                itemBounds.limitChanges(
-                    CutChanges.between(counted, position), site, position, layout.space().scope()));
+        CutChanges changes =
+            itemBounds.limitChanges(
+                CutChanges.between(counted, position), site, position, layout.space().scope());
+        widening = widening.add(changes);
+        if (counted.sequence() == 0 || site.isUnreachable()) {
+          absentChanges = absentChanges.add(changes);
+        }
       }
     }
     long basketCount = widening.adjustBasketCount(layout.basketCount(), layout.space().scope());
@@ -63,7 +70,14 @@ record AnswerBasis(
                 Math.max(0, basketCount - widening.expired()), basketCount + widening.inserted())
             : CountInterval.ofCount(basketCount);
     return new AnswerBasis(
-        snapshot, selected.cut(), selected.timeMillis(), widening, basketCount, bounds, threshold);
+        snapshot,
+        selected.cut(),
+        selected.timeMillis(),
+        widening,
+        absentChanges,
+        basketCount,
+        bounds,
+        threshold);
   }
 
   /** Keeps what the stream's {@code previous} answer knew of the basket count at the same cut. */
@@ -80,6 +94,7 @@ record AnswerBasis(
         cut,
         cutTimeMillis,
         widening,
+        absentChanges,
         Math.clamp(basketCount, bounds.lowerBound(), bounds.upperBound()),
         bounds,
         threshold);
@@ -132,13 +147,15 @@ record AnswerBasis(
     return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount());
   }
 
-  boolean mayOmitFrequentItemsets(long ignoredInserts) {
-    return snapshot.getUntrackedBound() + Math.max(0, widening.inserted() - ignoredInserts)
-        >= minCount();
+  boolean mayOmitFrequentItemsets() {
+    return snapshot.getUntrackedBound() + widening.inserted() >= minCount();
   }
 
   boolean needsGrowth() {
-    return snapshot.needsGrowth(minCount(), widening);
+    TierLayout layout = snapshot.getLayout();
+    long countedBaskets =
+        absentChanges.adjustBasketCount(layout.basketCount(), layout.space().scope());
+    return snapshot.needsGrowth(threshold.getMinCount(countedBaskets), absentChanges);
   }
 
   /** Returns the lowest count at this cut that is certainly frequent after {@code changes}. */

@@ -146,11 +146,12 @@ final class ApproximationSender {
    * Returns whether a converged answer at {@code cut} may follow the last one. Otherwise the query
    * waits for a later cut, or fails if it needs that answer and no such cut is in sight.
    */
-  boolean admitConvergedAnswer(Cut cut) {
+  boolean admitConvergedAnswer(Cut cut, Lag lag) {
     boolean isAdmitted = canSendAt(cut);
     if (!isAdmitted
         && needsConvergedAnswer
         && !hasConverged
+        && !lag.unreachableSites().isEmpty()
         && !Execution.hasLaterCommit(execution.sites, cut)) {
       request.fail(
           new BordermineException(
@@ -198,11 +199,11 @@ final class ApproximationSender {
       sendApproximation(
           basis,
           tier.getSupport(),
-          new Lag(List.of(), lag.unreachableSites(), false),
+          Lag.ofInterimAnswer(lag.unreachableSites()),
           new float[0],
           Kind.PREVIEW,
           () -> approximating = false);
-    } else if (!lag.permitsExact()) {
+    } else if (!(lag.permitsExact() && basis.isExact()) && execution.sendsConvergedAnswer(lag)) {
       preparedContent =
           computeContent(basis.narrowBasketCount(request.lastApproximation), new float[0], true);
     }
@@ -271,7 +272,7 @@ final class ApproximationSender {
             sendApproximation(
                 basis,
                 support,
-                new Lag(List.of(), source.unreachableSites(), false),
+                Lag.ofInterimAnswer(source.unreachableSites()),
                 estimates,
                 Kind.INTERIM,
                 () -> approximating = false);
@@ -284,7 +285,7 @@ final class ApproximationSender {
    * fixed cut too old for the exact answer.
    */
   private boolean listsNoLess(double support, AnswerBasis basis) {
-    return support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets(0);
+    return support <= getAnsweredSupport() || !basis.mayOmitFrequentItemsets();
   }
 
   /** Predicted estimates need a copy of the intervals, and so does refining an earlier answer. */

@@ -54,7 +54,7 @@ final class EarlySnapshot {
               query.startNanos + START_DELAY.toNanos());
       lagFinder
           .predictLag(tier)
-          .filter(lag -> lag.sites().size() > lag.unreachableSites().size())
+          .filter(lag -> lag.hasLateSites() && !lag.isMajority())
           .filter(lag -> attempt == null || !attempt.tier.equals(tier) || !attempt.lag.equals(lag))
           .filter(lag ->
               query.context.hasElapsed(query.startNanos, START_DELAY) || isLikelyFinal(tier, lag))
@@ -63,8 +63,8 @@ final class EarlySnapshot {
   }
 
   private boolean isLikelyFinal(Tier tier, Lag lag) {
-    return lag.sites().stream()
-        .flatMap(name -> query.sources.directory().findSite(name).stream())
+    return query
+        .streamSites(lag.sites())
         .allMatch(site ->
             site.isUnreachable()
                 || !query.hasAnsweredProbe(site)

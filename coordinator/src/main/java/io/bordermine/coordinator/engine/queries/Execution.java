@@ -17,7 +17,9 @@ import io.bordermine.core.Validation;
 import io.bordermine.server.ErrorResponses;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,6 +44,8 @@ public abstract class Execution {
   final Membership membership;
   final long probeRound;
   final long startNanos;
+  private final Map<Long, Long> refreshStartNanosByTier = new HashMap<>();
+  private long lastStepNanos;
   private @Nullable Cut minimumCut;
   private Progress.@Nullable Stage reportedStage;
   private long reportNanos;
@@ -79,6 +83,7 @@ public abstract class Execution {
     request.lastStart = sources.publisher().isCertain() ? start : null;
     this.probeRound = start.probeRound();
     this.startNanos = start.nanos();
+    this.lastStepNanos = start.nanos();
   }
 
   /** Returns the members in {@code scope}, and fails {@code request} if the scope is invalid. */
@@ -109,6 +114,7 @@ public abstract class Execution {
     if (sources.directory().findDivergentSite(sites).isEmpty()) {
       takeStep();
     }
+    lastStepNanos = context.nanoTime();
     if (!request.isFinished()) {
       reportProgress();
     }
@@ -225,6 +231,14 @@ public abstract class Execution {
     return context.hasElapsed(startNanos, SLOW_SITE_DELAY);
   }
 
+  /**
+   * Returns since when the request has waited for the refreshes of {@code tier}. That is its start,
+   * unless the tier had to be built or restored first, which is no fault of the sites.
+   */
+  final long startRefreshTimer(Tier tier) {
+    return refreshStartNanosByTier.computeIfAbsent(tier.getId(), _ -> lastStepNanos);
+  }
+
   final boolean haveReachableSitesAnswered() {
     while (probedSiteCount < sites.size()
         && (hasAnsweredProbe(sites.get(probedSiteCount))
@@ -289,6 +303,7 @@ public abstract class Execution {
   public final void failIfTimedOut() {
     if (!isCutCertain()) {
       // The leader takes no step meanwhile.
+      lastStepNanos = context.nanoTime();
       reportProgress();
     }
     if (request.hasTimedOut(context.nanoTime()) && !request.isFinished()) {

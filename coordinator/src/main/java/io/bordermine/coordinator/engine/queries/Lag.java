@@ -1,14 +1,28 @@
 package io.bordermine.coordinator.engine.queries;
 
 import java.util.List;
+import java.util.Set;
 
 /**
- * The sites at which a tier lacks writes from before a query, or its settled version.
+ * The sites at which a tier lacks writes from before a query, or its settled version. Those that
+ * are reachable are <em>late</em>.
  *
- * @param permitsExact whether the query's {@code allowLag} lets an exact answer hold them
+ * @param permitsExact whether an exact answer may hold them
+ * @param isMajority whether most sites, with most baskets, are late, so that no step could settle
  */
-record Lag(List<String> sites, List<String> unreachableSites, boolean permitsExact) {
-  List<String> listReachableSites() {
-    return sites.stream().filter(name -> !unreachableSites.contains(name)).toList();
+record Lag(
+    List<String> sites, List<String> unreachableSites, boolean permitsExact, boolean isMajority) {
+  /** Returns the lag of an answer that promises no freshness. */
+  static Lag ofInterimAnswer(List<String> unreachableSites) {
+    return new Lag(List.of(), unreachableSites, false, false);
+  }
+
+  boolean hasLateSites() {
+    return sites.size() > unreachableSites.size();
+  }
+
+  List<String> listLateSites() {
+    Set<String> unreachable = Set.copyOf(unreachableSites);
+    return sites.stream().filter(name -> !unreachable.contains(name)).toList();
   }
 }

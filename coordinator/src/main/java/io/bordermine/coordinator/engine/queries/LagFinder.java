@@ -4,8 +4,8 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.contributions.Contribution;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.tiers.Tier;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,20 +13,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Finds the {@link Lag} of the tiers for one query. */
+/**
+ * Finds the {@link Lag} of the tiers for one query. A reachable site is late once {@link
+ * Execution#SLOW_SITE_DELAY} has passed, whatever it has to count. See
+ * journal/decisions/late-sites.md.
+ */
 final class LagFinder {
-  /**
-   * A search that may hold slow sites visits all of them, so a failed one is repeated this rarely.
-   */
-  private static final Duration FULL_SEARCH_INTERVAL = Duration.ofMillis(40);
+  /** A search that accepts late sites visits all of them, so each delays the next by this time. */
+  private static final long SEARCH_INTERVAL_NANOS_PER_SITE = 100_000;
+
+  private static final long DELAY_NANOS = Execution.SLOW_SITE_DELAY.toNanos();
 
   private final Execution query;
   private final QueryEngine.AllowLag allowLag;
-
   private final Map<Long, OutdatedSites> outdatedByTier = new HashMap<>();
+  private final Map<Long, Long> nextSearchNanosByTier = new HashMap<>();
 
-  private long nextFullSearchNanos;
+  /** When most sites were last seen to be late. */
+  private final Map<Long, Long> mostLateNanosByTier = new HashMap<>();
+
   private List<String> acceptedSites = List.of();
 
   /**
@@ -38,41 +45,35 @@ final class LagFinder {
   LagFinder(Execution query, QueryEngine.AllowLag allowLag) {
     this.query = query;
     this.allowLag = allowLag;
-    nextFullSearchNanos = query.startNanos;
   }
 
-  /** Returns the lag of {@code tier} if the query need not wait for any site. */
+  /** Returns the lag of {@code tier} if an exact or a converged answer need not wait for a site. */
   Optional<Lag> findAcceptableLag(Tier tier) {
-    return findLag(tier, query.isPastSlowSiteDelay());
+    Optional<Lag> lag = findLag(tier, query.context.nanoTime());
+    lag.ifPresent(accepted -> acceptedSites = accepted.isMajority() ? List.of() : accepted.sites());
+    return lag;
   }
 
   /** Returns the lag that {@code tier} will have after the delay if no further site arrives. */
   Optional<Lag> predictLag(Tier tier) {
-    return findLag(tier, true);
+    return findLag(tier, query.startNanos + DELAY_NANOS + 1);
   }
 
-  private Optional<Lag> findLag(Tier tier, boolean isPastDelay) {
-    long now = query.context.nanoTime();
-    boolean mayHoldSlowSites =
-        allowLag != QueryEngine.AllowLag.NONE && isPastDelay && now - nextFullSearchNanos >= 0;
-    Optional<Lag> lag = searchSites(tier, mayHoldSlowSites);
-    if (mayHoldSlowSites && lag.isEmpty()) {
-      nextFullSearchNanos = now + FULL_SEARCH_INTERVAL.toNanos();
-    }
-    lag.ifPresent(accepted -> acceptedSites = accepted.sites());
-    return lag;
-  }
-
-  /** Returns whether the last acceptable lag included {@code site}. */
+  /** Returns whether the last acceptable lag included {@code site}, and no majority. */
   boolean hasAcceptedLagAt(Site site) {
     return acceptedSites.contains(site.getName());
   }
 
-  private Optional<Lag> searchSites(Tier tier, boolean mayHoldSlowSites) {
+  private Optional<Lag> findLag(Tier tier, long timeNanos) {
+    long now = query.context.nanoTime();
+    boolean isRefreshOverdue = timeNanos - query.startRefreshTimer(tier) > DELAY_NANOS;
+    boolean acceptsLateSites =
+        allowLag != QueryEngine.AllowLag.NONE
+            && timeNanos - query.startNanos > DELAY_NANOS
+            && now - nextSearchNanosByTier.getOrDefault(tier.getId(), now) >= 0;
     TierCounts counts = tier.getCounts();
-    List<String> sites = new ArrayList<>();
-    List<String> unreachableSites = new ArrayList<>();
-    boolean permitsExact = true;
+    List<Site> lateSites = new ArrayList<>();
+    List<Site> unreachableSites = new ArrayList<>();
     Deque<Site> outdated = getOutdatedSites(tier);
     for (int remainingCount = outdated.size(); remainingCount > 0; remainingCount--) {
       Site site = outdated.removeFirst();
@@ -82,27 +83,57 @@ final class LagFinder {
         continue;
       }
       if (site.isUnreachable()) {
-        unreachableSites.add(site.getName());
-        permitsExact &= allowLag == QueryEngine.AllowLag.UNREACHABLE;
-      } else if (mayHoldSlowSites) {
-        permitsExact = permitsExact && isSlow(site, tier);
+        unreachableSites.add(site);
+      } else if (acceptsLateSites && (isRefreshOverdue || hasMissedDeadline(site, counts))) {
+        lateSites.add(site);
       } else {
         outdated.addFirst(site);
         return Optional.empty();
       }
-      sites.add(site.getName());
       outdated.addLast(site);
     }
-    // If most sites are late, the cause is on this side, such as a pause of the coordinator.
-    boolean areMostLate =
-        sites.size() - unreachableSites.size() > Math.max(1, query.sites.size() / 2);
-    return areMostLate || (!permitsExact && unreachableSites.isEmpty())
-        ? Optional.empty()
-        : Optional.of(
-            new Lag(
-                sites.stream().sorted().toList(),
-                unreachableSites.stream().sorted().toList(),
-                permitsExact));
+    if (!lateSites.isEmpty()) {
+      nextSearchNanosByTier.put(
+          tier.getId(), now + SEARCH_INTERVAL_NANOS_PER_SITE * lateSites.size());
+    }
+    return createLag(tier, lateSites, unreachableSites);
+  }
+
+  /** Returns whether {@code site} has missed the query's probe or a step of the tier. */
+  private boolean hasMissedDeadline(Site site, TierCounts counts) {
+    Contribution contribution = counts.getContribution(site);
+    return !query.hasAnsweredProbe(site)
+        || counts.lacksSettledVersion(contribution)
+        || contribution.state().version().isEmpty();
+  }
+
+  private Optional<Lag> createLag(Tier tier, List<Site> lateSites, List<Site> unreachableSites) {
+    // The cause is then a load at all sites or a fault of this leader, and the sites are healthy.
+    boolean areMostLate = lateSites.size() > Math.max(1, query.sites.size() / 2);
+    if (areMostLate && query.sites.stream().noneMatch(query::hasAnsweredProbe)) {
+      // A leader that hears no site may be cut off, and its successor would have every write.
+      return Optional.empty();
+    }
+    if (areMostLate && query.isPastSlowSiteDelay()) {
+      mostLateNanosByTier.put(tier.getId(), query.context.nanoTime());
+    }
+    boolean permitsExact =
+        !areMostLate
+            && (unreachableSites.isEmpty() || allowLag == QueryEngine.AllowLag.UNREACHABLE)
+            && lateSites.stream().allMatch(site -> isSlow(site, tier));
+    return Optional.of(
+        new Lag(
+            listSortedNames(Stream.concat(lateSites.stream(), unreachableSites.stream())),
+            listSortedNames(unreachableSites.stream()),
+            permitsExact,
+            areMostLate
+                && 2 * SiteDirectory.countVerifiedBaskets(lateSites)
+                    >= SiteDirectory.countVerifiedBaskets(query.sites)
+                        - SiteDirectory.countVerifiedBaskets(unreachableSites)));
+  }
+
+  private static List<String> listSortedNames(Stream<Site> sites) {
+    return sites.map(Site::getName).sorted().toList();
   }
 
   private Deque<Site> getOutdatedSites(Tier tier) {
@@ -121,9 +152,16 @@ final class LagFinder {
     return outdated.sites();
   }
 
-  /** A site that has just returned is busy and not slow. */
+  /**
+   * Returns whether an exact answer may hold the late {@code site}. One that has just returned, or
+   * that has been counting like most others, is busy and not slow, and gets the delay once more.
+   */
   private boolean isSlow(Site site, Tier tier) {
-    return site.hasBeenReachableFor(Execution.SLOW_SITE_DELAY)
-        && (!query.hasAnsweredProbe(site) || tier.isRefreshOverdue(site));
+    Long mostLateNanos = mostLateNanosByTier.get(tier.getId());
+    return (allowLag == QueryEngine.AllowLag.UNREACHABLE
+            || site.hasBeenReachableFor(Execution.SLOW_SITE_DELAY))
+        && (mostLateNanos == null
+            || !query.hasAnsweredProbe(site)
+            || query.context.hasElapsed(mostLateNanos, Execution.SLOW_SITE_DELAY));
   }
 }

@@ -3,10 +3,12 @@ package io.bordermine.coordinator.engine.queries;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.contributions.Priority;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.SiteReport;
 import io.bordermine.coordinator.engine.counts.SiteState;
+import io.bordermine.coordinator.engine.growth.SoftBarrier;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.sites.SiteDirectory;
@@ -51,6 +53,9 @@ public final class LookupExecution extends Execution {
   /** A site reads its whole log for values, which its other copy would do no sooner. */
   private static final Duration VALUES_RETRY_DELAY = Duration.ofSeconds(15);
 
+  /** The sites share one call unless a probe takes longer. The others then count meanwhile. */
+  private static final Duration MAX_PROBE_WAIT = Duration.ofMillis(500);
+
   private static final int MAX_GROUP_COUNTS = 500_000;
 
   private final QueryEngine.CountRequest countRequest;
@@ -61,6 +66,8 @@ public final class LookupExecution extends Execution {
   private final Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>();
   private final List<Call> calls = new ArrayList<>();
   private final Map<String, long[]> groupSums = new HashMap<>();
+  private @Nullable SoftBarrier barrier;
+  private boolean hasPassedBarrier;
   private boolean finishing;
 
   public LookupExecution(
@@ -133,14 +140,18 @@ public final class LookupExecution extends Execution {
   @Override
   void takeStep() {
     var _ = getMinimumCut();
-    if (finishing || !(isPastSlowSiteDelay() || haveReachableSitesAnswered())) {
+    if (finishing
+        || !(context.hasElapsed(startNanos, MAX_PROBE_WAIT) || haveReachableSitesAnswered())) {
       return;
     }
-    if (calls.isEmpty() && hasCounts()) {
+    if (barrier == null) {
+      barrier = new SoftBarrier(context, sites, this::isWaitingForCounts, () -> {}, 0);
       sites.stream()
-          .filter(site -> site.isUnreachable() && mayLag(site))
+          .filter(site -> hasCounts() && site.isUnreachable() && mayLag(site))
           .forEach(this::prepareReport);
     }
+    // A scan may take all sites longer than the delay, so a site is late only beside the others.
+    hasPassedBarrier = acceptsLateSites() && barrier.isPassed(Priority.WARM);
     askSites(
         sites.stream()
             .filter(site -> !positions.containsKey(site.getName()) && hasAnsweredProbe(site))
@@ -166,11 +177,15 @@ public final class LookupExecution extends Execution {
   private boolean mayLag(Site site) {
     return site.isUnreachable()
         ? countRequest.allowLag() == QueryEngine.AllowLag.UNREACHABLE
-        : countRequest.allowLag() != QueryEngine.AllowLag.NONE
-            && !countRequest.awaitsSlowSites()
-            && !hasAnsweredProbe(site)
+        : acceptsLateSites()
+            && (!hasAnsweredProbe(site) || hasPassedBarrier)
             && isPastSlowSiteDelay()
-            && site.hasBeenReachableFor(SLOW_SITE_DELAY);
+            && (countRequest.allowLag() == QueryEngine.AllowLag.UNREACHABLE
+                || site.hasBeenReachableFor(SLOW_SITE_DELAY));
+  }
+
+  private boolean acceptsLateSites() {
+    return countRequest.allowLag() != QueryEngine.AllowLag.NONE && !countRequest.awaitsSlowSites();
   }
 
   private void askSites(List<Site> probedSites) {

@@ -127,7 +127,9 @@ final class QueryDemand {
     }
     List<Tier> outdated = listOutdatedBuildSources();
     outdated.forEach(tiers::requestRefreshForQuery);
-    return outdated.stream().allMatch(tier -> lagFinder.findAcceptableLag(tier).isPresent());
+    return outdated.stream()
+        .allMatch(
+            tier -> lagFinder.findAcceptableLag(tier).filter(lag -> !lag.isMajority()).isPresent());
   }
 
   List<Tier> listOutdatedBuildSources() {

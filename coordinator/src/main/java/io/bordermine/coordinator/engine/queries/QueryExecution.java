@@ -14,8 +14,8 @@ import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
 import java.time.Duration;
@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Produces the answers to one query for all frequent itemsets. */
 public sealed class QueryExecution extends Execution permits WatchExecution {
@@ -36,6 +38,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
    * A tier that could not answer is read again after a step, or after this time if it has changed.
    */
   private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(250);
+
+  /** A snapshot stops the tier's additions, so a converged query takes few while sites arrive. */
+  private static final long CONVERGED_INTERVAL_NANOS_PER_ITEMSET = 100;
 
   /** A query that still waits after this time no longer needs what it has prepared. */
   private static final Duration PREPARATION_LIFETIME = SLOW_SITE_DELAY.multipliedBy(2);
@@ -52,8 +57,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private final WaitTrace trace = new WaitTrace(this);
   private State state = State.WAITING;
 
-  /** The unreachable sites of the last converged answer. */
-  private List<String> convergedWithout = List.of();
+  /** The lag of the last converged answer, whether or not that was sent. */
+  private @Nullable Lag convergedLag;
 
   private boolean subsetReplaced;
   private boolean isFirstEvaluation = true;
@@ -141,6 +146,14 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     return isWaiting() && !approximations.isBusy();
   }
 
+  private boolean hasConverged() {
+    return convergedLag != null;
+  }
+
+  final List<String> listConvergedLateSites() {
+    return convergedLag == null ? List.of() : convergedLag.listLateSites();
+  }
+
   final boolean isAwaitingBasketCount() {
     return demand.isAwaitingBasketCount();
   }
@@ -151,8 +164,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         && demand.getUncountedSites().stream().allMatch(Site::isUnreachable)) {
       return Progress.Stage.WAITING_FOR_SITES;
     }
-    if (!convergedWithout.isEmpty()
-        && convergedWithout.stream()
+    if (convergedLag != null
+        && !convergedLag.unreachableSites().isEmpty()
+        && convergedLag.unreachableSites().stream()
             .allMatch(name ->
                 sources.directory().findSite(name).filter(Site::isUnreachable).isPresent())) {
       return Progress.Stage.WAITING_FOR_SITES;
@@ -222,7 +236,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       return;
     }
     sources.approximations().release(request);
-    if (!convergedWithout.isEmpty() || context.hasElapsed(startNanos, PREPARATION_LIFETIME)) {
+    if (hasConverged() || context.hasElapsed(startNanos, PREPARATION_LIFETIME)) {
       approximations.releaseUnneededContent(serving);
     }
     if (context.hasElapsed(startNanos, PREPARATION_LIFETIME)) {
@@ -254,9 +268,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
 
   /** Tries a larger tier only if the smaller one is current, but must grow or is not exact. */
   private void awaitFinalAnswer(List<Tier> serving) {
-    if (serving.size() > 1 && isInteractive() && isPastSlowSiteDelay()) {
-      // A slow site then becomes overdue in both tiers at about the same time.
-      sources.tiers().requestRefresh(serving.get(1));
+    if (isInteractive()) {
+      serving.stream().filter(sources.tiers()::isKeptCurrent).forEach(this::startRefreshTimer);
     }
     for (Tier tier : serving) {
       sources.tiers().requestRefreshForQuery(tier);
@@ -264,17 +277,45 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       if (lag == null
           || awaitsItemBounds(tier)
           || replaceIfBehind(tier, lag)
-          || (!lag.permitsExact() && lag.unreachableSites().equals(convergedWithout))) {
+          || (!lag.permitsExact() && !isConvergedAnswerDue(lag))) {
         return;
       }
-      if (isEvaluationDue(tier, lag)) {
-        evaluateTier(tier, lag, tier.equals(serving.getFirst()));
+      boolean isSmallest = tier.equals(serving.getFirst());
+      if ((demand.isDeclared()
+              || (isSmallest && isConvergedAnswerDue(lag))
+              || mayBeExact(tier, lag))
+          && isEvaluationDue(tier, lag)) {
+        evaluateTier(tier, lag, isSmallest);
         return;
       }
       if (!demand.isDeclared() && !lag.permitsExact()) {
         return;
       }
     }
+  }
+
+  /** After the first converged answer, only a change of the unreachable sites brings another. */
+  private boolean isConvergedAnswerDue(Lag lag) {
+    return convergedLag != null
+        ? !lag.unreachableSites().isEmpty()
+            && !lag.unreachableSites().equals(convergedLag.unreachableSites())
+        : !lag.sites().isEmpty();
+  }
+
+  /** It takes no snapshot to see that another answer has passed the tier at a lagging site. */
+  private boolean mayBeExact(Tier tier, Lag lag) {
+    return lag.permitsExact()
+        && streamSites(lag.sites())
+            .allMatch(site -> {
+              SitePosition counted = tier.getCounts().getContribution(site).state().position();
+              return CutChanges.between(
+                      counted, site.selectAnswerPosition(counted, getMinimumCut()))
+                  .equals(CutChanges.NONE);
+            });
+  }
+
+  final Stream<Site> streamSites(List<String> names) {
+    return names.stream().flatMap(name -> sources.directory().findSite(name).stream());
   }
 
   /** Tries the tiers that only the uncounted baskets of lagging sites keep from serving. */
@@ -284,7 +325,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         sources.tiers().requestRefreshForQuery(tier);
         fallbackLagFinder
             .findAcceptableLag(tier)
-            .filter(lag -> lag.permitsExact() && isEvaluationDue(tier, lag))
+            .filter(lag -> mayBeExact(tier, lag) && isEvaluationDue(tier, lag))
             .ifPresent(lag -> evaluateTier(tier, lag, false));
       }
     }
@@ -293,9 +334,18 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private boolean isEvaluationDue(Tier tier, Lag lag) {
     Evaluation last = evaluationsByTier.get(tier.getId());
     TierCounts counts = tier.getCounts();
-    return last == null
-        || !last.lag().equals(lag)
-        || !last.settled().equals(counts.getSettled())
+    if (last == null) {
+      return true;
+    }
+    boolean isChanged = !last.lag().equals(lag) || !last.settled().equals(counts.getSettled());
+    if (hasConverged() && lag.hasLateSites() && !isConvergedAnswerDue(lag)) {
+      return (isChanged || last.revision() != counts.getRevision())
+          && context.hasElapsed(
+              last.timeNanos(),
+              EVALUATION_INTERVAL.plusNanos(
+                  CONVERGED_INTERVAL_NANOS_PER_ITEMSET * counts.getSettled().size()));
+    }
+    return isChanged
         || (last.revision() != counts.getRevision()
             && context.hasElapsed(last.timeNanos(), EVALUATION_INTERVAL));
   }
@@ -304,7 +354,6 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     TierCounts counts = tier.getCounts();
     PlanVersion settled = counts.getSettled();
     state = State.EVALUATING;
-    boolean isStepIncomplete = hasReachableSiteWithoutSettledVersion(counts);
     Optional<QueuedSnapshot> queued = selectFirstSnapshot(tier);
     long revision = queued.map(QueuedSnapshot::getRevision).orElse(counts.getRevision());
     boolean isReused = revision != counts.getRevision();
@@ -316,24 +365,23 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
               tier.getId(), new Evaluation(revision, settled, lag, context.nanoTime()));
         },
         basis -> {
-          if (isReused && (lag.permitsExact() ? !basis.isExact() : basis.needsGrowth())) {
+          if (isReused && basis.needsGrowth()) {
             // A new snapshot may have lower bounds, because deferred excesses have been added.
             evaluationsByTier.remove(tier.getId());
             return;
           }
-          if (isSmallest) {
+          // A step would wait for that majority, whose counts may make it unnecessary.
+          if (isSmallest && !lag.isMajority()) {
             demand.setDeclared(basis.needsGrowth());
           }
           if (lag.permitsExact() && basis.isExact()) {
             sendExactAnswer(basis, lag);
           } else if ((isSmallest || demand.isDeclared())
-              // The lag and isStepIncomplete say nothing about a version that has settled since.
+              // The lag says nothing about a version that has settled since.
               && basis.snapshot().getLayout().settled().equals(settled)
               && !basis.needsGrowth()
-              && !(isStepIncomplete && needsLateSteps(basis, lag))
-              && !lag.unreachableSites().isEmpty()
-              && !lag.unreachableSites().equals(convergedWithout)
-              && approximations.admitConvergedAnswer(basis.cut())) {
+              && isConvergedAnswerDue(lag)
+              && approximations.admitConvergedAnswer(basis.cut(), lag)) {
             sendConvergedAnswer(tier, basis, lag);
           }
         });
@@ -355,31 +403,6 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   final Optional<QueuedSnapshot> queueSnapshot(Tier tier) {
     var _ = tier.getCounts().takeSnapshot();
     return findSnapshot(tier, Optional.empty());
-  }
-
-  /**
-   * Returns whether the listing may be incomplete even without the uncounted inserts of late sites.
-   * Those alone delay no answer, whether or not the sites have missed a step.
-   */
-  private boolean needsLateSteps(AnswerBasis basis, Lag lag) {
-    Cut counted = basis.snapshot().getLayout().cut();
-    long lateInserts =
-        lag.listReachableSites().stream()
-            .filter(name -> counted.getPosition(name).sequence() > 0)
-            .mapToLong(name ->
-                CutChanges.between(counted.getPosition(name), basis.cut().getPosition(name))
-                    .inserted())
-            .sum();
-    return basis.mayOmitFrequentItemsets(lateInserts);
-  }
-
-  private static boolean hasReachableSiteWithoutSettledVersion(TierCounts counts) {
-    return counts.getContributions().entrySet().stream()
-        .filter(entry ->
-            entry.getValue().state().version().isEmpty()
-                || counts.lacksSettledVersion(entry.getValue()))
-        .map(Map.Entry::getKey)
-        .anyMatch(site -> !site.isUnreachable() && site.getVerified().getSequence() > 0);
   }
 
   /** Runs {@code onEnd}, and then {@code action} unless the tier has been discarded meanwhile. */
@@ -406,7 +429,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private void sendExactAnswer(AnswerBasis basis, Lag lag) {
     state = State.SENDING;
     demand.setDeclared(false);
-    convergedWithout = List.of();
+    convergedLag = null;
     approximations.cancelPendingAnswers();
     trace.recordAnswer(basis.snapshot().getLayout().plan().size());
     onFinalSnapshot(basis.snapshot());
@@ -447,17 +470,20 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     if (query.expectsFewRows() || !isInteractive()) {
       return CutChanges.NONE;
     }
-    return lag.listReachableSites().stream()
-        .flatMap(name -> sources.directory().findSite(name).stream())
+    return streamSites(lag.listLateSites())
         .map(site ->
             CutChanges.between(basis.cut().getPosition(site.getName()), site.getVerifiedPosition()))
         .reduce(CutChanges.NONE, CutChanges::add);
   }
 
+  boolean sendsConvergedAnswer(Lag lag) {
+    return !query.exactOnly() || query.stopWhenConverged();
+  }
+
   private void sendConvergedAnswer(Tier tier, AnswerBasis basis, Lag lag) {
-    convergedWithout = lag.unreachableSites();
+    convergedLag = lag;
     approximations.recordConvergence(tier);
-    if (!query.exactOnly() || query.stopWhenConverged()) {
+    if (sendsConvergedAnswer(lag)) {
       state = State.SENDING;
       trace.recordAnswer(basis.snapshot().getLayout().plan().size());
       onFinalSnapshot(basis.snapshot());

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.queries;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.coordinator.AwaitedSites;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.monitor.FrequentSet;
 import io.bordermine.coordinator.engine.monitor.FrequentSetMonitor;
@@ -101,7 +102,7 @@ public final class ThresholdWatch {
     Answer answer =
         basis.createAnswer(
             sources.directory().getMembership(),
-            new Lag(List.of(), List.of(), false),
+            Lag.ofInterimAnswer(List.of()),
             demand.space(),
             new ItemsetListing(proven.snapshot().getCounts(), basis.minCount(), new int[0], false),
             basis.minCount() - 1,
@@ -150,21 +151,26 @@ public final class ThresholdWatch {
     answeredSet = set;
   }
 
-  /** An empty list only ends a reported wait, so it does not clear the sites of the last answer. */
-  void reportAwaitedSites(List<String> unreachableSites) {
-    if (awaitingSites || !unreachableSites.isEmpty()) {
-      listener.onAwaitedSites(unreachableSites);
+  /** No sites only end a reported wait, so they do not clear the sites of the last answer. */
+  void reportAwaitedSites(AwaitedSites sites) {
+    boolean isAwaiting = !sites.equals(AwaitedSites.NONE);
+    if (awaitingSites || isAwaiting) {
+      listener.onAwaitedSites(sites);
     }
-    awaitingSites = !unreachableSites.isEmpty();
+    awaitingSites = isAwaiting;
   }
 
   void deliverAnswer(Answer answer) {
-    reportAwaitedSites(List.of());
+    reportAwaitedSites(AwaitedSites.NONE);
     runningRequest = null;
     answeredWithout = answer.unreachableSites();
     // A converged listing depends on estimates and lower bounds, which no monitored set reflects.
     followsConvergedAnswer =
         answer.converged() && query.allowLag() == QueryEngine.AllowLag.UNREACHABLE;
+    if (followsConvergedAnswer && !answeredWithout.containsAll(answer.laggingSites())) {
+      // No event tells when a late site has caught up, so the next query waits for it.
+      forgetAnswer();
+    }
     listener.onAnswer(answer);
   }
 

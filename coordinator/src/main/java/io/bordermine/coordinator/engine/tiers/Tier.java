@@ -209,11 +209,6 @@ public final class Tier implements PersistentTier {
     return growth.getEstimates();
   }
 
-  /** Returns whether both copies of {@code site} have had their time to answer its refresh. */
-  public boolean isRefreshOverdue(Site site) {
-    return advancer.isOverdue(site);
-  }
-
   /**
    * Returns whether {@code site} counts a bulk load or a step, or has been asked {@code age} ago.
    */
@@ -501,6 +496,11 @@ public final class Tier implements PersistentTier {
           growthStartNanos = OptionalLong.empty();
         }
       }
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return !isServing() || awaitedThreshold != null;
     }
 
     @Override
