@@ -6,6 +6,7 @@ import io.bordermine.core.CountInterval;
 import io.bordermine.workload.oracle.BatchSource;
 import io.bordermine.workload.oracle.Restriction;
 import io.bordermine.workload.oracle.Scope;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.TreeMap;
 
 /** Checks everything about answers that needs no itemset counts. */
 final class CutChecker {
+  private static final long MIN_LAG_DELAY_MILLIS = 1800;
+
   private final History history;
   private final SequenceTimeline acknowledged;
   private final SequenceTimeline published = new SequenceTimeline();
@@ -53,8 +56,12 @@ final class CutChecker {
       checkCut(query.scope(), query.sentNanos(), answer, previousCut);
       if (line.isExact()) {
         checkAllowedLag(query.allowLag(), line);
+        checkMinorityLag(line);
+      } else if (line.converged()) {
+        checkConvergedLag(query.allowLag(), line);
       }
       if (line.isExact() || line.converged()) {
+        checkLagDelay(query.sentNanos(), answer);
         checkFreshness(query.sentNanos(), line);
       }
       long minCount = query.computeMinCount(line.basketCount());
@@ -70,6 +77,7 @@ final class CutChecker {
     ReceivedAnswer answer = lookup.toAnswer();
     checkCut(lookup.scope(), lookup.sentNanos(), answer, Map.of());
     checkAllowedLag(lookup.allowLag(), answer.line());
+    checkLagDelay(lookup.sentNanos(), answer);
     checkFreshness(lookup.sentNanos(), answer.line());
   }
 
@@ -107,6 +115,31 @@ final class CutChecker {
           || (allowLag.equals("slow") && line.unreachableSites().contains(site))) {
         report.addViolation(Rule.FRESHNESS, line, site + " lags despite allowLag=" + allowLag);
       }
+    }
+  }
+
+  /** A converged answer names the sites that keep it from being exact. */
+  private void checkConvergedLag(String allowLag, QueryAnswer line) {
+    if (line.laggingSites().isEmpty()
+        || !line.laggingSites().containsAll(line.unreachableSites())) {
+      report.addViolation(Rule.FRESHNESS, line, "laggingSites lacks the absent sites");
+    }
+    if (allowLag.equals("none") && !line.listLateSites().isEmpty()) {
+      report.addViolation(Rule.FRESHNESS, line, "a reachable site lags despite allowLag=none");
+    }
+  }
+
+  private void checkMinorityLag(QueryAnswer line) {
+    if (line.listLateSites().size() > Math.max(1, line.cut().size() / 2)) {
+      report.addViolation(Rule.FRESHNESS, line, "most sites are reachable and lag");
+    }
+  }
+
+  private void checkLagDelay(long sentNanos, ReceivedAnswer answer) {
+    long waitMillis = Duration.ofNanos(answer.receivedNanos() - sentNanos).toMillis();
+    if (waitMillis < MIN_LAG_DELAY_MILLIS && !answer.line().listLateSites().isEmpty()) {
+      report.addViolation(
+          Rule.FRESHNESS, answer.line(), "a reachable site lags after " + waitMillis + " ms");
     }
   }
 

@@ -17,7 +17,8 @@ public enum Rule {
   NO_OMITTED_SITE,
   /**
    * The cut of an exact or converged answer or of a count includes all earlier acknowledgements,
-   * except at sites that may and do lag.
+   * except at sites that may and do lag. A reachable site lags only after 1.8 s, never with {@code
+   * allowLag: none}, and in an exact answer not together with most others.
    */
   FRESHNESS,
   /** An answer has the documented order, size and {@code minCount}, and repeats no itemset. */

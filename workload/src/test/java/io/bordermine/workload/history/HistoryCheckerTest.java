@@ -359,6 +359,36 @@ class HistoryCheckerTest {
     assertViolatedRules(Rule.FRESHNESS);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "converged, slow, 1800, west, true",
+    "converged, slow, 1800, east west, true",
+    "exact, slow, 1800, west, true",
+    "converged, slow, 1799, west, false",
+    "exact, slow, 1799, west, false",
+    "converged, none, 1800, west, false",
+    "exact, unreachable, 1800, east west, false"
+  })
+  void limitsTheLagOfReachableSites(
+      String status, String allowLag, long waitMillis, String lateSites, boolean isValid) {
+    List<String> sites = List.of(lateSites.split(" ", -1));
+    QueryAnswer line =
+        status.equals("exact")
+            ? createLine(status, NEW_CUT, 5, 0, sites, "a 4", "b 3", "ab 2", "c 2")
+            : createLine(status, OLD_CUT, 3, 3, sites);
+    var answer =
+        new ReceivedAnswer(
+            30 + 1_000_000 * waitMillis, editLine(line, "{\"unreachableSites\": []}"), null);
+    history.addQuery(new Query(new Threshold.MinCount(2), allowLag, 30, List.of(answer)));
+    assertViolatedRules(isValid ? new Rule[0] : new Rule[] {Rule.FRESHNESS});
+  }
+
+  @Test
+  void rejectsAConvergedAnswerThatLacksNoSite() {
+    addStream(createLine("converged", NEW_CUT, 5, 5, List.of()));
+    assertViolatedRules(Rule.FRESHNESS);
+  }
+
   @Test
   void requiresBoundsAroundAnEstimatedBasketCount() {
     LocalDate date = LocalDate.of(2027, 1, 1);
