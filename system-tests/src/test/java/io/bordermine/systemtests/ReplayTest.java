@@ -132,6 +132,24 @@ class ReplayTest {
   }
 
   @Test
+  void limitsTimeAnExactAnswerAfterEachEvent() throws Exception {
+    try (var cluster =
+        ClusterFixture.startCluster(
+            directory, "--sites=3", "--site-processes=2", "--no-count-ahead")) {
+      runReplay(cluster, SHORT_RUN + " --settle=0 --no-faults --workload=limits", getJsonOption())
+          .assertSuccess();
+      ReplayReport report = readReport();
+      assertTrue(report.checked().exactAnswers() > 3, report.checked().toString());
+      assertEquals(
+          List.of("X2", "X3", "X4"),
+          report.measures().stream()
+              .filter(measure -> measure.name().startsWith("0.1% exact with all sites"))
+              .map(Measure::target)
+              .toList());
+    }
+  }
+
+  @Test
   void taggedWorkloadChecksTheAnalyses() throws Exception {
     try (var cluster =
         ClusterFixture.startCluster(
