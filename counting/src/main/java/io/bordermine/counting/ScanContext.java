@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  *     works too, and never waits for a task that has not started
  * @param cancelled polled by every working thread between short units of work; when it returns
  *     true, the scan throws {@link CancellationException}
- * @param yieldHook runs before each poll, while the thread holds no lock; it may run other work
+ * @param yieldHook runs before each poll, while the thread holds no lock; it may block while more
+ *     urgent work runs
  */
 public record ScanContext(
     Executor executor, int parallelism, BooleanSupplier cancelled, Runnable yieldHook) {

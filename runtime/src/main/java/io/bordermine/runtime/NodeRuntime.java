@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
  * @param diskExecutor runs blocking disk operations, in no particular order
  * @param workers runs short computations that a client waits for
  * @param backgroundWorkers runs long computations, such as window scans
- * @param parallelism the number of threads in each worker pool; 1 in the simulation
+ * @param parallelism the number of cores, and the least size of each worker pool; 1 in the
+ *     simulation
  * @param random used only on {@code loop}
  */
 public record NodeRuntime(

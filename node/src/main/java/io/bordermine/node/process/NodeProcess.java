@@ -12,6 +12,7 @@ import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.runtime.system.ProcessExecutors;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
+import io.bordermine.site.border.resources.ScanScheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -126,7 +127,8 @@ public final class NodeProcess {
     int coreCount = Runtime.getRuntime().availableProcessors();
     // A coordinator has one loop for mining and one for consensus, which mining must not delay.
     int loopCount = role == Role.COORDINATOR ? 2 : Math.clamp(siteCount, 1, coreCount);
-    return new ProcessExecutors(loopCount, coreCount);
+    int poolSize = role == Role.SITE ? ScanScheduler.computePoolSize(coreCount) : coreCount;
+    return new ProcessExecutors(loopCount, coreCount, poolSize);
   }
 
   private static PrometheusMeterRegistry createMetrics(Path dataDirectory) {

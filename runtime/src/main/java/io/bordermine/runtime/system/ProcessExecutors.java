@@ -43,16 +43,21 @@ public final class ProcessExecutors implements AutoCloseable {
 
   /** Starts {@code loopCount} event loops, and {@code parallelism} threads in each worker pool. */
   public ProcessExecutors(int loopCount, int parallelism) {
+    this(loopCount, parallelism, parallelism);
+  }
+
+  /** Starts {@code poolSize} threads in each worker pool, for a user that suspends some of them. */
+  public ProcessExecutors(int loopCount, int parallelism, int poolSize) {
     this.parallelism = parallelism;
     loops =
         IntStream.range(0, loopCount)
             .mapToObj(index -> new ThreadEventLoop("loop-" + index))
             .toList();
     diskExecutor = startPool(DISK_THREADS_PER_LOOP * loopCount, createThreadFactory("disk-"));
-    workers = startPool(parallelism, createThreadFactory("worker-"));
+    workers = startPool(poolSize, createThreadFactory("worker-"));
     ThreadFactory background = createThreadFactory("background-");
     backgroundWorkers =
-        startPool(parallelism, task -> background.newThread(() -> runAtLowPriority(task)));
+        startPool(poolSize, task -> background.newThread(() -> runAtLowPriority(task)));
   }
 
   /** Returns the runtime of one node, on the next event loop in turn. */

@@ -33,6 +33,14 @@ final class ThreadScheduling {
   private static final int SCHED_NICE_OFFSET = 16;
   private static final int SCHED_RUNTIME_OFFSET = 24;
 
+  /** Linked at the first use, which happens only on Linux. */
+  private static final class Functions {
+    static final MethodHandle GET_PRIORITY =
+        findFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    static final MethodHandle SET_PRIORITY =
+        findFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  }
+
   private ThreadScheduling() {}
 
   /** Returns the kernel's ids of the threads whose name starts with one of {@code prefixes}. */
@@ -62,9 +70,8 @@ final class ThreadScheduling {
    */
   static void increaseNiceness(int threadId, int increment) {
     if (SUPPORTED) {
-      var descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
       int niceness = getNiceness((int) ProcessHandle.current().pid()) + increment;
-      callFunction(findFunction("setpriority", descriptor), PRIO_PROCESS, threadId, niceness);
+      callFunction(Functions.SET_PRIORITY, PRIO_PROCESS, threadId, niceness);
     }
   }
 
@@ -86,8 +93,7 @@ final class ThreadScheduling {
   }
 
   private static int getNiceness(int threadId) {
-    var descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT);
-    return (int) callFunction(findFunction("getpriority", descriptor), PRIO_PROCESS, threadId);
+    return (int) callFunction(Functions.GET_PRIORITY, PRIO_PROCESS, threadId);
   }
 
   private static MethodHandle findFunction(

@@ -24,6 +24,7 @@ import io.bordermine.site.border.plans.CopyContext;
 import io.bordermine.site.border.plans.LocalCounts;
 import io.bordermine.site.border.plans.PlanRegistry;
 import io.bordermine.site.border.plans.PlanSlot;
+import io.bordermine.site.border.resources.CountMove;
 import io.bordermine.site.border.resources.Job;
 import io.bordermine.site.border.resources.RefusalException;
 import io.bordermine.site.border.resources.WorkClass;
@@ -275,9 +276,10 @@ final class Lookups {
                       return sums;
                     })
                 .orElseGet(() -> scanWindow(lookup.itemsets, lookup.filter, target, context));
-    return LocalCounts.countChangedBaskets(counts.position, target)
-            <= copy.getTuning().shortMoveBaskets()
-        ? job.submitUpdate(0, move)
+    long basketCount = LocalCounts.countChangedBaskets(counts.position, target);
+    return basketCount <= copy.getTuning().shortMoveBaskets()
+        ? job.submitUpdate(
+            new CountMove(lookup.itemsets.size(), basketCount, target.getBasketCount()), move)
         : job.submitScan(0, move);
   }
 

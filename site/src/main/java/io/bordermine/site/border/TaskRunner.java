@@ -95,8 +95,12 @@ final class TaskRunner {
                       .fetchPlan(slot)
                       .thenCompose(plan -> forecasts.createForecast(slot, plan, range, job)));
       case LOOKUP -> runLookup(request.getLookup(), range, job);
-      case DATE_COUNT ->
-          job.submitUpdate(0, context -> countDates(request.getDateCount(), range, context));
+      case DATE_COUNT -> {
+        DateCountTask task = request.getDateCount();
+        yield task.getTagNamesCount() > 0
+            ? job.submitScan(0, context -> countDates(task, range, context))
+            : job.submitUpdate(0, context -> countDates(task, range, context));
+      }
       case SAMPLE -> new Sampler(window, filters, request.getSample(), range).submitTo(job);
       default ->
           CompletableFuture.failedFuture(
@@ -132,7 +136,7 @@ final class TaskRunner {
 
   private CompletableFuture<Reply.Builder> advancePlan(Request request, SiteRange range, Job job) {
     AdvanceTask task = request.getAdvance();
-    ProcessMemory.ReportPermit permit = memory.createReportPermit();
+    ProcessMemory.ReportPermit permit = memory.createReportPermit(job);
     return operations
         .advancePlan(
             task, Positions.decode(range.getFrom()), Positions.decode(range.getTo()), job, permit)

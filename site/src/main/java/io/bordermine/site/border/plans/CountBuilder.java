@@ -6,6 +6,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.site.border.counters.DeeperTier;
+import io.bordermine.site.border.resources.CountMove;
 import io.bordermine.site.border.resources.Job;
 import io.bordermine.site.border.resources.PreparedPlan;
 import java.time.Duration;
@@ -43,7 +44,9 @@ record CountBuilder(
         .thenCompose(predecessor ->
             predecessor.isEmpty()
                 ? job.submitStep(
-                    prepared.plan().size(), 0, context -> beginStep(null, null, context))
+                    prepared.plan().size(),
+                    new CountMove(prepared.plan().size(), 0, 0),
+                    context -> beginStep(null, null, context))
                 : submitStep(predecessor.get(), countedSlots))
         .thenComposeAsync(
             step -> step.isPresent() ? completedFuture(step) : submitFirstStep(countedSlots),
@@ -76,7 +79,7 @@ record CountBuilder(
         .thenCompose(fork ->
             job.submitStep(
                 stepSize,
-                LocalCounts.countChangedBaskets(predecessor.getPosition(), position),
+                predecessor.measureMove(position),
                 context -> {
                   Optional<LocalCounts> deeper =
                       fork.filter(counts -> isNear(counts.getPosition(), scanSize));
@@ -188,7 +191,7 @@ record CountBuilder(
         Math.min(1, (itemsetCount + copy.getTuning().smallPlanItemsets()) / FULL_SCAN_ITEMSETS);
     double basketShare = (double) counts.getBasketCount() / Math.max(1, position.getBasketCount());
     return itemsetCount == 0
-        ? job.submitStep(0, 0, body)
+        ? job.submitStep(0, counts.measureMove(position), body)
         : job.submitScan((long) (prepared.plan().size() * planShare * basketShare), body);
   }
 

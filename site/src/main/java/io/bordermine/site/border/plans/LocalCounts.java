@@ -17,6 +17,7 @@ import io.bordermine.site.border.counters.DeeperTier;
 import io.bordermine.site.border.counters.ImplicitBounds;
 import io.bordermine.site.border.counters.Report;
 import io.bordermine.site.border.counters.ReportSum;
+import io.bordermine.site.border.resources.CountMove;
 import io.bordermine.site.border.resources.PreparedPlan;
 import io.bordermine.site.border.resources.ProcessMemory;
 import io.bordermine.site.border.resources.RefusalException;
@@ -284,6 +285,17 @@ public final class LocalCounts {
     if (counts.getImplicitBounds().findMaxSuspectBound() > counts.getQuota()) {
       resolveSuspects(counts.getQuota(), context);
     }
+  }
+
+  /** Returns the extent of a move to the farthest of {@code targets}. */
+  CountMove measureMove(SitePosition... targets) {
+    return new CountMove(
+        getPlan().size(),
+        Arrays.stream(targets)
+            .mapToLong(target -> countChangedBaskets(position, target))
+            .max()
+            .orElse(0),
+        position.getBasketCount());
   }
 
   public static long countChangedBaskets(SitePosition first, SitePosition second) {

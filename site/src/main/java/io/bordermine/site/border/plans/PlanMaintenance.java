@@ -195,7 +195,7 @@ public final class PlanMaintenance {
               job,
               counts ->
                   job.submitUpdate(
-                      counts.getPlan().size(),
+                      counts.measureMove(target),
                       context -> {
                         counts.stopRecording();
                         return counts.moveTo(target, false, context);

@@ -7,18 +7,17 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.site.border.counters.Report;
+import io.bordermine.site.border.resources.CountMove;
 import io.bordermine.site.border.resources.Job;
 import io.bordermine.site.border.resources.ProcessMemory.ReportPermit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds, moves and compares the counts of plan versions. Confined to the event loop. */
 public final class PlanOperations {
-  /** About the number of a large plan's itemsets whose counts a basket changes. */
-  private static final int ITEMSETS_PER_BASKET = 50;
-
   private final CopyContext copy;
   private final PlanRegistry registry;
 
@@ -52,7 +51,7 @@ public final class PlanOperations {
                       job,
                       counts ->
                           runMove(
-                                  counts,
+                                  counts.measureMove(from, to),
                                   job,
                                   (longRunning, context) ->
                                       counts.refresh(from, to, longRunning, context))
@@ -163,28 +162,31 @@ public final class PlanOperations {
             ? Long.MAX_VALUE
             : plan.size()
                 - base.size()
-                + ITEMSETS_PER_BASKET * LocalCounts.countChangedBaskets(from, to));
+                + CountMove.ITEMSETS_PER_BASKET * LocalCounts.countChangedBaskets(from, to));
   }
 
-  private static CompletableFuture<LocalCounts> moveCounts(
+  private CompletableFuture<LocalCounts> moveCounts(
       LocalCounts counts, SitePosition target, Job job) {
     counts.stopRecording();
     return runMove(
-        counts,
+        counts.measureMove(target),
         job,
         (longRunning, context) -> counts.moveTo(target, longRunning, context) ? counts : null);
   }
 
-  private static <T> CompletableFuture<T> runMove(LocalCounts counts, Job job, Move<T> move) {
-    int itemsetCount = counts.getPlan().size();
-    return job.submitUpdate(
-            itemsetCount, context -> Optional.ofNullable(move.applyMove(false, context)))
-        .thenCompose(result ->
-            result.isPresent()
-                ? completedFuture(result.get())
-                : job.submitScan(
-                    itemsetCount,
-                    context -> Objects.requireNonNull(move.applyMove(true, context))));
+  private <T> CompletableFuture<T> runMove(CountMove extent, Job job, Move<T> move) {
+    Function<ScanContext, T> longMove =
+        context -> Objects.requireNonNull(move.applyMove(true, context));
+    return job.submitUpdate(extent, context -> Optional.ofNullable(move.applyMove(false, context)))
+        .thenCompose(result -> {
+          if (result.isPresent()) {
+            return completedFuture(result.get());
+          }
+          // Over few baskets, only a recount is long.
+          return extent.basketCount() > copy.getTuning().shortMoveBaskets()
+              ? job.submitStep(0, extent, longMove)
+              : job.submitScan(extent.itemsetCount(), longMove);
+        });
   }
 
   /** Completes on the loop once the slot has counts, which may be at another position. */

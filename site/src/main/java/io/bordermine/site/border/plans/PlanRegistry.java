@@ -242,7 +242,7 @@ public final class PlanRegistry {
             decoder -> {
               var _ =
                   job.submitPass(
-                      byteCount,
+                      base.size() + byteCount,
                       () -> {
                         decoder.run();
                         return true;

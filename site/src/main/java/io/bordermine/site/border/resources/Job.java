@@ -2,6 +2,7 @@ package io.bordermine.site.border.resources;
 
 import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.site.border.resources.ScanTask.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +21,6 @@ public final class Job {
 
   /** How many stored counts can be read in the time that a scan takes for one itemset. */
   private static final int READ_COST_DIVISOR = 64;
-
-  /** How many changed baskets can be counted in that time. */
-  private static final int BASKET_COST_DIVISOR = 4;
 
   final NodeRuntime runtime;
   final String site;
@@ -71,32 +69,41 @@ public final class Job {
    * @param itemsetCount the number of itemsets to count, as an estimate of the cost
    */
   public <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.scans.submitTask(
-        this, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), itemsetCount, true, body);
+    return submitTask(
+        Kind.SCAN, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), itemsetCount, body);
   }
 
-  /** Queues work on stored counts and changed baskets, which overtakes even small scans. */
+  /** Queues {@code move} together with work on {@code storedCount} stored counts. */
   public <T> CompletableFuture<T> submitStep(
-      long itemsetCount, long basketCount, Function<ScanContext, T> body) {
-    return shared.scans.submitTask(
-        this,
-        itemsetCount / READ_COST_DIVISOR + basketCount / BASKET_COST_DIVISOR,
-        itemsetCount,
-        false,
+      long storedCount, CountMove move, Function<ScanContext, T> body) {
+    return submitTask(
+        Kind.STEP,
+        (double) storedCount / READ_COST_DIVISOR + move.computeSize(),
+        Math.max(storedCount, move.countChangedItemsets()),
         body);
   }
 
-  /** Queues work on a few batches, for threads that the operating system prefers to scans. */
+  /** Queues a few milliseconds of work on the counts of {@code itemsetCount} itemsets. */
   public <T> CompletableFuture<T> submitUpdate(long itemsetCount, Function<ScanContext, T> body) {
-    return shared.updates.submitTask(this, itemsetCount, itemsetCount, false, body);
+    return submitUpdate(new CountMove(itemsetCount, 0, 0), body);
   }
 
-  /** Queues a pass over itemsets. It cannot yield, so a long one must not delay the updates. */
+  /** Queues a move over a few batches. */
+  public <T> CompletableFuture<T> submitUpdate(CountMove move, Function<ScanContext, T> body) {
+    return submitTask(Kind.UPDATE, move.computeSize(), move.countChangedItemsets(), body);
+  }
+
+  /** Queues a pass over itemsets, which cannot yield. A short one overtakes all of its class. */
   public <T> CompletableFuture<T> submitPass(long itemsetCount, Supplier<T> body) {
     return itemsetCount <= MAX_SHORT_PASS_ITEMSETS
         ? submitUpdate(0, _ -> body.get())
-        : shared.scans.submitTask(
-            this, itemsetCount / READ_COST_DIVISOR, 0, false, _ -> body.get());
+        : submitTask(Kind.STEP, (double) itemsetCount / READ_COST_DIVISOR, 0, _ -> body.get());
+  }
+
+  private <T> CompletableFuture<T> submitTask(
+      Kind kind, double size, long bufferedItemsetCount, Function<ScanContext, T> body) {
+    return shared.scans.submitTask(
+        new ScanTask<>(this, kind, size, bufferedItemsetCount, shared.tuning), body);
   }
 
   public void promoteTo(WorkClass newClass) {
@@ -120,7 +127,6 @@ public final class Job {
   public void cancel() {
     cancelled = true;
     shared.scans.cancelTasks(this);
-    shared.updates.cancelTasks(this);
     awaitedJobs.forEach(Job::updateWorkClass);
   }
 
@@ -133,8 +139,8 @@ public final class Job {
     if (updated != workClass) {
       workClass = updated;
       shared.scans.reorderTasks(this);
-      shared.updates.reorderTasks(this);
       awaitedJobs.forEach(Job::updateWorkClass);
+      shared.memory.grantPermits();
     }
   }
 

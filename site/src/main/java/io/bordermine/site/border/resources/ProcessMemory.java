@@ -2,10 +2,8 @@ package io.bordermine.site.border.resources;
 
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.site.border.plans.MemoryBudget;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -38,7 +36,7 @@ public final class ProcessMemory {
   /** The lists in which a scan collects its counts, including their growth. */
   private static final int SCAN_BYTES_PER_ITEMSET = 32;
 
-  /** The share of each of the two {@link ScanScheduler}s. */
+  /** The share of the background tasks, and again of those that overtake them. */
   private static final double SCAN_HEAP_FRACTION = 0.125;
 
   /** Even for a small step, the buffers of a scan's thread take up to a fifth of this. */
@@ -53,10 +51,10 @@ public final class ProcessMemory {
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong planItemsetCount = new AtomicLong();
 
-  /** Guarded by this, like {@link #reportBytes}. */
-  private final Queue<ReportPermit> queuedPermits = new ArrayDeque<>();
+  /** Guarded by this, like {@link #grantedPermits}. */
+  private final List<ReportPermit> queuedPermits = new ArrayList<>();
 
-  private long reportBytes;
+  private final List<ReportPermit> grantedPermits = new ArrayList<>();
 
   /** The lower fractions leave room for the counts that queries already use. */
   public enum Purpose {
@@ -80,10 +78,15 @@ public final class ProcessMemory {
     }
   }
 
-  /** The memory of one report. One is always granted, and more while they fit. */
+  /** The memory of one report. */
   public final class ReportPermit {
     private final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    private final Job job;
     private long byteCount;
+
+    private ReportPermit(Job job) {
+      this.job = job;
+    }
 
     /** Completes on any thread, once a report of {@code reportSize} itemsets may be built. */
     public CompletableFuture<?> acquire(long reportSize) {
@@ -101,9 +104,14 @@ public final class ProcessMemory {
     /** Call it once: after the grant, or without {@link #acquire}. */
     public void release() {
       synchronized (ProcessMemory.this) {
-        reportBytes -= byteCount;
+        grantedPermits.remove(this);
       }
       grantPermits();
+    }
+
+    private boolean overtakes(ReportPermit other) {
+      return ScanTask.overtakes(
+          job.getWorkClass(), byteCount, other.job.getWorkClass(), other.byteCount);
     }
   }
 
@@ -117,7 +125,7 @@ public final class ProcessMemory {
     }
   }
 
-  /** Returns how many itemsets the running tasks of one scheduler may count together. */
+  /** Returns how many itemsets the running tasks of one urgency may count together. */
   long getScanItemsetLimit() {
     return (long) (SCAN_HEAP_FRACTION * maxHeapBytes / SCAN_BYTES_PER_ITEMSET);
   }
@@ -131,8 +139,8 @@ public final class ProcessMemory {
     return new Reservation();
   }
 
-  public ReportPermit createReportPermit() {
-    return new ReportPermit();
+  public ReportPermit createReportPermit(Job job) {
+    return new ReportPermit(job);
   }
 
   /** Returns whether another plan of {@code itemsetCount} itemsets and its report fit. */
@@ -169,19 +177,27 @@ public final class ProcessMemory {
         - (double) PLAN_BYTES_PER_ITEMSET * planItemsetCount.get();
   }
 
-  private void grantPermits() {
+  /** A permit waits only for earlier and granted ones that it does not overtake. */
+  void grantPermits() {
     List<ReportPermit> granted = new ArrayList<>();
     synchronized (this) {
-      while (!queuedPermits.isEmpty() && canGrant(queuedPermits.element())) {
-        granted.add(queuedPermits.remove());
-        reportBytes += granted.getLast().byteCount;
+      List<ReportPermit> waiting = new ArrayList<>();
+      for (ReportPermit permit : queuedPermits) {
+        if (waiting.stream().allMatch(permit::overtakes) && canGrant(permit)) {
+          grantedPermits.add(permit);
+          granted.add(permit);
+        } else {
+          waiting.add(permit);
+        }
       }
+      queuedPermits.removeAll(granted);
     }
     granted.forEach(permit -> permit.grant.complete(true));
   }
 
   private boolean canGrant(ReportPermit permit) {
-    return reportBytes == 0
+    long reportBytes = grantedPermits.stream().mapToLong(other -> other.byteCount).sum();
+    return grantedPermits.stream().allMatch(permit::overtakes)
         || reservedBytes.get() + reportBytes + permit.byteCount <= getUsableBytes(maxHeapBytes);
   }
 

@@ -4,106 +4,96 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks of one process on one thread pool, by class and then oldest job first.
- * Thread-safe.
+ * Runs the tasks of one process. No task waits for the thread or the memory of one that it
+ * {@linkplain ScanTask#overtakes overtakes}; otherwise the oldest job goes first. Thread-safe.
  *
- * <p>No thread ever waits for a queued task. When all threads are busy, a scan's yield hook runs a
- * task of a more urgent class, or a much smaller one of its own, and the scan then resumes. The
- * further threads of a scan are tasks too, so an urgent scan can borrow every thread.
+ * <p>An urgent task starts at once on a spare thread of the pools. The threads that then exceed the
+ * cores are suspended at their next yield point, the least urgent first. The further threads of a
+ * scan are queued like tasks, so an urgent scan can use every core.
  *
- * <p>With {@code limitsMemory}, idle threads follow the same rule within one copy and class, which
- * bounds the number of scans that hold memory. The large tasks of all copies follow it once they
- * would count more than {@code scanItemsetLimit} itemsets together.
+ * <p>A thread is suspended only for threads that are running, so a simulation never blocks. While
+ * tasks wait, the oldest job has periodic turns on one additional thread, so that none starves.
  */
 public final class ScanScheduler {
-  /** A task overtakes those of its class with at least this many times its itemsets. */
-  private static final int MIN_SIZE_RATIO = 3;
+  /** The pause between two turns, in time slices. */
+  private static final int TURN_PAUSE_SLICES = 4;
 
-  /** The least size of a task is {@link #smallPlanItemsets} divided by this. */
-  private static final int MIN_SIZE_DIVISOR = 8;
-
-  /** A task with up to this multiple of {@link #smallPlanItemsets} is short. */
-  private static final int SHORT_SIZE_RATIO = 32;
-
-  /** After a suspension, a task yields to none of its class for that time divided by this. */
-  private static final int TURN_DIVISOR = 4;
-
-  private final Function<NodeRuntime, Executor> poolSelector;
-  private final boolean limitsMemory;
   private final long scanItemsetLimit;
-  private final int threadLimit;
+  private final int scanThreadLimit;
   private final long timeSliceNanos;
-  private final long smallPlanItemsets;
-  private final NavigableSet<Entry> entriesByAge = createQueue(task -> task.job.number);
-  private final NavigableSet<Entry> entriesBySize = createQueue(task -> task.itemsetCount);
-
-  /** The first admissible one of {@link #entriesBySize} while all threads are busy. */
-  private volatile @Nullable Entry preemptingEntry;
-
+  private final NavigableSet<Entry> entriesByAge =
+      createQueue(
+          Comparator.<ScanTask<?>, WorkClass>comparing(task -> task.workClass)
+              .thenComparingLong(task -> task.job.number));
+  private final NavigableSet<Entry> updatesByUrgency = createQueue(ScanTask.URGENCY_ORDER);
+  private final NavigableSet<Entry> scansByUrgency = createQueue(ScanTask.URGENCY_ORDER);
+  private final List<Worker> workers = new ArrayList<>();
   private final AtomicLong preemptionCount = new AtomicLong();
-  private final Map<String, List<Task<?>>> runningTasksBySite = new HashMap<>();
-  private final List<Task<?>> runningLargeTasks = new ArrayList<>();
-  private final List<Task<?>> foregroundTasks = new ArrayList<>();
   private OptionalLong lastForegroundNanos = OptionalLong.empty();
   private long entryCount;
-  private int busyThreadCount;
 
-  /** The start of a task or of one of its further threads, under the class that its job had. */
-  private record Entry(
-      Task<?> task, WorkClass workClass, long number, Runnable action, Runnable cancellation) {}
+  /** Whether an entry is queued, a thread is suspended or a turn is in progress. */
+  private volatile boolean isContended;
 
-  ScanScheduler(
-      Function<NodeRuntime, Executor> poolSelector,
-      boolean limitsMemory,
-      ProcessMemory memory,
-      BorderTuning tuning) {
+  /** While {@link #isContended}, the time at which a turn starts or ends. */
+  private volatile long turnChangeNanos;
+
+  private boolean isInTurn;
+  private @Nullable ScanTask<?> turnTask;
+
+  /** The start of a task or, unless {@code isMain}, of one of its further threads. */
+  private record Entry(ScanTask<?> task, boolean isMain, long number, Runnable action) {}
+
+  /** The thread of a started entry. */
+  private static final class Worker {
+    /** A task's main thread comes last, because it waits for the others. */
+    static final Comparator<Worker> URGENCY_ORDER =
+        Comparator.comparing((Worker worker) -> worker.task, ScanTask.URGENCY_ORDER)
+            .thenComparing(worker -> worker.isMain);
+
+    final Thread thread = Thread.currentThread();
+    final ScanTask<?> task;
+    final boolean isMain;
+    boolean isSuspended;
+
+    Worker(Entry entry) {
+      task = entry.task;
+      isMain = entry.isMain;
+    }
+  }
+
+  ScanScheduler(ProcessMemory memory, BorderTuning tuning) {
     this.scanItemsetLimit = memory.getScanItemsetLimit();
-    this.threadLimit = limitsMemory ? memory.getScanThreadLimit() : Integer.MAX_VALUE;
-    this.limitsMemory = limitsMemory;
-    this.poolSelector = poolSelector;
+    this.scanThreadLimit = memory.getScanThreadLimit();
     this.timeSliceNanos = tuning.timeSlice().toNanos();
-    this.smallPlanItemsets = tuning.smallPlanItemsets();
   }
 
-  private static NavigableSet<Entry> createQueue(ToLongFunction<Task<?>> sortKey) {
-    return new TreeSet<>(
-        Comparator.comparing(Entry::workClass)
-            .thenComparingLong(entry -> sortKey.applyAsLong(entry.task))
-            .thenComparingLong(Entry::number));
+  /** Returns enough threads for each worker pool, including the suspended ones of each urgency. */
+  public static int computePoolSize(int coreCount) {
+    return 4 * coreCount + 8;
   }
 
-  /**
-   * A scan and a task that is none wait for each other only for threads or memory.
-   *
-   * @param bufferedItemsetCount the most itemsets whose counts the task holds in working memory
-   */
-  <T> CompletableFuture<T> submitTask(
-      Job job,
-      long itemsetCount,
-      long bufferedItemsetCount,
-      boolean isScan,
-      Function<ScanContext, T> body) {
-    Task<T> task =
-        new Task<>(
-            job,
-            Math.max(itemsetCount, 1 + smallPlanItemsets / MIN_SIZE_DIVISOR),
-            bufferedItemsetCount,
-            isScan);
-    addEntry(task, () -> task.runBody(body), () -> task.result.cancel(false));
+  private static NavigableSet<Entry> createQueue(Comparator<ScanTask<?>> order) {
+    return new TreeSet<>(Comparator.comparing(Entry::task, order).thenComparingLong(Entry::number));
+  }
+
+  synchronized <T> CompletableFuture<T> submitTask(
+      ScanTask<T> task, Function<ScanContext, T> body) {
+    task.updateWorkClass();
+    submitEntry(task, true, () -> runBody(task, body));
     return task.result;
   }
 
@@ -111,229 +101,269 @@ public final class ScanScheduler {
     return preemptionCount.get();
   }
 
-  /** Returns whether a task that a query waited for has run since {@code startNanos}. */
+  /** Returns whether a scan or step that a query waited for has run since {@code startNanos}. */
   public synchronized boolean hasRunForegroundSince(long startNanos) {
-    return !foregroundTasks.isEmpty()
+    return workers.stream().anyMatch(worker -> isForegroundScan(worker.task))
         || (lastForegroundNanos.isPresent() && lastForegroundNanos.getAsLong() - startNanos > 0);
+  }
+
+  private static boolean isForegroundScan(ScanTask<?> task) {
+    return task.isForeground() && !task.isUpdate();
   }
 
   /** Applies a change of the job's class. */
   synchronized void reorderTasks(Job job) {
-    removeEntries(job).forEach(entry -> addEntry(entry.task, entry.action, entry.cancellation));
+    List<Entry> entries = removeEntries(job);
+    Stream.concat(entries.stream().map(Entry::task), workers.stream().map(worker -> worker.task))
+        .filter(task -> task.job.equals(job))
+        .forEach(ScanTask::updateWorkClass);
+    entries.forEach(this::addEntry);
+    dispatchEntries(job.runtime);
   }
 
   void cancelTasks(Job job) {
-    removeEntries(job).forEach(entry -> entry.cancellation.run());
+    List<Entry> entries;
+    synchronized (this) {
+      entries = removeEntries(job);
+      dispatchEntries(job.runtime);
+    }
+    entries.stream().filter(Entry::isMain).forEach(entry -> entry.task.result.cancel(false));
   }
 
-  private synchronized void addEntry(Task<?> task, Runnable action, Runnable cancellation) {
-    Entry entry = new Entry(task, task.getWorkClass(), entryCount++, action, cancellation);
-    entriesByAge.add(entry);
-    entriesBySize.add(entry);
+  private synchronized void submitEntry(ScanTask<?> task, boolean isMain, Runnable action) {
+    addEntry(new Entry(task, isMain, entryCount++, action));
     dispatchEntries(task.job.runtime);
   }
 
-  private synchronized List<Entry> removeEntries(Job job) {
+  private void addEntry(Entry entry) {
+    entriesByAge.add(entry);
+    (entry.task.isUpdate() ? updatesByUrgency : scansByUrgency).add(entry);
+  }
+
+  private void removeEntry(Entry entry) {
+    entriesByAge.remove(entry);
+    (entry.task.isUpdate() ? updatesByUrgency : scansByUrgency).remove(entry);
+  }
+
+  private List<Entry> removeEntries(Job job) {
     List<Entry> entries =
         entriesByAge.stream().filter(entry -> entry.task.job.equals(job)).toList();
     entries.forEach(this::removeEntry);
     return entries;
   }
 
-  private void removeEntry(Entry entry) {
-    entriesByAge.remove(entry);
-    entriesBySize.remove(entry);
-    dispatchEntries(entry.task.job.runtime);
+  /** Call it with the lock held after each change. */
+  private void dispatchEntries(NodeRuntime runtime) {
+    updateTurn(runtime.loop().nanoTime());
+    boolean hasSuspendedThread = updateSuspensions(runtime.parallelism());
+    if (!isContended) {
+      turnChangeNanos = runtime.loop().nanoTime() + TURN_PAUSE_SLICES * timeSliceNanos;
+    }
+    isContended = hasSuspendedThread || isInTurn || !entriesByAge.isEmpty();
+    Entry next = findNextEntry(runtime.parallelism());
+    if (next != null) {
+      boolean hasHighPriority = next.task.hasHighThreadPriority();
+      (hasHighPriority ? runtime.workers() : runtime.backgroundWorkers())
+          .execute(() -> runNextEntry(runtime, hasHighPriority));
+    }
   }
 
-  /** Returns false if another thread has taken the entry. */
-  private synchronized boolean startEntry(Entry entry) {
-    if (!entriesByAge.contains(entry)) {
-      return false;
+  private void updateTurn(long nowNanos) {
+    if (isContended && nowNanos - turnChangeNanos >= 0) {
+      isInTurn = !isInTurn;
+      turnChangeNanos = nowNanos + (isInTurn ? 1 : TURN_PAUSE_SLICES) * timeSliceNanos;
+      turnTask = null;
     }
-    if (!entry.task.started) {
-      entry.task.started = true;
-      listRunningTasks(entry.task).add(entry.task);
-      if (entry.task.isLarge()) {
-        runningLargeTasks.add(entry.task);
+    if (isInTurn && (turnTask == null || turnTask.result.isDone())) {
+      turnTask =
+          Stream.<ScanTask<?>>concat(
+                  workers.stream().filter(worker -> worker.isSuspended).map(worker -> worker.task),
+                  entriesByAge.stream()
+                      .filter(entry -> entry.isMain && fitsInMemory(entry.task))
+                      .map(Entry::task))
+              .min(Comparator.comparingLong(task -> task.job.number))
+              .orElse(null);
+    }
+  }
+
+  /** Returns whether any thread is suspended. */
+  private boolean updateSuspensions(int coreCount) {
+    workers.sort(Worker.URGENCY_ORDER);
+    List<ScanTask<?>> running = new ArrayList<>();
+    boolean hasResumedThread = false;
+    for (Worker worker : workers) {
+      ScanTask<?> task = worker.task;
+      boolean isSuspended =
+          running.size() >= coreCount
+              && running.stream().filter(task::yieldsTo).count() >= coreCount
+              && !task.job.isCancelled()
+              && (!task.equals(turnTask) || running.contains(task));
+      hasResumedThread |= worker.isSuspended && !isSuspended;
+      worker.isSuspended = isSuspended;
+      // The last thread of a task is suspended if any is.
+      task.hasSuspendedThread = isSuspended;
+      if (!isSuspended) {
+        running.add(task);
       }
-      if (entry.workClass.compareTo(WorkClass.BACKGROUND) < 0) {
-        foregroundTasks.add(entry.task);
+    }
+    if (hasResumedThread) {
+      notifyAll();
+    }
+    return running.size() < workers.size();
+  }
+
+  private @Nullable Entry findNextEntry(int coreCount) {
+    Entry update = findMostUrgent(updatesByUrgency, coreCount);
+    Entry scan = findMostUrgent(scansByUrgency, coreCount);
+    Entry urgent =
+        update == null || (scan != null && scan.task.overtakes(update.task)) ? scan : update;
+    if (urgent != null) {
+      return findEntry(
+          entriesByAge,
+          task -> !urgent.task.overtakes(task) && hasCore(task, coreCount) && fitsInMemory(task));
+    }
+    return turnTask == null || turnTask.isStarted
+        ? null
+        : findEntry(entriesByAge, task -> task.equals(turnTask) && fitsInMemory(task));
+  }
+
+  /** If the first entry that fits in memory has no core, then no later one has. */
+  private @Nullable Entry findMostUrgent(NavigableSet<Entry> queue, int coreCount) {
+    Entry entry = findEntry(queue, this::fitsInMemory);
+    return entry != null && hasCore(entry.task, coreCount) ? entry : null;
+  }
+
+  private static @Nullable Entry findEntry(
+      NavigableSet<Entry> queue, Predicate<ScanTask<?>> condition) {
+    return queue.stream().filter(entry -> condition.test(entry.task)).findFirst().orElse(null);
+  }
+
+  private boolean hasCore(ScanTask<?> task, int coreCount) {
+    int threadCount = 0;
+    int scanThreadCount = 0;
+    for (Worker worker : workers) {
+      if (task.yieldsTo(worker.task)) {
+        threadCount++;
+        scanThreadCount += worker.task.isUpdate() ? 0 : 1;
       }
     }
-    removeEntry(entry);
-    return true;
+    return threadCount < coreCount && (task.isUpdate() || scanThreadCount < scanThreadLimit);
   }
 
-  private synchronized void endTask(Task<?> task) {
-    listRunningTasks(task).remove(task);
-    runningLargeTasks.remove(task);
-    if (foregroundTasks.remove(task)) {
-      lastForegroundNanos = OptionalLong.of(task.readClock());
-    }
-    dispatchEntries(task.job.runtime);
+  private boolean fitsInMemory(ScanTask<?> task) {
+    return task.isStarted || (fitsInProcess(task) && fitsInCopy(task));
   }
 
-  private List<Task<?>> listRunningTasks(Task<?> task) {
-    return runningTasksBySite.computeIfAbsent(task.job.site, _ -> new ArrayList<>());
-  }
-
-  private @Nullable Entry findAdmissible(NavigableSet<Entry> queue) {
-    return queue.stream().filter(this::isAdmissible).findFirst().orElse(null);
-  }
-
-  private boolean isAdmissible(Entry entry) {
-    return entry.task.started || (fitsInProcess(entry) && fitsInCopy(entry));
-  }
-
-  /** A task waits neither for a less urgent one nor for one of a very different size. */
-  private boolean fitsInProcess(Entry entry) {
-    if (!entry.task.isLarge()) {
+  /**
+   * A task that a query waits for is not charged for those that it overtakes. Above the limit, one
+   * task of each urgency and buffer size still runs.
+   */
+  private boolean fitsInProcess(ScanTask<?> task) {
+    if (!task.hasLargeBuffer()) {
       return true;
     }
-    long totalItemsetCount = entry.task.bufferedItemsetCount;
+    long totalItemsetCount = task.bufferedItemsetCount;
     boolean hasSimilarTask = false;
-    for (Task<?> running : runningLargeTasks) {
-      totalItemsetCount += running.bufferedItemsetCount;
-      hasSimilarTask |=
-          running.getWorkClass().compareTo(entry.workClass) <= 0
-              && running.hasSimilarBufferSize(entry.task);
+    for (Worker worker : workers) {
+      ScanTask<?> other = worker.task;
+      if (worker.isMain && other.hasLargeBuffer()) {
+        boolean isOvertaken = task.overtakes(other);
+        totalItemsetCount += isOvertaken && task.isForeground() ? 0 : other.bufferedItemsetCount;
+        hasSimilarTask |= !isOvertaken && task.hasSimilarBufferSize(other);
+      }
     }
     return totalItemsetCount <= scanItemsetLimit || !hasSimilarTask;
   }
 
-  private boolean fitsInCopy(Entry entry) {
-    return !limitsMemory
-        || listRunningTasks(entry.task).stream()
-            .allMatch(running ->
-                running.getWorkClass() != entry.workClass
-                    || running.isScan != entry.task.isScan
-                    || entry.task.isMuchSmallerThan(running));
+  /** Bounds the scans that hold a copy's baskets in memory, even if cores are idle. */
+  private boolean fitsInCopy(ScanTask<?> task) {
+    return task.isUpdate()
+        || workers.stream()
+            .noneMatch(worker ->
+                worker.isMain
+                    && worker.task.kind == task.kind
+                    && worker.task.workClass == task.workClass
+                    && worker.task.job.site.equals(task.job.site)
+                    && !task.overtakes(worker.task));
   }
 
-  /** Call it with the lock held after each change. */
-  private void dispatchEntries(NodeRuntime runtime) {
-    boolean saturated = isSaturated(runtime);
-    Entry smallest = findAdmissible(entriesBySize);
-    preemptingEntry = saturated ? smallest : null;
-    if (!saturated && smallest != null) {
-      poolSelector.apply(runtime).execute(() -> runOldestEntry(runtime));
-    }
-  }
-
-  private boolean isSaturated(NodeRuntime runtime) {
-    return busyThreadCount >= Math.min(threadLimit, runtime.parallelism());
-  }
-
-  private void runOldestEntry(NodeRuntime runtime) {
+  private void runNextEntry(NodeRuntime runtime, boolean hasHighPriority) {
     Entry entry;
+    Worker worker;
     synchronized (this) {
-      entry = findAdmissible(entriesByAge);
-      if (entry == null || isSaturated(runtime)) {
+      entry = findNextEntry(runtime.parallelism());
+      if (entry == null || entry.task.hasHighThreadPriority() != hasHighPriority) {
+        dispatchEntries(runtime);
         return;
       }
-
-      busyThreadCount++;
-      startEntry(entry);
+      removeEntry(entry);
+      entry.task.isStarted = true;
+      worker = new Worker(entry);
+      workers.add(worker);
+      dispatchEntries(runtime);
     }
     try {
       entry.action.run();
     } finally {
-      synchronized (this) {
-        busyThreadCount--;
-        dispatchEntries(runtime);
-      }
+      removeWorker(worker, runtime);
     }
   }
 
-  private final class Task<T> {
-    final Job job;
-    final long itemsetCount;
-    final long bufferedItemsetCount;
-    final boolean isScan;
-    final CompletableFuture<T> result = new CompletableFuture<>();
-
-    /** Until this time the task yields to none of its class, so that it cannot starve. */
-    private volatile long turnEndNanos;
-
-    /** Guarded by the scheduler. */
-    boolean started;
-
-    Task(Job job, long itemsetCount, long bufferedItemsetCount, boolean isScan) {
-      this.bufferedItemsetCount = bufferedItemsetCount;
-      this.isScan = isScan;
-      this.job = job;
-      this.itemsetCount = itemsetCount;
+  private synchronized void removeWorker(Worker worker, NodeRuntime runtime) {
+    workers.remove(worker);
+    if (isForegroundScan(worker.task)) {
+      lastForegroundNanos = OptionalLong.of(runtime.loop().nanoTime());
     }
+    dispatchEntries(runtime);
+  }
 
-    void runBody(Function<ScanContext, T> body) {
-      long startNanos = readClock();
-      turnEndNanos = startNanos;
-      ScanContext context =
-          new ScanContext(
-              helper -> addEntry(this, helper, () -> {}),
-              job.threadCount,
-              job::isCancelled,
-              this::yieldThread);
-      try {
-        context.checkCancellation();
-        T value = body.apply(context);
-        job.runningNanos.add(readClock() - startNanos);
-        result.complete(value);
-      } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-        result.completeExceptionally(e);
-      } finally {
-        endTask(this);
+  private <T> void runBody(ScanTask<T> task, Function<ScanContext, T> body) {
+    Job job = task.job;
+    long startNanos = job.runtime.loop().nanoTime();
+    ScanContext context =
+        new ScanContext(
+            helper -> submitEntry(task, false, helper),
+            job.threadCount,
+            job::isCancelled,
+            () -> yieldThread(task));
+    try {
+      context.checkCancellation();
+      T value = body.apply(context);
+      job.runningNanos.add(job.runtime.loop().nanoTime() - startNanos);
+      task.result.complete(value);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      task.result.completeExceptionally(e);
+    }
+  }
+
+  private void yieldThread(ScanTask<?> task) {
+    NodeRuntime runtime = task.job.runtime;
+    if (isContended && runtime.loop().nanoTime() - turnChangeNanos >= 0) {
+      synchronized (this) {
+        dispatchEntries(runtime);
       }
     }
+    if (task.hasSuspendedThread) {
+      awaitResumption(task);
+    }
+  }
 
-    private void yieldThread() {
-      for (Entry next; (next = preemptingEntry) != null && isPreemptedBy(next); ) {
-        if (startEntry(next)) {
-          preemptionCount.incrementAndGet();
-          long startNanos = readClock();
-          next.action.run();
-          if (next.workClass == getWorkClass()) {
-            startTurn(startNanos);
-          }
-        }
+  private synchronized void awaitResumption(ScanTask<?> task) {
+    Worker worker =
+        workers.stream()
+            .filter(other -> other.task.equals(task) && other.thread.equals(Thread.currentThread()))
+            .findAny()
+            .orElseThrow();
+    if (worker.isSuspended) {
+      preemptionCount.incrementAndGet();
+    }
+    try {
+      while (worker.isSuspended) {
+        wait();
       }
-    }
-
-    private void startTurn(long suspensionNanos) {
-      long now = readClock();
-      turnEndNanos = now + Math.min(timeSliceNanos, (now - suspensionNanos) / TURN_DIVISOR);
-    }
-
-    private boolean isPreemptedBy(Entry other) {
-      int order = other.workClass.compareTo(getWorkClass());
-      return order < 0
-          || (order == 0 && other.task.isMuchSmallerThan(this) && readClock() - turnEndNanos >= 0);
-    }
-
-    /** A short cold task competes with the warm ones, so that it waits for no long one. */
-    WorkClass getWorkClass() {
-      WorkClass workClass = job.getWorkClass();
-      return workClass == WorkClass.COLD && itemsetCount <= SHORT_SIZE_RATIO * smallPlanItemsets
-          ? WorkClass.WARM
-          : workClass;
-    }
-
-    boolean isMuchSmallerThan(Task<?> other) {
-      return itemsetCount * MIN_SIZE_RATIO <= other.itemsetCount;
-    }
-
-    boolean isLarge() {
-      return bufferedItemsetCount >= ProcessMemory.LARGE_ITEMSET_COUNT;
-    }
-
-    boolean hasSimilarBufferSize(Task<?> other) {
-      return Math.max(bufferedItemsetCount, other.bufferedItemsetCount)
-          < MIN_SIZE_RATIO * Math.min(bufferedItemsetCount, other.bufferedItemsetCount);
-    }
-
-    private long readClock() {
-      return job.runtime.loop().nanoTime();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the process is stopping");
     }
   }
 }

@@ -22,7 +22,6 @@ public final class SharedResources {
   public final ProcessMemory memory;
   public final BorderTuning tuning;
   public final ScanScheduler scans;
-  final ScanScheduler updates;
 
   private final AtomicBoolean metersRegistered = new AtomicBoolean();
   private final AtomicLong jobCount = new AtomicLong();
@@ -42,8 +41,7 @@ public final class SharedResources {
         new PlanCache(
             memory,
             plan -> PreparedPlan.create(plan, dictionary, filters.getFilter(plan.getScope())));
-    scans = new ScanScheduler(NodeRuntime::backgroundWorkers, true, memory, tuning);
-    updates = new ScanScheduler(NodeRuntime::workers, false, memory, tuning);
+    scans = new ScanScheduler(memory, tuning);
   }
 
   public ItemDictionary getDictionary() {
@@ -54,9 +52,7 @@ public final class SharedResources {
   public void registerMeters(MeterRegistry meters) {
     if (!metersRegistered.getAndSet(true)) {
       FunctionCounter.builder(
-              "bordermine.window.scan.preemptions",
-              this,
-              _ -> scans.getPreemptionCount() + updates.getPreemptionCount())
+              "bordermine.window.scan.preemptions", this, _ -> scans.getPreemptionCount())
           .register(meters);
     }
   }

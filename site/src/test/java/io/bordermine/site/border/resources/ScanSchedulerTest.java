@@ -27,7 +27,8 @@ class ScanSchedulerTest {
   private static final int THREAD_COUNT = 3;
 
   private final ExecutorService pool =
-      Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().daemon().factory());
+      Executors.newFixedThreadPool(
+          ScanScheduler.computePoolSize(THREAD_COUNT), Thread.ofPlatform().daemon().factory());
   private final SharedResources shared = new SharedResources();
   private final NodeRuntime node = new Simulation(1).addNode("site").start();
   private final NodeRuntime runtime =

@@ -11,7 +11,6 @@ import io.bordermine.counting.ScanContext;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.Simulation;
 import io.bordermine.site.border.TestCoordinator;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,66 +64,6 @@ class SharedResourcesTest {
     assertTrue(results.get(1).isCancelled());
     simulation.waitFor(results.getFirst(), TestCoordinator.TIMEOUT);
     assertEquals(List.of("promoted", "foreground", "background"), events);
-  }
-
-  @Test
-  void preemptedBackgroundScanResumes() {
-    Job background = shared.createJob(runtime, "site", WorkClass.BACKGROUND);
-    simulation.waitFor(
-        background.submitScan(
-            0, context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index))),
-        TestCoordinator.TIMEOUT);
-    assertEquals(List.of("unit 0", "foreground", "unit 1"), events);
-  }
-
-  @Test
-  void smallScanSuspendsALargeForegroundScan() {
-    runForegroundUnits(1_000_000);
-    assertEquals(List.of("unit 0", "foreground", "unit 1"), events);
-  }
-
-  @Test
-  void foregroundScansOfSimilarSizeRunInOrder() {
-    runForegroundUnits(2 * BorderTuning.DEFAULT.smallPlanItemsets());
-    assertEquals(List.of("unit 0", "unit 1", "foreground"), events);
-  }
-
-  @Test
-  void onlyAShortColdScanSuspendsALongWarmScan() {
-    Job cold = shared.createJob(runtime, "site", WorkClass.COLD);
-    var _ =
-        shared
-            .createJob(runtime, "site", WorkClass.WARM)
-            .submitScan(
-                10_000_000,
-                context -> {
-                  var _ = cold.submitScan(1_000_000, _ -> events.add("long"));
-                  var _ = submitEvent(cold, "short");
-                  context.checkCancellation();
-                  return events.add("warm");
-                });
-    simulation.waitUntil(() -> events.size() >= 3, TestCoordinator.TIMEOUT);
-    assertEquals(List.of("short", "warm", "long"), events);
-  }
-
-  private void runForegroundUnits(long itemsetCount) {
-    var _ =
-        shared
-            .createJob(runtime, "site", WorkClass.WARM)
-            .submitScan(
-                itemsetCount,
-                context -> context.runLoop(2, () -> events, (_, index) -> runUnit(index)));
-    simulation.waitUntil(() -> events.size() >= 3, TestCoordinator.TIMEOUT);
-  }
-
-  private void runUnit(int index) {
-    events.add("unit " + index);
-    if (events.size() == 1) {
-      CompletableFuture<Boolean> foreground =
-          submitEvent(shared.createJob(runtime, "site", WorkClass.WARM), "foreground");
-      simulation.runFor(Duration.ofMillis(50));
-      assertFalse(foreground.isDone());
-    }
   }
 
   @Test
