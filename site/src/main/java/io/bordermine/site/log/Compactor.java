@@ -84,7 +84,6 @@ final class Compactor {
     }
     compactExtent = null;
     dropOldRecords(lastOldSequence);
-    index.droppedBatches.writeHashes();
     long reclaimSequence = findReclaimSequence();
     List<Usage> usages = List.copyOf(measureSegments(reclaimSequence).values());
     // With this much garbage tolerated, expiry in insertion order never copies a payload.

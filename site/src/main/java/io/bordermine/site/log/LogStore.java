@@ -110,7 +110,6 @@ public final class LogStore implements Closeable {
       }
     }
     index.resetEntries(entries, committed, base);
-    index.droppedBatches.readHashes();
     boolean commitFileLost =
         stored.hasCommitFile()
             && decoded == null

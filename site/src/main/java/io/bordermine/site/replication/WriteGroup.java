@@ -116,12 +116,6 @@ final class WriteGroup {
 
   private WritePlanner.Command<WriteResult> prepareInsert(WriteRequest.Insert insert) {
     copy.coordinatorRecord().requireMembership();
-    if (copy.getIndex()
-        .droppedBatches
-        .containsBatch(insert.batchId(), insert.batch().summary().contentHash())) {
-      throw new BordermineException(
-          ErrorCode.BATCH_CONFLICT, "batch " + insert.batchId() + " has expired long ago");
-    }
     int epochDay = insert.epochDay().getAsInt();
     payloadBytes += insert.batch().payload().length;
     hasInsertWithIds |= insert.batch().hashes() != null;

@@ -36,7 +36,6 @@ public final class LogIndex {
   private EntryTable entries;
 
   private final Disk disk;
-  public final DroppedBatches droppedBatches;
   private NativeHashTable insertsByBatchId;
   private LiveBatches liveBatches = new LiveBatches();
   private RetainedBatches retainedBatches = new RetainedBatches();
@@ -52,7 +51,6 @@ public final class LogIndex {
 
   /** Large tables are mapped from temporary files of {@code disk}. */
   public LogIndex(Disk disk) {
-    droppedBatches = new DroppedBatches(disk);
     this.disk = disk;
     entries = new EntryTable(disk);
     revisions = new RevisionTable(disk);
@@ -518,7 +516,6 @@ public final class LogIndex {
     RecordHeader first = getHeader(base.getSequence() + 1);
     if (first.isInsert()) {
       removeInsert(first);
-      droppedBatches.addBatch(first.batchId(), first.summary().contentHash());
     }
     RecordId lastExpiry =
         expiry.getSequence() > base.lastExpiry().sequence() ? expiry.getId() : base.lastExpiry();
