@@ -16,5 +16,7 @@ Such a chain would also have had both items for a whole window. That is worse th
 |---|---|
 | Refuse such items | It stops tills that follow the API |
 | Compose wherever a name is read: in counting, catalogs, groups and queries | The real fix. Two releases would count one cut differently, and every checkpoint and vector has the old names, so it needs a recount at a position of each log. |
+| Refuse the second form at a site that has the first | It misses a till at one site and a file at another. The site's dictionary is also shared by its process, and keeps expired names. |
+| Compose only in clusters that 0.6.0 has created, by a shared setting | Avoids the stored batches of the first attempt. But catalogs, groups and queries must compose too, and a client that looks up its own spelling in a reply finds nothing. Not tried; the most promising. |
 
 **Test.** `DecomposedItemsTest`, which is expected to fail.

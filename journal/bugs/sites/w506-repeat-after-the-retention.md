@@ -13,7 +13,7 @@ A request with that batch must count in one history and not in the other. The si
 |---|---|
 | Refuse an unknown id whose date is not after that of a dropped batch | Bounded, but it refuses every backfill of such a date, and a batch without `date` has nothing to compare |
 | Never drop a record | About 355 bytes an operation for ever, and a restart reads them all: the growth that [log-age.md](../../decisions/log-age.md) removed |
-| Keep a hash of each dropped id and its baskets | The only complete one, at 8 bytes a batch for ever. Not built. |
+| Keep a hash of each dropped id and its baskets | The only complete one, at 8 bytes a batch for ever. A local file of them [was tried](#a-local-file-of-hashes). |
 
 ## What the hashes would take
 
@@ -21,7 +21,22 @@ A file beside the log is not enough: a copy with an empty disk adopts the other'
 once the cluster has version 6. Each such record stops the base until it is relocated, so every log would swing between one and two retentions.
 
 The first reply would be gone, so a match could only get 409. That refuses a till which reuses its ids after 90 days and sends equal baskets, as release 0.5.0 allows. It also gives up the level disk usage that `SiteAgeTest` requires.
-I did not attempt it in code: it trades one documented property for another, and a mistake in a new kind of record is a wrong answer in every log, where this bug needs a client that repeats a request months late.
+I did not attempt those records in code: it trades one documented property for another, and a mistake in a new kind of record is a wrong answer in every log, where this bug needs a client that repeats a request months late.
+
+## A local file of hashes
+
+The commit "Try a local hash for each dropped batch" has it, and the next undoes it. Each node appends 8 bytes to a file before it drops an insert, reads them into a set at its start, and answers a match with 409.
+
+| Check | Result |
+|---|---|
+| A late repeat; the same after a restart of each node, or with an empty disk at the primary | Refused |
+| The same after each of the three nodes has had an empty disk, one at a time | Counts again |
+| `SiteAgeTest`, second year, one run each | Fails: the heap grows by 1.08 MB, and the disk by 160 KB. Without it they change by -1.07 MB and 8 KB, so the heap's figure is within its noise. |
+
+So it fixes the bug only until ordinary replacements have reached every node, and it grows for ever: at one request a second, by 252 MB a year. By reading, a restore of an older backup would also have to discard
+the file, and compaction could no longer free a full disk. A refusal that depends on which disk has survived is worse to operate than the documented 90 days. The replicated records above remain the one complete fix.
+
+Also rejected, on paper: to refuse a till's write whose `date` is before the time of the log's base, which is bounded and already replicated. It would refuse every write of a site that replays historical dates, and misses requests without `date`.
 
 [W504](../clocks/w504-w505-wall-clocks.md) makes the 90 days hold under any wall clocks.
 
