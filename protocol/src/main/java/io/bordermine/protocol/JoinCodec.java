@@ -84,22 +84,34 @@ public final class JoinCodec {
 
   /** Finds a value by the rank of its key in a bitmap, which stays in the cache. */
   private static IntUnaryOperator indexChanges(SparseVector vector, int planSize) {
-    // For 32 indexes: the number of keys before them, above a bit for each.
-    long[] words = new long[planSize / Integer.SIZE + 1];
-    int[] values = new int[vector.size()];
-    for (int offset = vector.size() - 1; offset >= 0; offset--) {
-      int index = (int) vector.keys()[offset];
-      words[index >> 5] =
-          (long) offset << Integer.SIZE
-              | Integer.toUnsignedLong((int) words[index >> 5] | 1 << index);
-      values[offset] = (int) vector.values()[offset];
-    }
+    long[] words = createRankBitmap(planSize, vector.size(), offset -> (int) vector.keys()[offset]);
+    int[] values = Arrays.stream(vector.values()).mapToInt(value -> (int) value).toArray();
     return index -> {
-      long word = words[index >> 5];
-      int mask = -((int) word >>> index & 1);
-      int rank = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ((1 << index) - 1));
-      return values[rank & mask] & mask;
+      int mask = -((int) words[index >> 5] >>> index & 1);
+      return values[computeRank(words, index) & mask] & mask;
     };
+  }
+
+  /** Returns a word for each 32 indexes: the number of keys before them, above a bit for each. */
+  private static long[] createRankBitmap(int planSize, int keyCount, IntUnaryOperator getKey) {
+    long[] words = new long[planSize / Integer.SIZE + 1];
+    for (int offset = 0; offset < keyCount; offset++) {
+      int index = getKey.applyAsInt(offset);
+      words[index >> 5] |= 1L << (index & 31);
+    }
+    long rank = 0;
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      long bits = words[wordIndex];
+      words[wordIndex] = rank << Integer.SIZE | bits;
+      rank += Long.bitCount(bits);
+    }
+    return words;
+  }
+
+  /** Returns the number of keys below {@code index}. */
+  private static int computeRank(long[] words, int index) {
+    long word = words[index >> 5];
+    return (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ((1 << index) - 1));
   }
 
   /**
@@ -281,16 +293,15 @@ public final class JoinCodec {
     }
   }
 
+  /** The traversal visits an index once, so its rank is its offset in the sorted vector. */
   private SparseVector sortChanges() {
+    long[] words = createRankBitmap(planSize, size, position -> indexes[position]);
     long[] keys = new long[size];
     long[] values = new long[size];
     for (int position = 0; position < size; position++) {
-      keys[position] = (long) indexes[position] << Integer.SIZE | changes[position];
-    }
-    Arrays.sort(keys);
-    for (int position = 0; position < size; position++) {
-      values[position] = (int) keys[position];
-      keys[position] >>>= Integer.SIZE;
+      int rank = computeRank(words, indexes[position]);
+      keys[rank] = indexes[position];
+      values[rank] = changes[position];
     }
     return new SparseVector(keys, values);
   }
