@@ -134,6 +134,10 @@ final class ReplyCache {
       serviceNanos = nanos;
       String task = parts.isEmpty() ? describeTask(key) : "sum";
       usage.recordComputation(message.hasReply() ? task : "refusal", serviceNanos);
+      if (isRefresh(key)) {
+        usage.recordRefresh(
+            key.getAdvance().getPlanVersion(), message.getSerializedSize(), serviceNanos);
+      }
       arrivalNanosByWaiter.forEach(
           (waiter, arrivalNanos) -> scheduleOutcome(message, waiter, arrivalNanos));
       arrivalNanosByWaiter.clear();

@@ -3,6 +3,8 @@ package io.bordermine.benchmarks.multiplied;
 import io.bordermine.workload.replay.Distribution;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,15 +14,31 @@ import java.util.concurrent.atomic.LongAdder;
 final class Usage {
   static final String PATH = "/usage";
 
+  private static final int REPORTED_PLAN_COUNT = 5;
+
   private final Map<String, List<Long>> serviceNanosByTask = new TreeMap<>();
+  private final Map<Long, RefreshMaximum> refreshMaxima = new HashMap<>();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
   private long replyCount;
   private long cpuNanos;
   private long startNanos = System.nanoTime();
 
+  private record RefreshMaximum(int byteCount, long serviceNanos) {}
+
   synchronized void recordComputation(String task, long serviceNanos) {
     serviceNanosByTask.computeIfAbsent(task, _ -> new ArrayList<>()).add(serviceNanos);
+  }
+
+  /** Keeps the largest and the slowest refresh of each plan version. */
+  synchronized void recordRefresh(long planVersion, int byteCount, long serviceNanos) {
+    refreshMaxima.merge(
+        planVersion,
+        new RefreshMaximum(byteCount, serviceNanos),
+        (first, second) ->
+            new RefreshMaximum(
+                Math.max(first.byteCount, second.byteCount),
+                Math.max(first.serviceNanos, second.serviceNanos)));
   }
 
   synchronized void recordReply() {
@@ -53,6 +71,14 @@ final class Usage {
           " %d %s (%.2f, %.2f, %.2f)"
               .formatted(seconds.count(), task, seconds.p50(), seconds.p99(), seconds.max()));
     });
+    text.append("; largest refreshes of different plans (MB, s):");
+    refreshMaxima.values().stream()
+        .sorted(Comparator.comparingInt(RefreshMaximum::byteCount).reversed())
+        .limit(REPORTED_PLAN_COUNT)
+        .forEach(maximum ->
+            text.append(
+                " (%.2f, %.1f)".formatted(maximum.byteCount / 1e6, maximum.serviceNanos / 1e9)));
+    refreshMaxima.clear();
     serviceNanosByTask.clear();
     replyCount = 0;
     cpuNanos = totalCpuNanos;
