@@ -35,16 +35,23 @@ final class Compactor {
   /** What a record without a payload takes in its segment and in the index. */
   private static final int RECORD_BYTES = 300;
 
+  /** The limit of the hold, as a multiple of {@link LogSettings#minRetainedBytes}. */
+  private static final int HELD_BYTES_RATIO = 8;
+
   private final SegmentFiles files;
   private final LogIndex index;
   private final LogSettings settings;
   private long lastScrubbedSegment;
   private LongList relocations = LongList.of();
 
+  /** Whether the last compaction kept payloads that only {@link LogSettings#expiryHold} retains. */
+  private volatile boolean holdsPayloads;
+
   /** The log when it last needed no rewrite. */
   private @Nullable Extent compactExtent;
 
-  private record Extent(long sequence, int segmentCount, long liveBytes) {}
+  private record Extent(
+      long sequence, int segmentCount, long liveBytes, long lastReleasedSequence) {}
 
   /** One sealed segment, and the size that a rewrite would leave. */
   private static final class Usage {
@@ -74,17 +81,21 @@ final class Compactor {
    * Does at most one rewrite, and returns whether it did.
    *
    * @param lastOldSequence the last record that has outlasted the retention
+   * @param lastReleasedSequence the last record whose expired batch is no longer held
    */
-  boolean compactOnce(long lastOldSequence) throws IOException {
+  boolean compactOnce(long lastOldSequence, long lastReleasedSequence) throws IOException {
     var extent =
         new Extent(
-            index.getCommitted().sequence(), files.getSealedSizes().size(), index.getLiveBytes());
+            index.getCommitted().sequence(),
+            files.getSealedSizes().size(),
+            index.getLiveBytes(),
+            lastReleasedSequence);
     if (isNearCompactExtent(extent)) {
       return false;
     }
     compactExtent = null;
     dropOldRecords(lastOldSequence);
-    long reclaimSequence = findReclaimSequence();
+    long reclaimSequence = findReclaimSequence(lastReleasedSequence);
     List<Usage> usages = List.copyOf(measureSegments(reclaimSequence).values());
     // With this much garbage tolerated, expiry in insertion order never copies a payload.
     long toleratedGarbage = Math.max(2L * settings.segmentBytes(), index.getLiveBytes() / 20);
@@ -106,7 +117,12 @@ final class Compactor {
     }
     // The next write may expire the unreadable batch of a skipped segment.
     compactExtent = candidates.size() == usages.size() ? extent : null;
+    holdsPayloads = compactExtent != null && reclaimSequence < findReclaimSequence(Long.MAX_VALUE);
     return false;
+  }
+
+  boolean holdsPayloads() {
+    return holdsPayloads;
   }
 
   /** Returns false, and keeps the segments, if the payload of an unexpired batch is unreadable. */
@@ -124,6 +140,7 @@ final class Compactor {
   private boolean isNearCompactExtent(Extent extent) {
     long recordCount = extent.sequence - index.getBase().getSequence();
     return compactExtent != null
+        && (!holdsPayloads || extent.lastReleasedSequence == compactExtent.lastReleasedSequence)
         && extent.segmentCount == compactExtent.segmentCount
         && Math.abs(extent.liveBytes - compactExtent.liveBytes) < settings.segmentBytes()
         && Math.abs(extent.sequence - compactExtent.sequence) < recordCount / 64;
@@ -187,8 +204,8 @@ final class Compactor {
   }
 
   /** Verifies the next sealed segment in rotation, and rewrites it if any byte is invalid. */
-  void scrubNextSegment() throws IOException {
-    long reclaimSequence = findReclaimSequence();
+  void scrubNextSegment(long lastReleasedSequence) throws IOException {
+    long reclaimSequence = findReclaimSequence(lastReleasedSequence);
     NavigableMap<Long, Usage> usages = measureSegments(reclaimSequence);
     if (usages.isEmpty()) {
       return;
@@ -245,12 +262,16 @@ final class Compactor {
   }
 
   /** Returns the sequence up to which expired batches are no longer retained. */
-  private long findReclaimSequence() {
-    long remaining = Math.max(settings.minRetainedBytes(), index.getLiveBytes() / 10);
+  private long findReclaimSequence(long lastReleasedSequence) {
+    long retainedLimit = Math.max(settings.minRetainedBytes(), index.getLiveBytes() / 10);
+    long heldLimit =
+        Math.max(HELD_BYTES_RATIO * settings.minRetainedBytes(), index.getLiveBytes() / 2);
+    long byteCount = 0;
     long sequence = index.getCommitted().sequence();
-    for (; sequence > index.getBase().getSequence() && remaining > 0; sequence--) {
-      RecordHeader header = index.getHeader(sequence);
-      remaining -= header.isInsert() ? 0 : header.summary().payloadSize();
+    while (sequence > index.getBase().getSequence()
+        && byteCount < (sequence > lastReleasedSequence ? heldLimit : retainedLimit)) {
+      RecordHeader header = index.getHeader(sequence--);
+      byteCount += header.isInsert() ? 0 : header.summary().payloadSize();
     }
     return sequence;
   }

@@ -30,6 +30,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class LogStore implements Closeable {
   private final SegmentWriter writer;
   private final Compactor compactor;
   private final RecordAges ages;
+  private final Duration expiryHold;
   private final GenerationFiles generationFiles;
   private final CommitFile commitFile;
   private volatile long generation;
@@ -74,6 +76,7 @@ public final class LogStore implements Closeable {
     writer = new SegmentWriter(disk, files, settings.segmentBytes());
     compactor = new Compactor(files, index, settings);
     ages = new RecordAges(disk, index, settings.retention());
+    expiryHold = settings.expiryHold();
     generationFiles = new GenerationFiles(disk);
     commitFile = new CommitFile(disk);
   }
@@ -312,10 +315,21 @@ public final class LogStore implements Closeable {
   public boolean compactOnce(long uptimeMillis) throws IOException {
     synchronized (compactor) {
       boolean rewroteSegment =
-          index.isComplete() && compactor.compactOnce(ages.advanceAges(uptimeMillis));
+          index.isComplete()
+              && compactor.compactOnce(
+                  ages.advanceAges(uptimeMillis), findLastReleasedSequence(uptimeMillis));
       index.unloadMappedBlocks();
       return rewroteSegment;
     }
+  }
+
+  private long findLastReleasedSequence(long uptimeMillis) throws IOException {
+    return ages.findLastOlderThan(disk.isAlmostFull() ? Duration.ZERO : expiryHold, uptimeMillis);
+  }
+
+  /** Returns whether time or a lack of space, without any write, may make a compaction due. */
+  public boolean holdsExpiredPayloads() {
+    return compactor.holdsPayloads();
   }
 
   /** Starts the age of the newly committed records, without blocking. */
@@ -396,14 +410,14 @@ public final class LogStore implements Closeable {
   }
 
   /** Verifies one sealed segment, so that corruption is found while the other copy is intact. */
-  public void scrubNextSegment() throws IOException {
+  public void scrubNextSegment(long uptimeMillis) throws IOException {
     synchronized (compactor) {
       if (index.isComplete()) {
         for (long sequence : index.getMissingPayloads()) {
           // A read error may have passed.
           files.readPayload(sequence);
         }
-        compactor.scrubNextSegment();
+        compactor.scrubNextSegment(findLastReleasedSequence(uptimeMillis));
         index.unloadMappedBlocks();
       }
     }

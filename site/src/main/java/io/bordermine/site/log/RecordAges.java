@@ -84,6 +84,20 @@ final class RecordAges {
     return isOld(current.getFirst(), uptimeMillis) ? current.getFirst().record.sequence() : 0;
   }
 
+  /**
+   * Returns a sequence up to which the records have at least {@code age}, or 0. It may be behind by
+   * the interval between two samples.
+   */
+  synchronized long findLastOlderThan(Duration age, long uptimeMillis) {
+    return age.isZero()
+        ? index.getCommitted().sequence()
+        : samples.stream()
+            .filter(sample -> uptimeMillis - sample.uptimeMillis >= age.toMillis())
+            .mapToLong(sample -> sample.record.sequence())
+            .max()
+            .orElse(0);
+  }
+
   /** Returns the remaining samples, of which only the first may be old. */
   private synchronized List<Sample> pruneSamples(long uptimeMillis) {
     // A restore may have replaced the log.

@@ -84,11 +84,11 @@ final class LogMaintenance implements Cancellable {
       queue.submitAction(
           () -> {
             copy.store().advanceRecordAges(uptimeMillis);
-            copy.store().scrubNextSegment();
+            copy.store().scrubNextSegment(uptimeMillis);
           },
           this::runDueTask,
           this::reportFailure);
-    } else if (committed.sequence() != compactedSequence) {
+    } else if (committed.sequence() != compactedSequence || copy.store().holdsExpiredPayloads()) {
       compactedSequence = committed.sequence();
       queue.submitTask(
           () -> copy.store().compactOnce(uptimeMillis),

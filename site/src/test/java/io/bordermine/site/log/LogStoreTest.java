@@ -41,6 +41,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogStoreTest {
   private static final String FIRST_SEGMENT = SegmentFiles.formatName(1);
@@ -326,6 +329,39 @@ class LogStoreTest {
     assertFalse(index.hasPayload(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bulkExpiryIsHeldForADayOrUntilTheDiskIsAlmostFull(boolean fillsDisk) throws IOException {
+    LogStore store = expireOldestBatches(600);
+    store.observeCommit(0);
+    compactFully(store);
+    assertTrue(store.getIndex().hasPayload(1));
+    assertTrue(store.holdsExpiredPayloads());
+    assertFalse(store.compactOnce(Duration.ofHours(23).toMillis()));
+
+    disk.setAlmostFull(fillsDisk);
+    assertTrue(store.compactOnce(Duration.ofHours(fillsDisk ? 23 : 24).toMillis()));
+  }
+
+  @Test
+  void holdKeepsAtMostHalfOfTheWindow() throws IOException {
+    LogStore store = expireOldestBatches(1500);
+    compactFully(store);
+    assertFalse(store.getIndex().hasPayload(1));
+    assertTrue(store.getIndex().hasPayload(1300));
+  }
+
+  /** Returns a log with a hold of one day, from whose 2,000 batches some have expired. */
+  private LogStore expireOldestBatches(int expiredCount) throws IOException {
+    var store = new LogStore(disk.mount(), SITE, SMALL_LOG.withExpiryHold(Duration.ofDays(1)));
+    store.recoverIndex();
+    slideWindow(store, 0, 2000, 2000);
+    for (int batch = 0; batch < expiredCount; batch++) {
+      appendExpiry(store, requireNonNull(store.getIndex().findInsert("batch-" + batch)));
+    }
+    return store;
+  }
+
   @Test
   void mergesTheSmallSegmentsOfManyRestarts() throws IOException {
     for (int restart = 0; restart < 10; restart++) {
@@ -538,12 +574,15 @@ class LogStoreTest {
       appendInsert(store, "batch-" + batch);
       RecordHeader oldest = index.findInsert("batch-" + (batch - windowSize));
       if (oldest != null) {
-        commitRecord(
-            store,
-            new LogRecord(
-                oldest.createExpiry(index.getTail(), STAMP, oldest.summary().basketCount()), null));
+        appendExpiry(store, oldest);
       }
     }
+  }
+
+  private static void appendExpiry(LogStore store, RecordHeader insert) throws IOException {
+    RecordHeader expiry =
+        insert.createExpiry(store.getIndex().getTail(), STAMP, insert.summary().basketCount());
+    commitRecord(store, new LogRecord(expiry, null));
   }
 
   @Test

@@ -97,10 +97,23 @@ class ScopeResolutionTest extends SimulatedClusterTest {
 
   /** The rules of a result with included items need these counts. */
   @Test
+  void subsetsAreCountedAfterABulkExpiry() {
+    assertEquals("null", countAfterExpiry(100));
+  }
+
+  @Test
   void subsetsAreCountedAfterTheirBatchesAreReclaimed() {
-    startCluster(1);
+    String outcome = countAfterExpiry(400);
+    assertTrue(outcome.equals("null") || outcome.contains("no longer has its batches"), outcome);
+    KnownBugs.expectFailure("O22", () -> assertEquals("null", outcome));
+  }
+
+  /** Returns the failure of a count at a cut whose batches have expired. The log holds 250. */
+  private String countAfterExpiry(int batchCount) {
+    var shape = SimulatedCluster.Shape.createFlat(1);
+    startCluster(shape.withLog(shape.tuning().log().withExpiryHold(Duration.ofDays(1))));
     List<String> batchIds = new ArrayList<>();
-    for (int batch = 0; batch < 100; batch++) {
+    for (int batch = 0; batch < batchCount; batch++) {
       byte[] incompressible = new byte[500];
       new Random(batch).nextBytes(incompressible);
       batchIds.add(client.insertBatch(0, "milk item" + HexFormat.of().formatHex(incompressible)));
@@ -114,16 +127,13 @@ class ScopeResolutionTest extends SimulatedClusterTest {
             client.runQuery("10%", AllowLag.NONE).getExactAnswer().toAnsweredCut());
     batchIds.forEach(batchId -> client.expireBatch(0, batchId));
     runSeconds(40);
-    String outcome =
-        cluster.simulation.waitFor(
-            cluster
-                .getLeader()
-                .getEngine()
-                .countItemsets(request)
-                .handle((_, failure) -> String.valueOf(failure)),
-            SimulatedCluster.TIMEOUT);
-    assertTrue(outcome.equals("null") || outcome.contains("no longer has its batches"), outcome);
-    KnownBugs.expectFailure("O22", () -> assertEquals("null", outcome));
+    return cluster.simulation.waitFor(
+        cluster
+            .getLeader()
+            .getEngine()
+            .countItemsets(request)
+            .handle((_, failure) -> String.valueOf(failure)),
+        SimulatedCluster.TIMEOUT);
   }
 
   @Test

@@ -32,6 +32,7 @@ import io.bordermine.simulation.Simulation;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.ingestion.IngestionService;
+import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.replication.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -132,6 +133,15 @@ final class SimulatedCluster {
 
     Shape withThreeCoordinators() {
       return new Shape(siteCount, aggregatorCount, 3, windowDays, tuning);
+    }
+
+    Shape withLog(LogSettings log) {
+      return new Shape(
+          siteCount,
+          aggregatorCount,
+          coordinatorCount,
+          windowDays,
+          new NodeTuning(tuning.engine(), log, tuning.border(), tuning.borderBytes()));
     }
 
     Shape withEngine(EngineSettings settings) {

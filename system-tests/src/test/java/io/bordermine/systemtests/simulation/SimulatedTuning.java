@@ -49,10 +49,14 @@ final class SimulatedTuning {
 
   /** Draws thresholds that a few hundred baskets and a few minutes reach. */
   static NodeTuning drawRandom(RandomGenerator random, int maxResultItemsets) {
-    return new NodeTuning(
-        drawEngineSettings(random, maxResultItemsets),
+    EngineSettings engine = drawEngineSettings(random, maxResultItemsets);
+    var log =
         new LogSettings(
-            1 << random.nextInt(9, 15), 1 << random.nextInt(7, 13), 1 << random.nextInt(4, 16)),
+            1 << random.nextInt(9, 15), 1 << random.nextInt(7, 13), 1 << random.nextInt(4, 16));
+    return new NodeTuning(
+        engine,
+        // A third of the runs hold expired batches, without a draw that would change the others.
+        log.groupBytes() > 1024 ? log.withExpiryHold(Duration.ofDays(1)) : log,
         random.nextInt(4) == 0 ? BorderTuning.DEFAULT : BorderTuning.drawRandom(random),
         random.nextBoolean() ? 1 << 24 : 1L << random.nextInt(8, 20));
   }
