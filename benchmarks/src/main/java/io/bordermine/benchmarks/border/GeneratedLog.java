@@ -25,7 +25,7 @@ final class GeneratedLog implements CommittedLog {
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, BatchKey> keys = new HashMap<>();
   private final Map<BatchKey, BasketBatch> lastBatch = new LruMap<>(1);
-  private final Map<Long, BasketBatch> smallBatches = new HashMap<>();
+  private final Map<Long, BasketBatch> cachedBatches = new HashMap<>();
   private SitePosition head = SitePosition.ORIGIN;
 
   GeneratedLog(Chain chain) {
@@ -50,8 +50,13 @@ final class GeneratedLog implements CommittedLog {
             .lines()
             .limit(basketCount)
             .collect(Collectors.joining("\n"));
-    smallBatches.put(head.sequence() + 1, FimiParser.parse(text.getBytes(UTF_8)));
+    cachedBatches.put(head.sequence() + 1, FimiParser.parse(text.getBytes(UTF_8)));
     appendOperation(head.sequence() + 1, basketCount, 0);
+  }
+
+  /** Generates a batch now, so that its timed reads do not. */
+  void cacheBatch(long insertSequence) {
+    cachedBatches.put(insertSequence, readBatch(insertSequence));
   }
 
   void expireBatch(long insertSequence) {
@@ -91,9 +96,9 @@ final class GeneratedLog implements CommittedLog {
 
   @Override
   public BasketBatch readBatch(long insertSequence) {
-    BasketBatch smallBatch = smallBatches.get(insertSequence);
-    if (smallBatch != null) {
-      return smallBatch;
+    BasketBatch cachedBatch = cachedBatches.get(insertSequence);
+    if (cachedBatch != null) {
+      return cachedBatch;
     }
     return lastBatch.computeIfAbsent(
         Objects.requireNonNull(keys.get(insertSequence)),

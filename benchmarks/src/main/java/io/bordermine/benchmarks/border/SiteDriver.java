@@ -175,7 +175,7 @@ final class SiteDriver implements Connection.Handler {
             meters.get("bordermine.window.memory.bytes").gauge().value() / 1e6,
             meters.find("bordermine.window.scanned.baskets").counters().stream()
                 .map(counter ->
-                    "%s %.0f"
+                    "%s %.1f"
                         .formatted(
                             counter.getId().getTag("cause"),
                             counter.count() / log.getHead().getBasketCount()))

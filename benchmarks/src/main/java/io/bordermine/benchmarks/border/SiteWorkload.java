@@ -39,6 +39,10 @@ final class SiteWorkload {
   @Option(names = "--plan-directory", description = "Caches plans between runs.")
   Path planDirectory = Path.of("target");
 
+  Path getTierFile() {
+    return planDirectory.resolve("tiers-%d.bin".formatted(seed));
+  }
+
   /** Returns a log with a full window of 10-minute batches. */
   GeneratedLog createLog() {
     GeneratedLog log = new GeneratedLog(new Chain(seed, 1, basketCount));

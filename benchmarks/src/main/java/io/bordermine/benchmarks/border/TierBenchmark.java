@@ -80,7 +80,7 @@ public final class TierBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path file = workload.planDirectory.resolve("tiers-%d.bin".formatted(workload.seed));
+    Path file = workload.getTierFile();
     if (!Files.exists(file)) {
       Files.write(file, encodeTasks());
       System.out.println("Wrote " + file + "; run again to measure.");
